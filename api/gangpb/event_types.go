@@ -1,0 +1,30 @@
+package gangpb
+
+// Values of Event.Type.
+const (
+	EventJobSubmitted = "job_submitted"
+	EventJobStarted   = "job_started"
+	EventJobRestarted = "job_restarted"
+	EventJobRecovered = "job_recovered"
+	EventJobSuspended = "job_suspended"
+	EventJobResumed   = "job_resumed"
+	EventJobHeld      = "job_held"
+	EventJobEnded     = "job_ended"
+
+	EventCheckpointStarted   = "checkpoint_started"
+	EventCheckpointCommitted = "checkpoint_committed"
+	EventCheckpointAborted   = "checkpoint_aborted"
+	EventReplicaRepaired     = "replica_repaired"
+
+	EventStragglerDetected  = "straggler_detected"
+	EventZoneThrottled      = "zone_throttled"
+	EventMitigationAssessed = "mitigation_assessed"
+	EventMigrationStarted   = "migration_started"
+	EventMigrationCompleted = "migration_completed"
+	EventMigrationAborted   = "migration_aborted"
+
+	EventHostJoined    = "host_joined"
+	EventHostFailed    = "host_failed"
+	EventHostDrained   = "host_drained"
+	EventLeaderElected = "leader_elected"
+)

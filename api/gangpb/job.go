@@ -1,0 +1,57 @@
+// Package gangpb holds the messages and services of the cluster's gRPC API.
+package gangpb
+
+import (
+	"cmp"
+	"strings"
+)
+
+// CountRanks returns the number of ranks over all programs.
+func (x *JobSpec) CountRanks() int {
+	rankCount := 0
+	for _, program := range x.GetPrograms() {
+		rankCount += int(program.GetRankCount())
+	}
+	return rankCount
+}
+
+// FindProgramIndex returns the index of the program that rank runs, or -1 if rank is out of range.
+func (x *JobSpec) FindProgramIndex(rank int) int {
+	for index, program := range x.GetPrograms() {
+		if rank >= 0 && rank < int(program.GetRankCount()) {
+			return index
+		}
+		rank -= int(program.GetRankCount())
+	}
+	return -1
+}
+
+// IsFinal reports whether a job in this state never runs again.
+func (x JobState) IsFinal() bool {
+	return x == JobState_JOB_STATE_SUCCEEDED || x == JobState_JOB_STATE_FAILED || x == JobState_JOB_STATE_CANCELED
+}
+
+// FormatName returns the state as users see it, such as "running".
+func (x JobState) FormatName() string {
+	return strings.ToLower(strings.TrimPrefix(x.String(), "JOB_STATE_"))
+}
+
+// Compare returns -1, 0 or 1 as x is older than, equal to or newer than other.
+func (x *Generation) Compare(other *Generation) int {
+	return cmp.Or(
+		cmp.Compare(x.GetIncarnation(), other.GetIncarnation()),
+		cmp.Compare(x.GetOperation(), other.GetOperation()),
+	)
+}
+
+// ListImages returns every image of the checkpoint.
+func (x *Checkpoint) ListImages() []*SavedImage {
+	images := make([]*SavedImage, 0, len(x.GetRanks())+2)
+	images = append(images, x.GetRanks()...)
+	for _, image := range []*SavedImage{x.GetDirectory(), x.GetLogs()} {
+		if image != nil {
+			images = append(images, image)
+		}
+	}
+	return images
+}
