@@ -1,0 +1,41 @@
+package joblog
+
+import (
+	"context"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// maxStdinRead is the most bytes that one ReadStdin returns.
+const maxStdinRead = 256 << 10
+
+// WriteStdin implements gangpb.JobData's method of the same name.
+func (l *Log) WriteStdin(request *gangpb.WriteStdinRequest) (*gangpb.WriteStdinResponse, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, ErrClosed
+	}
+	if !l.stdinEnded && request.Offset <= l.stdin.size {
+		if err := l.stdin.appendBytes(skipBytes(request.Data, l.stdin.size-request.Offset)); err != nil {
+			return nil, err
+		}
+		l.stdinEnded = request.EndOfFile
+		l.notifyLocked()
+	}
+	return &gangpb.WriteStdinResponse{Size: l.stdin.size, EndOfFile: l.stdinEnded}, nil
+}
+
+// ReadStdin waits for standard input at offset and returns some of it. An empty result is the end.
+func (l *Log) ReadStdin(ctx context.Context, offset uint64) ([]byte, error) {
+	var size uint64
+	err := l.waitUntil(ctx, func() bool {
+		size = l.stdin.size
+		return size > offset || l.stdinEnded
+	})
+	if err != nil || size <= offset {
+		return nil, err
+	}
+	data := make([]byte, min(size-offset, maxStdinRead))
+	return data, l.stdin.readAt(ctx, data, offset)
+}
