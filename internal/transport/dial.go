@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/gang-cluster/gang/internal/pki"
+)
+
+const (
+	// A connection without calls closes after idleTimeout, and reopens for the next call.
+	idleTimeout       = time.Minute
+	maxReconnectDelay = 200 * time.Millisecond
+)
+
+type dialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Dial connects to the listener for protocol of the agent at address.
+func Dial(ctx context.Context, credentials *pki.Credentials, address, protocol string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := newDialer(credentials.NewClientConfig(pki.RoleAgent), protocol)(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to agent %s for %s: %w", address, protocol, err)
+	}
+	return conn, nil
+}
+
+func newDialer(config *tls.Config, protocol string) dialFunc {
+	config.NextProtos = []string{protocol}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	}
+}
+
+// newClientConn returns a gRPC connection over dial, which provides the TLS.
+func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) (*grpc.ClientConn, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("parse address %q: %w", address, err)
+	}
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(dial),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithIdleTimeout(idleTimeout),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: connectTimeout,
+		}),
+	)
+}

@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
+)
+
+const (
+	// probeInterval exceeds the 500 ms between directives, so an agent's session needs no probes.
+	probeInterval = 600 * time.Millisecond
+	probeTimeout  = 1500 * time.Millisecond
+	// No server implements probeMethod. The refusal shows that the process runs.
+	probeMethod = "/gang.transport.Probe/Probe"
+)
+
+// managerConn is the connection to one manager. gRPC keepalive needs more than 10 s to notice a
+// paused or unreachable peer, so a connection that has calls but receives nothing is probed, and
+// closed if it stays silent. Its calls then fail with UNAVAILABLE.
+type managerConn struct {
+	conn      *grpc.ClientConn
+	callCount atomic.Int32
+}
+
+// newManagerConn probes only if hasAlternative: leaving the only manager gains nothing.
+func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager *managerConn, err error) {
+	manager = &managerConn{}
+	if !hasAlternative {
+		manager.conn, err = newClientConn(address, dial, agentConnectTimeout)
+		return manager, err
+	}
+	manager.conn, err = newClientConn(address, func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		openCtx, cancel := context.WithCancel(context.Background())
+		probed := &probedConn{Conn: conn, stopProbing: cancel}
+		go manager.closeWhenSilent(openCtx, probed)
+		return probed, nil
+	}, probeTimeout)
+	return manager, err
+}
+
+func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
+	for {
+		readCount := conn.readCount.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+		if m.callCount.Load() == 0 || conn.readCount.Load() != readCount {
+			continue
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		_ = m.conn.Invoke(probeCtx, probeMethod, &emptypb.Empty{}, &emptypb.Empty{})
+		timedOut := probeCtx.Err() != nil
+		cancel()
+		if timedOut && conn.readCount.Load() == readCount {
+			conn.Close()
+		}
+	}
+}
+
+type probedConn struct {
+	net.Conn
+	readCount   atomic.Uint64
+	stopProbing context.CancelFunc
+}
+
+func (c *probedConn) Read(buffer []byte) (int, error) {
+	defer c.readCount.Add(1)
+	return c.Conn.Read(buffer)
+}
+
+func (c *probedConn) Close() error {
+	c.stopProbing()
+	return c.Conn.Close()
+}
