@@ -614,7 +614,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xfe\x06\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xba\a\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12+\n" +
 	"\x06GetJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12/\n" +
@@ -632,7 +632,9 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\tRemoveJob\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\tListHosts\x12\x16.google.protobuf.Empty\x1a\x1a.gang.v1.ListHostsResponse\x120\n" +
 	"\tDrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x122\n" +
-	"\vUndrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x12?\n" +
+	"\vUndrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x12:\n" +
+	"\n" +
+	"RemoveHost\x12\x14.gang.v1.HostRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\n" +
 	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
@@ -688,25 +690,27 @@ var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	15, // 17: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
 	7,  // 18: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
 	7,  // 19: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	9,  // 20: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	1,  // 21: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	12, // 22: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	12, // 23: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	4,  // 24: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	12, // 25: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	12, // 26: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	12, // 27: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	12, // 28: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	12, // 29: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	12, // 30: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	15, // 31: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	15, // 32: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	8,  // 33: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	13, // 34: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	13, // 35: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	10, // 36: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	21, // [21:37] is the sub-list for method output_type
-	5,  // [5:21] is the sub-list for method input_type
+	7,  // 20: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	9,  // 21: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	1,  // 22: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	12, // 23: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	12, // 24: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	4,  // 25: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	12, // 26: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	12, // 27: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	12, // 28: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	12, // 29: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	12, // 30: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	12, // 31: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	15, // 32: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	15, // 33: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	8,  // 34: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	13, // 35: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	13, // 36: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	15, // 37: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	10, // 38: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	22, // [22:39] is the sub-list for method output_type
+	5,  // [5:22] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

@@ -35,6 +35,7 @@ const (
 	Cluster_ListHosts_FullMethodName     = "/gang.v1.Cluster/ListHosts"
 	Cluster_DrainHost_FullMethodName     = "/gang.v1.Cluster/DrainHost"
 	Cluster_UndrainHost_FullMethodName   = "/gang.v1.Cluster/UndrainHost"
+	Cluster_RemoveHost_FullMethodName    = "/gang.v1.Cluster/RemoveHost"
 	Cluster_ListEvents_FullMethodName    = "/gang.v1.Cluster/ListEvents"
 )
 
@@ -53,7 +54,7 @@ type ClusterClient interface {
 	GetJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	// WatchJob sends the job now and after every change.
 	WatchJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Job], error)
-	// ListJobs omits images and addresses.
+	// ListJobs omits images, addresses and environments.
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	// The next six calls return when the operation is complete.
 	CancelJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
@@ -69,6 +70,8 @@ type ClusterClient interface {
 	// DrainHost returns when the host runs no rank and no coordinator, and holds no needed copy.
 	DrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error)
 	UndrainHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*Host, error)
+	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
+	RemoveHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error)
 }
 
@@ -239,6 +242,16 @@ func (c *clusterClient) UndrainHost(ctx context.Context, in *HostRequest, opts .
 	return out, nil
 }
 
+func (c *clusterClient) RemoveHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_RemoveHost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Cluster_ServiceDesc.Streams[1], Cluster_ListEvents_FullMethodName, cOpts...)
@@ -273,7 +286,7 @@ type ClusterServer interface {
 	GetJob(context.Context, *JobRequest) (*Job, error)
 	// WatchJob sends the job now and after every change.
 	WatchJob(*JobRequest, grpc.ServerStreamingServer[Job]) error
-	// ListJobs omits images and addresses.
+	// ListJobs omits images, addresses and environments.
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	// The next six calls return when the operation is complete.
 	CancelJob(context.Context, *JobRequest) (*Job, error)
@@ -289,6 +302,8 @@ type ClusterServer interface {
 	// DrainHost returns when the host runs no rank and no coordinator, and holds no needed copy.
 	DrainHost(context.Context, *HostRequest) (*Host, error)
 	UndrainHost(context.Context, *HostRequest) (*Host, error)
+	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
+	RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error)
 	ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error
 	mustEmbedUnimplementedClusterServer()
 }
@@ -344,6 +359,9 @@ func (UnimplementedClusterServer) DrainHost(context.Context, *HostRequest) (*Hos
 }
 func (UnimplementedClusterServer) UndrainHost(context.Context, *HostRequest) (*Host, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndrainHost not implemented")
+}
+func (UnimplementedClusterServer) RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveHost not implemented")
 }
 func (UnimplementedClusterServer) ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error {
 	return status.Error(codes.Unimplemented, "method ListEvents not implemented")
@@ -632,6 +650,24 @@ func _Cluster_UndrainHost_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RemoveHost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RemoveHost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RemoveHost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RemoveHost(ctx, req.(*HostRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_ListEvents_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ListEventsRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -705,6 +741,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UndrainHost",
 			Handler:    _Cluster_UndrainHost_Handler,
+		},
+		{
+			MethodName: "RemoveHost",
+			Handler:    _Cluster_RemoveHost_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
