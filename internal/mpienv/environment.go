@@ -1,0 +1,64 @@
+// Package mpienv builds the environment that makes an MPI library use the virtual network and the
+// agent's PMI server. The measurements behind the settings are in journal/mpi-environment.md.
+package mpienv
+
+import (
+	"slices"
+	"strconv"
+)
+
+// Config describes one rank.
+type Config struct {
+	Rank      int
+	RankCount int
+	// PMIDescriptor is the guest's descriptor number of the PMI socket.
+	PMIDescriptor int
+	// CPUCount is the number of CPUs reserved for the rank.
+	CPUCount int
+	// PMILibrary is the guest path of libpmi.so, which Open MPI loads.
+	PMILibrary string
+}
+
+var mpichSettings = []string{
+	// Ranks share no memory, wherever they run.
+	"MPIR_CVAR_NOLOCAL=1",
+	"UCX_TLS=tcp,self",
+	"UCX_NET_DEVICES=eth0",
+	// A rank may be frozen for any length of time.
+	"UCX_TCP_KEEPIDLE=inf",
+	"UCX_KEEPALIVE_INTERVAL=inf",
+	// Memory events patch the code pages of libc, and only RDMA transports need them.
+	"UCX_MEM_EVENTS=no",
+	"FI_PROVIDER=tcp",
+	"FI_TCP_IFACE=eth0",
+}
+
+var openMPISettings = []string{
+	// Open MPI 4 speaks PMI-1 through its flux component.
+	"FLUX_JOB_ID=1",
+	"OMPI_MCA_pml=ob1",
+	"OMPI_MCA_btl=tcp,self",
+	"OMPI_MCA_btl_tcp_if_include=eth0",
+}
+
+// hwlocSettings keep hwloc from probing X11 displays and accelerators in every rank.
+var hwlocSettings = []string{
+	"HWLOC_COMPONENTS=-gl,-opencl",
+	"HWLOC_PLUGINS_PATH=/nonexistent",
+}
+
+// BuildEnvironment returns the NAME=VALUE pairs that MPICH 4, MPICH 5 and Open MPI 4 need. It does
+// not depend on placement, so it stays valid when the rank moves.
+func BuildEnvironment(config Config) []string {
+	rankSettings := []string{
+		"PMI_FD=" + strconv.Itoa(config.PMIDescriptor),
+		"PMI_RANK=" + strconv.Itoa(config.Rank),
+		"PMI_SIZE=" + strconv.Itoa(config.RankCount),
+		"MPI_LOCALNRANKS=1",
+		"MPI_LOCALRANKID=0",
+		"FLUX_PMI_LIBRARY_PATH=" + config.PMILibrary,
+		// The host's CPU count and the rank's affinity can both differ from the reservation.
+		"OMP_NUM_THREADS=" + strconv.Itoa(max(config.CPUCount, 1)),
+	}
+	return slices.Concat(rankSettings, mpichSettings, openMPISettings, hwlocSettings)
+}
