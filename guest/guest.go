@@ -1,0 +1,80 @@
+// Package guest embeds the libraries that run inside a VM, and reads what they publish.
+//
+// libgang.so is preloaded into every guest process. It publishes the time spent inside MPI in a
+// timing page, and turns idle polling into blocking. libpmi.so is a PMI-1 client for Open MPI.
+// The sources are in src/. The libraries in lib/ are committed so that the Go build needs no C
+// compiler; "go generate" rebuilds them.
+package guest
+
+import (
+	"embed"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+)
+
+//go:generate make -C src
+
+// Paths inside a VM.
+const (
+	// LibraryDirectory is where the directory written by Install is mounted, read-only.
+	LibraryDirectory = "/.gang/lib"
+	// TimingPath is where the rank's timing page is mounted, writable.
+	TimingPath = "/.gang/timing"
+	// PMILibraryPath is the PMI-1 client library that Open MPI loads.
+	PMILibraryPath = LibraryDirectory + "/" + pmiLibraryName
+)
+
+const (
+	// PreloadLibraryName is the name of the preloaded library in the directory written by Install.
+	PreloadLibraryName = "libgang.so"
+	// TimingPathVariable is the environment variable that names the timing page.
+	TimingPathVariable = "GANG_TIMING_PAGE"
+
+	pmiLibraryName = "libpmi.so"
+)
+
+//go:embed lib/*.so
+var libraries embed.FS
+
+// Install writes the libraries into directory, which it creates if necessary. It replaces each
+// file atomically, so processes that have an older file mapped are not affected.
+func Install(directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return fmt.Errorf("install guest libraries: %w", err)
+	}
+	if err := os.Chmod(directory, 0o755); err != nil {
+		return fmt.Errorf("install guest libraries: %w", err)
+	}
+	for _, name := range []string{PreloadLibraryName, pmiLibraryName} {
+		if err := installLibrary(directory, name); err != nil {
+			return fmt.Errorf("install guest library %s in %s: %w", name, directory, err)
+		}
+	}
+	return nil
+}
+
+func installLibrary(directory, name string) error {
+	contents, err := libraries.ReadFile(path.Join("lib", name))
+	if err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(directory, name+".new")
+	if err := os.WriteFile(temporaryPath, contents, 0o644); err != nil {
+		return err
+	}
+	// Guests run as other users, so the mode must not depend on the umask.
+	if err := os.Chmod(temporaryPath, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, filepath.Join(directory, name))
+}
+
+// BuildEnvironment returns the NAME=VALUE entries that activate the library in a VM.
+func BuildEnvironment() []string {
+	return []string{
+		"LD_PRELOAD=" + path.Join(LibraryDirectory, PreloadLibraryName),
+		TimingPathVariable + "=" + TimingPath,
+	}
+}

@@ -1,0 +1,138 @@
+package guest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/proctree"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+const (
+	threadListLifetime = time.Second
+	// maxSampledThreads bounds the descriptors and the time that one rank can cost the agent.
+	maxSampledThreads = 128
+)
+
+// findGuestProcess returns the host PID of the process, at or below mainPID, whose PID in its own
+// namespace is guestPID. It returns mainPID if there is none.
+func findGuestProcess(mainPID int, guestPID uint64) int {
+	suffix := "\t" + strconv.FormatUint(guestPID, 10) + "\n"
+	for _, pid := range proctree.ListTree(mainPID) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // The process may have exited.
+		for line := range strings.Lines(string(status)) {
+			if strings.HasPrefix(line, "NSpid:") && strings.HasSuffix(line, suffix) {
+				return pid
+			}
+		}
+	}
+	return mainPID
+}
+
+// schedulerTime is the first two fields of /proc/PID/task/TID/schedstat, in nanoseconds.
+type schedulerTime struct{ cpu, delay int64 }
+
+type threadReader struct {
+	file     *os.File
+	previous schedulerTime
+}
+
+// processReader reads a process's scheduler and I/O counters. It keeps the files open, because a
+// path lookup in /proc costs more than the read.
+type processReader struct {
+	pid        int
+	threads    map[int]*threadReader
+	listTime   time.Time
+	ioFile     *os.File // nil if the kernel has no I/O accounting
+	startBytes int64
+}
+
+func openProcessReader(pid int) *processReader {
+	reader := &processReader{pid: pid, threads: map[int]*threadReader{}}
+	reader.ioFile, _ = os.Open(fmt.Sprintf("/proc/%d/io", pid))
+	reader.startBytes = reader.readFileBytes()
+	return reader
+}
+
+func (r *processReader) close() {
+	for _, thread := range r.threads {
+		_ = thread.file.Close()
+	}
+	_ = r.ioFile.Close()
+}
+
+// addUsage adds to totals what the process has used since the previous call.
+func (r *processReader) addUsage(totals *stragglerpb.RankSample, now time.Time) {
+	var differences []schedulerTime
+	for id, thread := range r.threads {
+		current, ok := readSchedulerTime(thread.file)
+		if !ok {
+			_ = thread.file.Close()
+			delete(r.threads, id)
+			continue
+		}
+		differences = append(differences, schedulerTime{current.cpu - thread.previous.cpu, current.delay - thread.previous.delay})
+		thread.previous = current
+	}
+	selected := selectDelayedThread(differences)
+	totals.CpuNanoseconds += selected.cpu
+	totals.RunDelayNanoseconds += selected.delay
+	totals.FileBytes = max(totals.FileBytes, r.readFileBytes()-r.startBytes)
+	if now.Sub(r.listTime) >= threadListLifetime {
+		r.listTime = now
+		r.openNewThreads()
+	}
+}
+
+// selectDelayedThread returns the most delayed of the threads that were runnable for at least half
+// as long as the busiest. One late OpenMP thread delays its whole team; a helper thread does not.
+func selectDelayedThread(threads []schedulerTime) schedulerTime {
+	var busiest int64
+	for _, thread := range threads {
+		busiest = max(busiest, thread.cpu+thread.delay)
+	}
+	var selected schedulerTime
+	for _, thread := range threads {
+		if 2*(thread.cpu+thread.delay) >= busiest && thread.delay >= selected.delay {
+			selected = thread
+		}
+	}
+	return selected
+}
+
+func (r *processReader) openNewThreads() {
+	for _, id := range proctree.ListThreads(r.pid) {
+		if r.threads[id] != nil || len(r.threads) >= maxSampledThreads {
+			continue
+		}
+		file, err := os.Open(fmt.Sprintf("/proc/%d/task/%d/schedstat", r.pid, id))
+		if err != nil {
+			continue // The thread has exited.
+		}
+		start, _ := readSchedulerTime(file) // After a failure, addUsage drops the thread.
+		r.threads[id] = &threadReader{file: file, previous: start}
+	}
+}
+
+func (r *processReader) readFileBytes() int64 {
+	var readBytes, writtenBytes int64
+	scanFile(r.ioFile, "rchar: %d\nwchar: %d", &readBytes, &writtenBytes)
+	return readBytes + writtenBytes
+}
+
+func readSchedulerTime(file *os.File) (result schedulerTime, ok bool) {
+	ok = scanFile(file, "%d %d", &result.cpu, &result.delay)
+	return result, ok
+}
+
+// scanFile parses two numbers at the start of a /proc file, and reports whether it found both.
+func scanFile(file *os.File, format string, first, second *int64) bool {
+	var buffer [256]byte
+	size, _ := file.ReadAt(buffer[:], 0) // A short read is normal, and a failed one has size 0.
+	_, err := fmt.Fscanf(bytes.NewReader(buffer[:size]), format, first, second)
+	return err == nil
+}

@@ -1,0 +1,18 @@
+# Builds the guest libraries. The same compiler and C library give the same bytes.
+OUTPUT_DIRECTORY ?= ../lib
+
+override CFLAGS += -std=gnu11 -D_GNU_SOURCE -U_FORTIFY_SOURCE -O2 -Wall -Wextra -Werror \
+	-fPIC -fvisibility=hidden -ftls-model=initial-exec -fno-ident -fcf-protection=none
+override LDFLAGS += -shared -s -Wl,--build-id=none,-z,defs,-z,now,-z,noexecstack,-z,noseparate-code
+
+PRELOAD_SOURCES := calls.c finalize.c polling.c symbols.c trampolines_amd64.S
+
+all: $(OUTPUT_DIRECTORY)/libgang.so $(OUTPUT_DIRECTORY)/libpmi.so
+
+$(OUTPUT_DIRECTORY)/libgang.so: $(PRELOAD_SOURCES) library.h call_kinds.h Makefile
+	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $(PRELOAD_SOURCES)
+
+$(OUTPUT_DIRECTORY)/libpmi.so: pmi.c Makefile
+	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ pmi.c
+
+.PHONY: all

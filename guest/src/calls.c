@@ -1,0 +1,114 @@
+// Times MPI calls and publishes the totals in the timing page.
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "library.h"
+
+// One for each intercepted symbol, defined in trampolines_amd64.S.
+struct mpi_function {
+  void *_Atomic address;
+  long kind;
+  char name[];
+};
+
+// The caller's stack, from the return address upwards.
+struct caller_frame {
+  uintptr_t return_address;
+  long arguments[6];
+};
+
+// Every intercepted function takes at most 12 integers or pointers. Passing more is harmless.
+typedef int mpi_entry_point(long, long, long, long, long, long, long, long, long, long, long, long);
+
+static struct timing_page private_page = {.spin_nanoseconds = 2000000};
+volatile struct timing_page *timing_page = &private_page;
+__thread struct thread_state this_thread;
+_Atomic unsigned mpi_thread_count;
+
+// The timed thread's totals. They are kept here because the page can be replaced.
+static struct {
+  uint64_t pid, call_count, last_exit_ticks;
+  stopwatch inside_mpi;
+} totals;
+
+static void map_timing_page(void) {
+  const char *path = getenv("GANG_TIMING_PAGE");
+  if (!path || timing_page != &private_page) return;
+  int descriptor = open(path, O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) return;
+  void *page = mmap(NULL, sizeof private_page, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  close(descriptor);
+  if (page != MAP_FAILED) timing_page = page;
+}
+
+static void start_timing(void) {
+  totals.pid = getpid();
+  totals.last_exit_ticks = read_ticks();
+  this_thread.is_timed = true;
+}
+
+static void stop_timing(void) {
+  this_thread.is_timed = false;
+  timing_page->pid = 0;
+}
+
+// The stack depth tells apart call sites that reach MPI through the same Fortran binding.
+static unsigned hash_call_site(const struct caller_frame *frame) {
+  return (frame->return_address ^ (uintptr_t)frame << 16) * 0x9e3779b97f4a7c15 >> (64 - CALL_SITE_BITS);
+}
+
+static void record_entry(long kind, const struct caller_frame *frame) {
+  uint64_t now = read_ticks();
+  timing_page->inside_mpi = totals.inside_mpi = start_stopwatch(totals.inside_mpi, now);
+  if (kind != CALL_TESTING) {
+    unsigned site = hash_call_site(frame);
+    timing_page->sites[site].call_count++;
+    timing_page->sites[site].preceding_ticks += now - totals.last_exit_ticks;
+    totals.call_count++;
+  }
+}
+
+static void record_exit(void) {
+  totals.last_exit_ticks = read_ticks();
+  timing_page->inside_mpi = totals.inside_mpi = stop_stopwatch(totals.inside_mpi, totals.last_exit_ticks);
+  timing_page->call_count = totals.call_count;
+  timing_page->pid = totals.pid;
+}
+
+static void enter_mpi(long kind, const struct caller_frame *frame) {
+  if (!this_thread.has_called_mpi) {
+    this_thread.has_called_mpi = true;
+    mpi_thread_count++;
+  }
+  if (kind == CALL_INITIALIZE) map_timing_page();
+  if (kind == CALL_FINALIZE) stop_timing();
+  // A loop of tests is one wait, so its count of empty polls continues.
+  if (kind != CALL_TESTING) this_thread.empty_poll_count = 0;
+  this_thread.may_block = kind != CALL_TESTING && kind != CALL_STARTING;
+  this_thread.is_inside_mpi = true;
+  if (this_thread.is_timed) record_entry(kind, frame);
+}
+
+static void leave_mpi(long kind) {
+  this_thread.is_inside_mpi = false;
+  if (this_thread.is_timed) {
+    record_exit();
+  } else if (kind == CALL_INITIALIZE) {
+    start_timing();
+  }
+}
+
+// Called by every trampoline, with the caller's six register arguments.
+int intercept_call(long a, long b, long c, long d, long e, long f, struct mpi_function *function,
+                   const struct caller_frame *frame) {
+  mpi_entry_point *call = resolve_symbol(&function->address, function->name);
+  // MPI calls itself, for example in MPI-IO and through profiling tools.
+  bool is_outermost = !this_thread.is_inside_mpi;
+  if (is_outermost) enter_mpi(function->kind, frame);
+  const long *rest = frame->arguments;
+  int result = call(a, b, c, d, e, f, rest[0], rest[1], rest[2], rest[3], rest[4], rest[5]);
+  if (is_outermost) leave_mpi(function->kind);
+  return result;
+}

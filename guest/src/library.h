@@ -1,0 +1,73 @@
+// libgang.so is preloaded into every process of a VM. It needs no MPI header and passes arguments
+// on unchanged, so one binary serves every MPI implementation. A process that never initializes
+// MPI only passes through the wrappers of poll, epoll_wait, sched_yield and read.
+//
+// Invariants:
+//   - Only the thread that initialized MPI writes to the timing page.
+//   - The page can be replaced by a new one between any two instructions, when the VM is restored.
+//     So no decision depends on the page's counters.
+//   - Every block has a timeout, so a missed wake-up costs time but never progress.
+#pragma once
+
+#include <stdbool.h>
+#include <stdint.h>
+#include <x86intrin.h>
+
+#include "call_kinds.h"
+
+#define EXPORT __attribute__((visibility("default")))
+
+// A stopwatch is one word, so that a reader needs no lock. While it is stopped, bit 0 is clear and
+// the word is its total in ticks. While it runs, bit 0 is set and the total is the word plus the
+// current ticks.
+typedef uint64_t stopwatch;
+
+enum { CALL_SITE_BITS = 6 };
+
+// Mirrored by pageLayout in ../timing_page.go.
+struct timing_page {
+  uint64_t spin_nanoseconds;  // Written by the agent. Zero means that the CPUs are shared.
+  uint64_t pid;               // Zero unless the counters below are valid.
+  stopwatch inside_mpi;
+  stopwatch blocked;
+  uint64_t call_count;
+  struct {
+    uint64_t call_count;
+    uint64_t preceding_ticks;  // Time outside MPI just before those calls.
+  } sites[1 << CALL_SITE_BITS];
+};
+
+struct thread_state {
+  bool is_inside_mpi;
+  bool is_timed;
+  bool has_called_mpi;
+  bool may_block;  // The current call may wait for another rank.
+  unsigned empty_poll_count;
+  uint64_t idle_start_nanoseconds;
+};
+
+extern __thread struct thread_state this_thread;
+// Never null. It points to private memory until the agent's page is mapped.
+extern volatile struct timing_page *timing_page;
+// The number of threads that have ever called MPI.
+extern _Atomic unsigned mpi_thread_count;
+
+static inline uint64_t read_ticks(void) { return __rdtsc() & ~1ull; }
+static inline stopwatch start_stopwatch(stopwatch stopped, uint64_t now) { return stopped - now + 1; }
+static inline stopwatch stop_stopwatch(stopwatch running, uint64_t now) { return running + now - 1; }
+
+// Returns the definition of name that this library hides. Aborts if there is none.
+void *find_hidden_symbol(const char *name);
+
+// Like find_hidden_symbol, but looks name up only once. Racing threads store the same value.
+static inline void *resolve_symbol(void *_Atomic *cache, const char *name) {
+  void *address = *cache;
+  return address ? address : (*cache = find_hidden_symbol(name));
+}
+
+// Evaluates to the hidden definition of function.
+#define NEXT(function)                                         \
+  ({                                                           \
+    static void *_Atomic cache;                                \
+    (__typeof__(function) *)resolve_symbol(&cache, #function); \
+  })

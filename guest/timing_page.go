@@ -1,0 +1,177 @@
+package guest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+const (
+	pageBytes     = 4096
+	callSiteCount = 64
+	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. Waking from a
+	// block adds about 50 µs, which is at most 2.5% of a wait this long.
+	dedicatedSpin = 2 * time.Millisecond
+	// siteWeightDecay is applied at every sample, so that start-up code is soon forgotten.
+	siteWeightDecay = 0.98
+)
+
+// pageLayout mirrors struct timing_page in src/library.h.
+type pageLayout struct {
+	SpinNanoseconds uint64
+	GuestPID        uint64
+	InsideMPI       stopwatch
+	Blocked         stopwatch
+	CallCount       uint64
+	Sites           [callSiteCount]struct{ CallCount, PrecedingTicks uint64 }
+}
+
+// stopwatch mirrors the type of that name in src/library.h.
+type stopwatch uint64
+
+// getTicks returns the stopwatch's total at time now, modulo 2^64.
+func (s stopwatch) getTicks(now uint64) uint64 {
+	if s&1 != 0 {
+		return uint64(s) + now
+	}
+	return uint64(s)
+}
+
+// pageReading is the content of a page at one instant.
+type pageReading struct {
+	page  pageLayout
+	ticks uint64
+	time  time.Time
+}
+
+// TimingPage is the agent's side of one rank's timing page. It is safe for concurrent use.
+//
+// The guest can write any bytes to the page or truncate it. So the agent reads the file instead of
+// mapping it, and limits every difference to what can have happened between two samples.
+type TimingPage struct {
+	file          *os.File
+	dedicatedCPUs bool
+
+	mu          sync.Mutex
+	previous    pageReading
+	totals      *stragglerpb.RankSample // nil while the guest publishes nothing
+	process     *processReader          // nil exactly when totals is nil
+	siteWeights [callSiteCount]float64
+}
+
+// CreateTimingPage creates a new page at hostPath, replacing any file there. Every user can write
+// to the file, so its directory must be private.
+func CreateTimingPage(hostPath string, dedicatedCPUs bool) (*TimingPage, error) {
+	if err := os.Remove(hostPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("create timing page: %w", err)
+	}
+	file, err := os.OpenFile(hostPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("create timing page: %w", err)
+	}
+	contents := make([]byte, pageBytes)
+	if dedicatedCPUs {
+		binary.NativeEndian.PutUint64(contents, uint64(dedicatedSpin))
+	}
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Chmod(0o666)); err != nil {
+		return nil, errors.Join(fmt.Errorf("create timing page: %w", err), file.Close(), os.Remove(hostPath))
+	}
+	return &TimingPage{file: file, dedicatedCPUs: dedicatedCPUs}, nil
+}
+
+// Sample returns the rank's counters, with Rank unset. hostPID is the VM's main process; the MPI
+// process may be one of its descendants. The result is never nil.
+func (p *TimingPage) Sample(hostPID int) *stragglerpb.RankSample {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	reading := p.readPage()
+	switch {
+	case reading.page.GuestPID == 0:
+		p.endEpoch()
+	case p.totals == nil || reading.page.GuestPID != p.previous.page.GuestPID:
+		p.startEpoch(hostPID, reading)
+	default:
+		p.addPageDifference(reading)
+		p.process.addUsage(p.totals, reading.time)
+	}
+	p.previous = reading
+	if p.totals == nil {
+		return &stragglerpb.RankSample{DedicatedCpus: p.dedicatedCPUs}
+	}
+	return proto.CloneOf(p.totals)
+}
+
+// Close releases the page's descriptors. The file stays.
+func (p *TimingPage) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.endEpoch()
+	_ = p.file.Close() // The contents are of no further use.
+}
+
+// readPage returns a zero page if the file is unreadable or truncated.
+func (p *TimingPage) readPage() pageReading {
+	var contents [pageBytes]byte
+	_, err := p.file.ReadAt(contents[:], 0)
+	reading := pageReading{ticks: readTicks(), time: time.Now()}
+	if err == nil {
+		_, _ = binary.Decode(contents[:], binary.NativeEndian, &reading.page) // The layout fits in a page.
+	}
+	return reading
+}
+
+func (p *TimingPage) startEpoch(hostPID int, reading pageReading) {
+	p.endEpoch()
+	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, DedicatedCpus: p.dedicatedCPUs}
+	p.process = openProcessReader(findGuestProcess(hostPID, reading.page.GuestPID))
+	p.process.addUsage(p.totals, reading.time)
+	p.siteWeights = [callSiteCount]float64{}
+}
+
+func (p *TimingPage) endEpoch() {
+	if p.process != nil {
+		p.process.close()
+	}
+	p.totals, p.process = nil, nil
+}
+
+func (p *TimingPage) addPageDifference(current pageReading) {
+	previous := &p.previous
+	elapsed := int64(current.time.Sub(previous.time))
+	elapsedTicks := max(int64(current.ticks-previous.ticks), 1)
+	getNanoseconds := func(before, after stopwatch) int64 {
+		ticks := limitDifference(before.getTicks(previous.ticks), after.getTicks(current.ticks), elapsedTicks)
+		return int64(float64(ticks) / float64(elapsedTicks) * float64(elapsed))
+	}
+	inside := getNanoseconds(previous.page.InsideMPI, current.page.InsideMPI)
+	p.totals.ElapsedNanoseconds += elapsed
+	p.totals.MpiNanoseconds += inside
+	p.totals.BlockedNanoseconds += min(inside, getNanoseconds(previous.page.Blocked, current.page.Blocked))
+	p.totals.CallCount += limitDifference(previous.page.CallCount, current.page.CallCount, elapsed)
+
+	heaviest := 0
+	for index, site := range current.page.Sites {
+		// The computation before a call is published at once, and can span many samples.
+		ticks := limitDifference(previous.page.Sites[index].PrecedingTicks, site.PrecedingTicks, 100*elapsedTicks)
+		p.siteWeights[index] = p.siteWeights[index]*siteWeightDecay + float64(ticks)
+		if p.siteWeights[index] > p.siteWeights[heaviest] {
+			heaviest = index
+		}
+	}
+	p.totals.StepCount += limitDifference(previous.page.Sites[heaviest].CallCount, current.page.Sites[heaviest].CallCount, elapsed)
+}
+
+// limitDifference returns after-before, modulo 2^64, limited to the range from 0 to limit.
+func limitDifference(before, after uint64, limit int64) int64 {
+	return max(0, min(int64(after-before), limit))
+}

@@ -1,0 +1,46 @@
+// Package proctree lists the threads and descendants of a running process.
+//
+// Processes start and exit during a listing, so a result is an approximation. A process that has
+// exited has no threads and no children, which is not an error.
+package proctree
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// ListThreads returns the IDs of the threads of process pid.
+func ListThreads(pid int) []int {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	var ids []int
+	for _, entry := range entries {
+		ids = append(ids, ParseIDs(entry.Name())...)
+	}
+	return ids
+}
+
+// ListTree returns pid and its descendants, each parent before its children.
+func ListTree(pid int) []int {
+	tree := []int{pid}
+	for index := 0; index < len(tree); index++ {
+		for _, thread := range ListThreads(tree[index]) {
+			children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", tree[index], thread))
+			tree = append(tree, ParseIDs(string(children))...)
+		}
+	}
+	return tree
+}
+
+// ParseIDs returns the positive numbers among the space-separated fields of text. The kernel lists
+// a process of another PID namespace as 0, which kill(2) would take for the caller's process group.
+func ParseIDs(text string) []int {
+	var ids []int
+	for field := range strings.FieldsSeq(text) {
+		if id, err := strconv.Atoi(field); err == nil && id > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
