@@ -1,0 +1,52 @@
+! A shallow-water ocean model with the communication, memory and file patterns of a large one.
+!
+! For given options and a given rank count, stdout and the files are the same bytes in every run.
+program shallow_water
+  use, intrinsic :: iso_fortran_env, only: real64
+  use mpi_f08
+  use domain, only: decompose_domain
+  use dynamics
+  use options
+  use output
+  use physics
+!$ use omp_lib, only: omp_set_num_threads
+  implicit none
+  integer :: step, thread_level, variable_length
+  real(real64) :: wind
+
+  ! OpenMP's default is a thread for every CPU, in every rank. Threads are used only on request.
+  call get_environment_variable('OMP_NUM_THREADS', length=variable_length)
+!$ if (variable_length == 0) call omp_set_num_threads(1)
+
+  call MPI_Init_thread(MPI_THREAD_FUNNELED, thread_level)
+  call parse_options()
+  call decompose_domain()
+  call initialize_dynamics()
+  call initialize_physics()
+  call open_output()
+  if (writes_timestamps) call write_timestamp(0)
+
+  do step = 1, step_count
+    wind = compute_wind(step)
+    call rewrite_memory(wind + elevation(1, 1))
+    call advance_dynamics(wind)
+    if (is_due(report_interval)) call write_report(step)
+    if (is_due(history_interval)) then
+      call write_history(step)
+      call write_restart()
+    end if
+    if (writes_timestamps) call write_timestamp(step)
+  end do
+
+  call close_output()
+  call MPI_Finalize()
+
+contains
+
+  logical function is_due(interval)
+    integer, intent(in) :: interval
+    is_due = .false.
+    if (interval > 0) is_due = mod(step, interval) == 0 .or. step == step_count
+  end function
+
+end program
