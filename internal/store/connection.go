@@ -1,0 +1,227 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	protocolVersion = 1
+	// A frame is the lengths of its header and payload (32 bits each), a protobuf header and the payload.
+	framePrefixSize = 8
+	maxHeaderSize   = 64 << 10
+	// writeChunkSize is the progress that a write must make within the connection's timeout.
+	writeChunkSize = 256 << 10
+
+	maxIdleConnectionCount = 4 * sharedSlotCount
+	idleConnectionTimeout  = 90 * time.Second
+)
+
+// connection carries frames. One goroutine may receive while others send.
+type connection struct {
+	conn   net.Conn
+	reader *bufio.Reader
+	sendMu sync.Mutex
+	// timeout bounds the time without progress. Zero means no bound.
+	timeout time.Duration
+}
+
+func newConnection(conn net.Conn) *connection {
+	c := &connection{conn: conn}
+	c.reader = bufio.NewReader(c)
+	return c
+}
+
+func (c *connection) getDeadline() time.Time {
+	if c.timeout == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(c.timeout)
+}
+
+// Read implements io.Reader for the connection's own buffered reader.
+func (c *connection) Read(data []byte) (int, error) {
+	if err := c.conn.SetReadDeadline(c.getDeadline()); err != nil {
+		return 0, err
+	}
+	return c.conn.Read(data)
+}
+
+// close skips the TLS closure alert, whose write could block on a paused peer.
+func (c *connection) close() {
+	if wrapper, isWrapper := c.conn.(interface{ NetConn() net.Conn }); isWrapper {
+		wrapper.NetConn().Close()
+	}
+	c.conn.Close()
+}
+
+func (c *connection) send(header proto.Message, payload []byte) error {
+	prefix, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, framePrefixSize), header)
+	if err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint32(prefix, uint32(len(prefix)-framePrefixSize))
+	binary.LittleEndian.PutUint32(prefix[4:], uint32(len(payload)))
+	c.sendMu.Lock()
+	defer c.sendMu.Unlock()
+	for _, chunk := range slices.AppendSeq([][]byte{prefix}, slices.Chunk(payload, writeChunkSize)) {
+		if err := c.conn.SetWriteDeadline(c.getDeadline()); err != nil {
+			return err
+		}
+		if _, err := c.conn.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receiveFrame decodes a frame into header and a prefix of buffer, which it returns.
+func receiveFrame(reader io.Reader, header proto.Message, buffer []byte) (payload []byte, err error) {
+	var prefix [framePrefixSize]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return nil, err
+	}
+	headerSize, payloadSize := binary.LittleEndian.Uint32(prefix[:]), binary.LittleEndian.Uint32(prefix[4:])
+	if headerSize > maxHeaderSize || uint64(payloadSize) > uint64(len(buffer)) {
+		return nil, fmt.Errorf("frame has a header of %d and a payload of %d bytes, expected at most %d and %d: %w",
+			headerSize, payloadSize, maxHeaderSize, len(buffer), ErrInvalid)
+	}
+	data := make([]byte, headerSize)
+	if _, err := io.ReadFull(reader, data); err != nil {
+		return nil, err
+	}
+	if err := proto.Unmarshal(data, header); err != nil {
+		return nil, fmt.Errorf("decode frame header: %w: %w", ErrInvalid, err)
+	}
+	_, err = io.ReadFull(reader, buffer[:payloadSize])
+	return buffer[:payloadSize], err
+}
+
+type idleConnection struct {
+	*connection
+	address string
+	expiry  *time.Timer
+}
+
+// connectionPool reuses connections to other stores. Each carries one exchange at a time.
+type connectionPool struct {
+	dial func(ctx context.Context, address string) (net.Conn, error)
+
+	mu       sync.Mutex
+	idle     []*idleConnection // Oldest first.
+	isClosed bool
+}
+
+func newConnectionPool(dial func(ctx context.Context, address string) (net.Conn, error)) *connectionPool {
+	return &connectionPool{dial: dial}
+}
+
+// runExchange calls exchange with a connection to address that is closed when ctx ends. exchange
+// must be idempotent: it runs again on a new connection if an idle one turns out to be broken.
+// Every error wraps ErrUnavailable.
+func (p *connectionPool) runExchange(ctx context.Context, address string, timeout time.Duration, exchange func(*connection) error) error {
+	var err error
+	c := p.takeIdle(address)
+	if c != nil {
+		err = p.useConnection(ctx, c, address, timeout, exchange)
+	}
+	if c == nil || (err != nil && ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded)) {
+		if c, err = p.openConnection(ctx, address, timeout); err == nil {
+			err = p.useConnection(ctx, c, address, timeout, exchange)
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = ctx.Err()
+	}
+	return fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
+}
+
+func (p *connectionPool) openConnection(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
+	if p.dial == nil {
+		return nil, fmt.Errorf("Config.Dial is nil: %w", ErrInvalid)
+	}
+	if timeout == 0 {
+		timeout = sourceTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := p.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return newConnection(conn), nil
+}
+
+func (p *connectionPool) useConnection(ctx context.Context, c *connection, address string, timeout time.Duration, exchange func(*connection) error) error {
+	c.timeout = timeout
+	stopWatching := context.AfterFunc(ctx, c.close)
+	err := exchange(c)
+	if stopWatching() && err == nil {
+		p.addIdle(address, c)
+	} else {
+		c.close()
+	}
+	return err
+}
+
+func (p *connectionPool) takeIdle(address string) *connection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for index, idle := range slices.Backward(p.idle) {
+		if idle.address == address {
+			return p.removeLocked(index)
+		}
+	}
+	return nil
+}
+
+func (p *connectionPool) addIdle(address string, c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isClosed {
+		c.close()
+		return
+	}
+	if len(p.idle) == maxIdleConnectionCount {
+		p.removeLocked(0).close()
+	}
+	idle := &idleConnection{connection: c, address: address}
+	idle.expiry = time.AfterFunc(idleConnectionTimeout, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if index := slices.Index(p.idle, idle); index >= 0 {
+			p.removeLocked(index).close()
+		}
+	})
+	p.idle = append(p.idle, idle)
+}
+
+func (p *connectionPool) removeLocked(index int) *connection {
+	idle := p.idle[index]
+	idle.expiry.Stop()
+	p.idle = slices.Delete(p.idle, index, index+1)
+	return idle.connection
+}
+
+func (p *connectionPool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isClosed = true
+	for len(p.idle) > 0 {
+		p.removeLocked(0).close()
+	}
+}

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// maxVerificationAttempts bounds how often new damage restarts a Fetch or a Pin.
+	maxVerificationAttempts = 5
+	// scrubPeriod is the time in which successive pins of a lineage verify all of its data.
+	scrubPeriod = time.Hour
+	// minScrubPageCount is the least that one Pin verifies.
+	minScrubPageCount = 256
+)
+
+var errRepeatedDamage = errors.New("the local disk keeps damaging blocks")
+
+// Fetch makes the local copy complete. It reads only missing blocks, from all sources in parallel,
+// and it skips every subtree that the image shares with a complete one.
+func (i *Image) Fetch(ctx context.Context) error {
+	_, err := i.fetch(ctx)
+	return i.wrapError("fetch", err)
+}
+
+// fetch returns the lineage's damage count at a time when the image was complete.
+func (i *Image) fetch(ctx context.Context) (damageCount uint64, err error) {
+	l := i.lineage
+	for range maxVerificationAttempts {
+		if err := i.checkOpen(); err != nil {
+			return 0, err
+		}
+		l.mu.Lock()
+		damageCount, isComplete := l.damageCount, i.root.isComplete
+		l.mu.Unlock()
+		if isComplete {
+			return damageCount, nil
+		}
+		if isComplete, err := i.fetchOnce(ctx, damageCount); err != nil || isComplete {
+			return damageCount, err
+		}
+	}
+	return 0, errRepeatedDamage
+}
+
+func (i *Image) fetchOnce(ctx context.Context, damageCount uint64) (isComplete bool, err error) {
+	l := i.lineage
+	completeTrees := l.beginFetch()
+	defer l.endFetch()
+	// Nodes bypass the cache, because they must be on the disk too.
+	read := blockReader(func(blocks []block, data []byte) error { return i.readBlocks(ctx, blocks, data, keepOrFail) })
+	err = i.processPages(ctx, tree{i.root.top, read.loadNodes}, func(blocks []block) ([]block, error) {
+		for _, complete := range completeTrees {
+			remaining, err := complete.subtract(blocks, isSameBlock)
+			if err != nil {
+				return nil, l.reportUnreadableTree(err)
+			}
+			blocks = remaining
+		}
+		return blocks, nil
+	}, func(ctx context.Context, pages []block) error { return i.verifyPages(ctx, l.removePresent(pages)) })
+	if errors.Is(err, errRepeatedDamage) {
+		return false, nil
+	}
+	return err == nil && l.markComplete(i.root, damageCount), err
+}
+
+// beginFetch suspends sweeps until endFetch, and returns the trees of the complete images.
+func (l *lineage) beginFetch() (completeTrees []tree) {
+	l.gate.RLock()
+	defer l.gate.RUnlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fetchCount++
+	for top, r := range l.roots {
+		if r.isComplete {
+			completeTrees = append(completeTrees, l.getLocalTree(top))
+		}
+	}
+	return completeTrees
+}
+
+func (l *lineage) endFetch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.fetchCount--; l.fetchCount == 0 && l.hasGarbage {
+		l.store.wakeCollector()
+	}
+}
+
+// reportUnreadableTree turns the loss of a complete image's node into a restart of the fetch.
+func (l *lineage) reportUnreadableTree(err error) error {
+	if !errors.Is(err, ErrLost) {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reportDamageLocked(err, nil)
+	return errRepeatedDamage
+}
+
+// verifyPages makes sure that the disk has intact copies of pages.
+func (i *Image) verifyPages(ctx context.Context, pages []block) error {
+	if len(pages) == 0 {
+		return nil
+	}
+	buffer := getBatchBuffer()
+	defer batchBuffers.Put(buffer)
+	return i.readBlocks(ctx, pages, buffer[:len(pages)*pageSize], keepOrFail)
+}
+
+// Pin fetches what is missing, syncs every block of the image and records a durable pin, which lasts
+// until Release raises the job's floor above generation. It returns ErrStale below the floor.
+func (i *Image) Pin(ctx context.Context, generation Generation) error {
+	_, err := i.pin(ctx, generation)
+	return i.wrapError("pin", err)
+}
+
+// pin returns the ID of the store that holds the pin.
+func (i *Image) pin(ctx context.Context, generation Generation) (storeID string, err error) {
+	l := i.lineage
+	if _, err := l.store.checkIdentity(); err != nil {
+		return "", err
+	}
+	if err := l.job.checkGeneration(generation); err != nil {
+		return "", err
+	}
+	own, err := i.reopen()
+	if err != nil {
+		return "", err
+	}
+	defer own.Close()
+	// Collection that has fallen behind slows pins down, so that disk use stays bounded.
+	l.collect()
+	if _, err := own.fetch(ctx); err != nil {
+		return "", err
+	}
+	if err := own.scrub(ctx); err != nil {
+		return "", err
+	}
+	if err := own.addPin(ctx, generation); err != nil {
+		return "", err
+	}
+	if err := l.job.saveRecord(); err != nil {
+		return "", err
+	}
+	if storeID, err = l.store.checkIdentity(); err != nil {
+		return "", err
+	}
+	return storeID, l.job.checkOpen() // Another operation may have noticed a wipe.
+}
+
+// addPin pins the image in memory, once it is complete and synced with no damage found in between.
+func (i *Image) addPin(ctx context.Context, generation Generation) error {
+	for range maxVerificationAttempts {
+		damageCount, err := i.fetch(ctx)
+		if err != nil {
+			return err
+		}
+		if err := i.lineage.syncSegments(); err != nil {
+			return err
+		}
+		if isPinned, err := i.lineage.pinRoot(i.root, generation, damageCount); err != nil || isPinned {
+			return err
+		}
+	}
+	return errRepeatedDamage
+}
+
+func (l *lineage) pinRoot(r *root, generation Generation, damageCount uint64) (isPinned bool, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.job.checkGenerationLocked(generation); err != nil || l.damageCount != damageCount {
+		return false, err
+	}
+	if !r.isPinned || r.generation.isBelow(generation) {
+		r.isPinned, r.generation = true, generation
+		l.job.version++
+	}
+	return true, nil
+}
+
+// scrub verifies the next part of the image, in rotation. Without it, damage to a block that every
+// image inherits would show only at a restart. Any damage makes the following fetch verify everything.
+func (i *Image) scrub(ctx context.Context) error {
+	firstIndex, endIndex := i.lineage.advanceScrub(i.root.top.dataPageCount)
+	cached := i.getTree(ctx)
+	firstPage, firstErr := cached.findDataPage(firstIndex)
+	endPage, endErr := cached.findDataPage(endIndex)
+	if err := errors.Join(firstErr, endErr); err != nil {
+		return fmt.Errorf("scrub: %w", err)
+	}
+	return i.processPages(ctx, tree{i.root.top, i.newReader(ctx).loadNodes}, selectRange(pageRange{firstPage, endPage}), i.verifyPages)
+}
+
+// advanceScrub returns the indexes of the data pages to verify, among dataPageCount.
+func (l *lineage) advanceScrub(dataPageCount uint64) (firstIndex, endIndex uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fraction := min(1, float64(time.Since(l.scrubTime))/float64(scrubPeriod))
+	if l.scrubPageIndex < dataPageCount {
+		firstIndex = l.scrubPageIndex
+	}
+	l.scrubPageIndex = firstIndex + max(minScrubPageCount, uint64(fraction*float64(dataPageCount)))
+	l.scrubTime = time.Now()
+	return firstIndex, l.scrubPageIndex
+}

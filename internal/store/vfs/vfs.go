@@ -1,0 +1,48 @@
+// Package vfs is the file system interface of package store. Tests replace it to simulate power
+// loss and disk faults.
+package vfs
+
+import "io"
+
+// FS is a file system. Changes to a directory's entries are durable after SyncDirectory.
+type FS interface {
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	// Create opens a file for reading and writing, and creates it if it does not exist.
+	Create(path string) (File, error)
+	// MakeDirectory creates a directory whose parent exists. An existing directory is not an error.
+	MakeDirectory(path string) error
+	// ListDirectory returns the sorted names of a directory's entries.
+	ListDirectory(path string) ([]string, error)
+	SyncDirectory(path string) error
+	Rename(oldPath, newPath string) error
+	// RemoveAll removes path and everything below it. A missing path is not an error.
+	RemoveAll(path string) error
+	Stat(path string) (FileInfo, error)
+	// GetFreeBytes returns the available space of the file system that holds path.
+	GetFreeBytes(path string) (uint64, error)
+}
+
+// FileInfo describes a sparse file.
+type FileInfo struct {
+	Size           int64
+	AllocatedBytes int64
+}
+
+// File is an open sparse file. Changes to its contents are durable after Sync.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	// StartWriteback starts writing a range to the disk. It implies no durability.
+	StartWriteback(offset, length int64) error
+	// WaitForWriteback waits until a range is no longer dirty. It implies no durability.
+	WaitForWriteback(offset, length int64) error
+	// DropCache evicts the file's clean pages from the page cache.
+	DropCache() error
+	// PunchHole frees a range, which then reads as zeros.
+	PunchHole(offset, length int64) error
+	// FindData returns the first allocated range at or after offset, or io.EOF.
+	FindData(offset int64) (start, end int64, err error)
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/store/vfs"
+)
+
+const (
+	// maxDirtyBytes bounds the data that the store has written and the disk has not. Up to this
+	// much, such as the last round of a migration, is written without waiting for the disk.
+	maxDirtyBytes = 128 << 20
+	// minWritebackBytes exempts small batches, which the next sync writes more efficiently.
+	minWritebackBytes = 256 << 10
+)
+
+// dirtyRange is a range of a segment file that encloses dirtyBytes of written data.
+type dirtyRange struct {
+	fs          vfs.FS
+	path        string
+	offset, end int64
+	dirtyBytes  int64
+}
+
+// apply ignores errors, because the segment's monitor receives writeback errors too.
+func (r dirtyRange) apply(operation func(file vfs.File, offset, length int64) error) {
+	if file, err := r.fs.Open(r.path); err == nil {
+		_ = operation(file, r.offset, r.end-r.offset)
+		file.Close()
+	}
+}
+
+// writebackQueue keeps the disk busy from the first batch on, and bounds the dirty page cache.
+type writebackQueue struct {
+	mu         sync.Mutex
+	ranges     []dirtyRange
+	dirtyBytes int64
+}
+
+// add starts the writeback of runs, and waits for the oldest ranges that exceed maxDirtyBytes.
+func (q *writebackQueue) add(l *lineage, runs []pageRun) {
+	bySegment := map[uint64]dirtyRange{}
+	for _, run := range runs {
+		r, exists := bySegment[run.segmentID]
+		if !exists {
+			r = dirtyRange{fs: l.store.fs, path: l.getSegmentPath(run.segmentID), offset: run.getOffset()}
+		}
+		r.offset, r.end = min(r.offset, run.getOffset()), max(r.end, run.getOffset()+run.getLength())
+		r.dirtyBytes += run.getLength()
+		bySegment[run.segmentID] = r
+	}
+	for _, r := range bySegment {
+		if r.dirtyBytes >= minWritebackBytes {
+			r.apply(vfs.File.StartWriteback)
+		}
+		for _, oldest := range q.push(r) {
+			oldest.apply(vfs.File.WaitForWriteback)
+		}
+	}
+}
+
+func (q *writebackQueue) push(r dirtyRange) (excess []dirtyRange) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.ranges = append(q.ranges, r)
+	q.dirtyBytes += r.dirtyBytes
+	for q.dirtyBytes > maxDirtyBytes {
+		excess = append(excess, q.ranges[0])
+		q.dirtyBytes -= q.ranges[0].dirtyBytes
+		q.ranges = q.ranges[1:]
+	}
+	return excess
+}
