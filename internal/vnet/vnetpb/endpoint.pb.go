@@ -221,6 +221,7 @@ type Listener struct {
 	Options []*Option `protobuf:"bytes,3,rep,name=options,proto3" json:"options,omitempty"`
 	// The IDs of the streams that the guest has not accepted, oldest first.
 	Backlog       []uint64 `protobuf:"varint,4,rep,packed,name=backlog,proto3" json:"backlog,omitempty"`
+	IsShutDown    bool     `protobuf:"varint,5,opt,name=is_shut_down,json=isShutDown,proto3" json:"is_shut_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +282,13 @@ func (x *Listener) GetBacklog() []uint64 {
 		return x.Backlog
 	}
 	return nil
+}
+
+func (x *Listener) GetIsShutDown() bool {
+	if x != nil {
+		return x.IsShutDown
+	}
+	return false
 }
 
 // StreamEnd identifies one end of a stream within a job.
@@ -666,12 +674,14 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"\x06Option\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\x05R\x05level\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x05R\x04name\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x9e\x01\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xc0\x01\n" +
 	"\bListener\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12/\n" +
 	"\aaddress\x18\x02 \x01(\v2\x15.gang.vnet.v1.AddressR\aaddress\x12.\n" +
 	"\aoptions\x18\x03 \x03(\v2\x14.gang.vnet.v1.OptionR\aoptions\x12\x18\n" +
-	"\abacklog\x18\x04 \x03(\x04R\abacklog\"K\n" +
+	"\abacklog\x18\x04 \x03(\x04R\abacklog\x12 \n" +
+	"\fis_shut_down\x18\x05 \x01(\bR\n" +
+	"isShutDown\"K\n" +
 	"\tStreamEnd\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
 	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xb6\x03\n" +

@@ -1,0 +1,33 @@
+// Package vnet gives the ranks of a job TCP/IP addresses that survive checkpoints and moves.
+//
+// Seccomp sends a guest's socket set-up calls to its Endpoint, which injects a connected kernel
+// socket: an AF_UNIX socket pair within a host, a TCP connection between hosts. The agent is not on
+// the data path, and keeps no descriptor of a socket that a guest holds.
+//
+// At a cut, each end of a stream saves its inbound bytes: its receive queue, followed by the part
+// of the peer's send queue that has not arrived. Nothing is consumed, so an aborted cut needs no
+// undo. A restart or move makes new connections and writes those bytes into them first.
+//
+// Invariants:
+//   - When connect returns, the stream is in the backlog of the peer's listener. No stream is in
+//     set-up once all ranks are frozen.
+//   - A failure of the real network never makes a set-up call fail. The call waits, or the job is
+//     poisoned.
+//   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used
+//     in the host's network namespace.
+//   - Every request between hosts is authenticated with the job's secret and its incarnation.
+//
+// Lock order: Endpoint.mu, then monitor.mu. Host.mu and Job.mu are leaves. At most one Endpoint.mu
+// is held, and never while waiting for a guest or another host.
+package vnet
+
+import "errors"
+
+var (
+	// ErrTransient reports a state that cannot be captured now. Retry the cut later.
+	ErrTransient = errors.New("network state cannot be captured at this time")
+	// ErrUnsupported reports a socket that can never be captured.
+	ErrUnsupported = errors.New("unsupported socket")
+	// ErrPoisoned reports that a stream failed. The incarnation must restart.
+	ErrPoisoned = errors.New("a stream between ranks failed")
+)

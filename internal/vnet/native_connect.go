@@ -1,0 +1,115 @@
+package vnet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+)
+
+// privateDirectories are the guest's own file systems. Only sockets there can be connected to.
+var privateDirectories = []string{"/tmp", "/dev/shm"}
+
+// connectNatively performs connect on a socket outside the virtual network. The agent does so on
+// its own duplicate, because the guest could swap an injected socket in before the kernel continues.
+func (e *Endpoint) connectNatively(call socketCall, family int) error {
+	address, err := call.readSockaddr()
+	if err != nil {
+		return err
+	}
+	switch family {
+	case unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK: // Datagram sockets, which do not block.
+		return connectRaw(call.descriptor, address)
+	case unix.AF_UNIX:
+		return e.connectUnix(call, address)
+	default:
+		return unix.EAFNOSUPPORT
+	}
+}
+
+func (e *Endpoint) connectUnix(call socketCall, address []byte) error {
+	// A connected stream may be one that the agent passed in, such as the PMI socket.
+	if _, err := unix.Getpeername(call.descriptor); err == nil && getIntOption(call.descriptor, unix.SO_TYPE) != unix.SOCK_DGRAM {
+		return unix.EISCONN
+	}
+	name, _, _ := bytes.Cut(address[2:], []byte{0})
+	if binary.NativeEndian.Uint16(address) == unix.AF_UNIX && len(name) > 0 {
+		target, err := call.openSocketPath(string(name))
+		if err != nil {
+			return err
+		}
+		defer closeDescriptors(target)
+		address = fmt.Appendf(address[:2], "/proc/self/fd/%d", target)
+	}
+	if isNonblocking(call.descriptor) {
+		return connectRaw(call.descriptor, address)
+	}
+	for {
+		_ = unix.SetNonblock(call.descriptor, true)
+		err := connectRaw(call.descriptor, address)
+		_ = unix.SetNonblock(call.descriptor, false)
+		if !errors.Is(err, unix.EAGAIN) {
+			return err
+		}
+		if err := e.waitInterruptibly(call.notification, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// openSocketPath resolves a guest's path to an O_PATH descriptor.
+func (n *notification) openSocketPath(name string) (int, error) {
+	if !path.IsAbs(name) {
+		directory, err := os.Readlink(n.getProcPath("cwd"))
+		if err != nil {
+			return -1, unix.ENOENT
+		}
+		name = directory + "/" + name
+	}
+	root, err := unix.Open(n.getProcPath("root"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, unix.ENOENT
+	}
+	defer closeDescriptors(root)
+	target, device, err := openCachedPath(root, name)
+	if err != nil {
+		return -1, err
+	}
+	for _, directory := range privateDirectories {
+		if descriptor, privateDevice, err := openCachedPath(root, directory); err == nil {
+			if closeDescriptors(descriptor); device == privateDevice {
+				return target, nil
+			}
+		}
+	}
+	closeDescriptors(target)
+	return -1, unix.EACCES
+}
+
+// openCachedPath never sends a request to a FUSE server, which would be this process. Every entry
+// of a tmpfs is cached.
+func openCachedPath(root int, name string) (descriptor int, device uint64, err error) {
+	const resolveCached, attemptCount = 0x20, 8
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | resolveCached}
+	for range attemptCount { // A concurrent rename or mount also causes EAGAIN.
+		if descriptor, err = unix.Openat2(root, name, &how); !errors.Is(err, unix.EAGAIN) {
+			break
+		}
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		err = unix.ENOENT
+	}
+	if err != nil {
+		return -1, 0, err
+	}
+	var status unix.Statx_t
+	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		closeDescriptors(descriptor)
+		return -1, 0, err
+	}
+	return descriptor, unix.Mkdev(status.Dev_major, status.Dev_minor), nil
+}

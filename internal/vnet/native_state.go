@@ -1,0 +1,93 @@
+package vnet
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
+)
+
+// captureNativeSocket returns nil for a socket that is not IP, such as the PMI socket.
+func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
+	descriptor, err := file.fetch()
+	if err != nil {
+		return nil, err
+	}
+	defer closeDescriptors(descriptor)
+	family, protocol := getIntOption(descriptor, unix.SO_DOMAIN), getIntOption(descriptor, unix.SO_PROTOCOL)
+	socketType := getIntOption(descriptor, unix.SO_TYPE)
+	isUDP := socketType == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP
+	switch {
+	case family != unix.AF_INET && family != unix.AF_INET6:
+		return nil, nil
+	case !isUDP && (socketType != unix.SOCK_STREAM || protocol != unix.IPPROTO_TCP):
+		return nil, fmt.Errorf("descriptor %d has socket type %d and IP protocol %d, expected TCP or UDP: %w", file.Descriptor, socketType, protocol, ErrUnsupported)
+	case isUDP && pollDescriptor(descriptor, unix.POLLIN, 0) != 0:
+		return nil, fmt.Errorf("descriptor %d is a UDP socket with an unread datagram or error: %w", file.Descriptor, ErrTransient)
+	}
+	saved := &vnetpb.NativeSocket{FileId: file.ID, Family: int32(family), Type: int32(socketType), Options: readOptions(descriptor).encode()}
+	if local := getLocalAddress(descriptor); local.Port() != 0 {
+		saved.LocalAddress = encodeAddress(local)
+	}
+	if peer, err := unix.Getpeername(descriptor); err == nil {
+		if !isUDP {
+			return nil, fmt.Errorf("descriptor %d is a TCP connection outside the virtual network: %w", file.Descriptor, ErrUnsupported)
+		}
+		saved.PeerAddress = encodeAddress(convertFromSockaddr(peer))
+	}
+	return saved, nil
+}
+
+// restoreNativeSocket recreates a socket in the network namespace of the process guestPID.
+func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, error) {
+	if guestPID == 0 {
+		return nil, errors.New("SetGuestPID was not called")
+	}
+	descriptor, err := createSocketInNamespace(guestPID, int(saved.Family), int(saved.Type))
+	if err != nil {
+		return nil, err
+	}
+	fileID, err := getFileID(descriptor)
+	if err == nil {
+		err = decodeOptions(saved.Options).applyToNativeSocket(descriptor)
+	}
+	if err == nil && saved.LocalAddress != nil {
+		err = unix.Bind(descriptor, convertToSockaddr(decodeAddress(saved.LocalAddress)))
+	}
+	if err == nil && saved.PeerAddress != nil {
+		err = unix.Connect(descriptor, convertToSockaddr(decodeAddress(saved.PeerAddress)))
+	}
+	if err != nil {
+		closeDescriptors(descriptor)
+		return nil, err
+	}
+	return &socket{descriptor: descriptor, fileID: fileID}, nil
+}
+
+func createSocketInNamespace(pid, family, socketType int) (descriptor int, err error) {
+	namespaces := make([]int, 2)
+	for i, path := range []string{"/proc/thread-self/ns/net", fmt.Sprintf("/proc/%d/ns/net", pid)} {
+		if namespaces[i], err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
+			return -1, fmt.Errorf("open %s: %w", path, err)
+		}
+		defer closeDescriptors(namespaces[i])
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		if err = unix.Setns(namespaces[1], unix.CLONE_NEWNET); err == nil {
+			descriptor, err = unix.Socket(family, socketType|unix.SOCK_CLOEXEC, 0)
+		}
+		if unix.Setns(namespaces[0], unix.CLONE_NEWNET) == nil { // Otherwise the thread must end.
+			runtime.UnlockOSThread()
+		}
+	}()
+	if <-done; err != nil {
+		return -1, fmt.Errorf("create a socket in the network namespace of process %d: %w", pid, err)
+	}
+	return descriptor, nil
+}

@@ -1,0 +1,131 @@
+package vnet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
+)
+
+const (
+	// The probe interval grows with the number of hosts, to bound the agent's CPU time.
+	minProbeInterval     = 250 * time.Millisecond
+	maxProbeInterval     = time.Second
+	probeIntervalPerHost = 15 * time.Millisecond
+	probeTimeout         = time.Second
+	checkTimeout         = 3 * time.Second
+)
+
+// ListUnreachableHosts returns the job's hosts that have answered no probe for at least silence.
+// A probe is a round trip, so both sides notice a one-way partition.
+func (j *Job) ListUnreachableHosts(silence time.Duration) []string {
+	locations := j.getLocationsByHost()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var hosts []string
+	for _, host := range slices.Sorted(maps.Keys(locations)) {
+		if since, isSilent := j.silentSince[host]; isSilent && time.Since(since) >= silence {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// CheckStreams returns nil if every stream that ended on this host was closed by one of its guests.
+// It asks the other hosts, so call it before the job is closed on any of them. The error wraps
+// ErrPoisoned, unless a host whose answer is needed could not be reached.
+func (j *Job) CheckStreams() error {
+	ctx, cancel := context.WithTimeout(j.ctx, checkTimeout)
+	defer cancel()
+	return j.checkStreams(ctx)
+}
+
+func (j *Job) checkStreams(ctx context.Context) error {
+	var group errgroup.Group
+	for host, ends := range j.host.monitor.listEnded(j) {
+		location, isInJob := j.getLocationsByHost()[host]
+		if !isInJob { // Its ranks moved, and their streams were replaced.
+			j.host.monitor.forgetEnded(ends)
+			continue
+		}
+		group.Go(func() error { return j.probeHost(ctx, location, ends) })
+	}
+	err := group.Wait()
+	if poisonError := j.getPoisonError(); poisonError != nil {
+		return poisonError
+	}
+	if err != nil {
+		return fmt.Errorf("find out why streams ended: %w", err)
+	}
+	return nil
+}
+
+func (j *Job) getLocationsByHost() map[string]Location {
+	locations := map[string]Location{}
+	for _, location := range j.getPlacement() {
+		locations[location.Host] = location
+	}
+	return locations
+}
+
+func (j *Job) probePeriodically() {
+	for interval := minProbeInterval; sleep(j.ctx, interval) == nil; {
+		locations, endsByHost := j.getLocationsByHost(), j.host.monitor.listEnded(j)
+		ctx, cancel := context.WithTimeout(j.ctx, probeTimeout)
+		start := time.Now()
+		var group errgroup.Group
+		for host, location := range locations {
+			group.Go(func() error {
+				j.recordProbe(host, start, j.probeHost(ctx, location, endsByHost[host]))
+				return nil
+			})
+		}
+		_ = group.Wait()
+		cancel()
+		interval = min(max(time.Duration(len(locations))*probeIntervalPerHost, minProbeInterval), maxProbeInterval)
+	}
+}
+
+func (j *Job) recordProbe(host string, start time.Time, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if err == nil {
+		delete(j.silentSince, host)
+	} else if _, isSilent := j.silentSince[host]; !isSilent {
+		// Time during which this agent was paused is not the other host's silence.
+		j.silentSince[host] = time.Now().Add(-min(time.Since(start), probeTimeout))
+	}
+}
+
+// probeHost asks a host whether its guests closed the connections of ends, and poisons the job if not.
+func (j *Job) probeHost(ctx context.Context, location Location, ends []connectionEnd) error {
+	probe := &vnetpb.ProbeRequest{}
+	for _, end := range ends {
+		probe.Ends = append(probe.Ends, &vnetpb.ConnectionEnd{ConnectionId: end.id, IsDialer: !end.isDialer})
+	}
+	response, err := j.query(ctx, location, &vnetpb.Request{Kind: &vnetpb.Request_Probe{Probe: probe}})
+	if err != nil {
+		return err
+	}
+	if count := len(response.FailedEnds); count > 0 {
+		_ = j.poison(fmt.Errorf("%d TCP connections between hosts %s and %s were reset or timed out", count, j.config.HostName, location.Host))
+		return nil
+	}
+	j.host.monitor.forgetEnded(ends)
+	return nil
+}
+
+func (j *Job) answerProbe(probe *vnetpb.ProbeRequest) *vnetpb.Response {
+	response := &vnetpb.Response{Status: vnetpb.Status_STATUS_OK}
+	for _, end := range probe.Ends {
+		if !j.host.monitor.wasClosedByGuest(connectionEnd{end.ConnectionId, end.IsDialer}) {
+			response.FailedEnds = append(response.FailedEnds, end)
+		}
+	}
+	return response
+}

@@ -1,0 +1,198 @@
+package vnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// NotifiedSyscalls are the system calls that the sandbox's filter must send to Endpoint.Serve. The
+// first argument of each is a socket.
+var NotifiedSyscalls = []int{
+	unix.SYS_CONNECT, unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_SHUTDOWN,
+	unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKOPT,
+}
+
+// errRunNatively makes the kernel execute the call. Another guest thread can change the descriptor
+// and the arguments first, so it is returned only for calls that do no harm on an injected socket.
+var errRunNatively = errors.New("run the system call natively")
+
+// socketCall is a notification with its socket.
+type socketCall struct {
+	*notification
+	descriptor int // The agent's duplicate of the first argument.
+}
+
+// Serve answers the notifications of a seccomp listener in the background, until the VM has ended
+// or the endpoint is closed. It duplicates listener and makes it non-blocking.
+func (e *Endpoint) Serve(listener *os.File) {
+	descriptor, err := duplicateDescriptor(listener)
+	if err != nil {
+		_ = e.job.poison(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
+		return
+	}
+	e.goroutines.Go(func() {
+		if err := e.serveNotifications(descriptor); err != nil && e.ctx.Err() == nil {
+			_ = e.job.poison(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
+		}
+	})
+}
+
+// serveNotifications closes listener.
+func (e *Endpoint) serveNotifications(listener int) error {
+	err := unix.SetNonblock(listener, true)
+	file := os.NewFile(uintptr(listener), "seccomp-listener")
+	defer file.Close()
+	raw, rawError := file.SyscallConn()
+	if err := errors.Join(err, rawError); err != nil {
+		return err
+	}
+	defer context.AfterFunc(e.ctx, func() { _ = file.SetReadDeadline(time.Now()) })()
+	var handlers sync.WaitGroup // They use listener, so they end before it is closed.
+	defer handlers.Wait()
+	return raw.Read(func(uintptr) bool {
+		for e.ctx.Err() == nil {
+			// The receiving ioctl ignores O_NONBLOCK.
+			if events := pollDescriptor(listener, unix.POLLIN, 0); events&unix.POLLIN == 0 {
+				return events&unix.POLLHUP != 0
+			}
+			if n, err := receiveNotification(listener); err == nil {
+				handlers.Go(func() { e.answerNotification(n) })
+			}
+		}
+		return true
+	})
+}
+
+func (e *Endpoint) answerNotification(n *notification) {
+	value, err := e.executeSyscall(n)
+	// Only a bare Errno is meant for the guest. Wrapped ones describe failures of the agent.
+	errno, isForGuest := err.(unix.Errno) //nolint:errorlint
+	switch {
+	case err == nil:
+		n.respond(seccompResponse{value: int64(value)})
+	case errors.Is(err, errRunNatively):
+		n.respond(seccompResponse{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+	case isForGuest:
+		n.respond(seccompResponse{errno: -int32(errno)})
+	case e.ctx.Err() == nil && n.checkValid() == nil:
+		// The thread stays blocked until the restart, so that it cannot act on the failure.
+		_ = e.job.poison(fmt.Errorf("system call %d of rank %d: %w", n.number, e.rank, err))
+	}
+}
+
+func (e *Endpoint) executeSyscall(n *notification) (int, error) {
+	descriptor, err := n.fetchFirstArgument()
+	if errors.Is(err, unix.EBADF) {
+		return 0, unix.EBADF
+	}
+	if err != nil {
+		return 0, fmt.Errorf("fetch descriptor %d: %w", n.getIntArgument(0), err)
+	}
+	defer closeDescriptors(descriptor)
+	// This check precedes fstat, which on a job-directory file would wait for this very process.
+	family := getIntOption(descriptor, unix.SO_DOMAIN)
+	if family == unix.AF_UNSPEC {
+		return 0, unix.ENOTSOCK
+	}
+	fileID, err := getFileID(descriptor)
+	if err != nil {
+		return 0, fmt.Errorf("identify descriptor %d: %w", n.getIntArgument(0), err)
+	}
+	e.mu.Lock()
+	s, l := e.streamsByFile[fileID], e.listeners[fileID]
+	e.mu.Unlock()
+	call := socketCall{n, descriptor}
+	switch {
+	case s != nil:
+		return 0, e.executeOnStream(call, s)
+	case l != nil:
+		return e.executeOnListener(call, l)
+	default:
+		return 0, e.executeOnNativeSocket(call, family)
+	}
+}
+
+func (e *Endpoint) executeOnStream(call socketCall, s *stream) error {
+	switch call.number {
+	case unix.SYS_CONNECT:
+		return unix.EISCONN
+	case unix.SYS_SHUTDOWN:
+		return e.shutDownStream(call, s)
+	case unix.SYS_GETSOCKNAME:
+		return call.writeAddress(s.local)
+	case unix.SYS_GETPEERNAME:
+		return call.writeAddress(s.peer)
+	case unix.SYS_SETSOCKOPT:
+		return e.setOption(call, &s.options)
+	case unix.SYS_GETSOCKOPT:
+		return e.getOption(call, &s.options, false)
+	default:
+		return unix.EINVAL
+	}
+}
+
+func (e *Endpoint) shutDownStream(call socketCall, s *stream) error {
+	how := call.getIntArgument(1)
+	if how < unix.SHUT_RD || how > unix.SHUT_RDWR {
+		return unix.EINVAL
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s.readShutdown = s.readShutdown || how != unix.SHUT_WR
+	s.writeShutdown = s.writeShutdown || how != unix.SHUT_RD
+	e.job.host.monitor.noteClosed(s.connection)
+	return unix.Shutdown(call.descriptor, how)
+}
+
+func (e *Endpoint) executeOnListener(call socketCall, l *listener) (int, error) {
+	switch call.number {
+	case unix.SYS_ACCEPT:
+		return e.acceptStream(call, l, 0)
+	case unix.SYS_ACCEPT4:
+		return e.acceptStream(call, l, call.getIntArgument(3))
+	case unix.SYS_LISTEN:
+		return 0, nil
+	case unix.SYS_CONNECT:
+		return 0, unix.EISCONN
+	case unix.SYS_SHUTDOWN:
+		e.shutDownListener(l, call.getIntArgument(1))
+		return 0, nil
+	case unix.SYS_GETSOCKNAME:
+		return 0, call.writeAddress(l.address)
+	case unix.SYS_GETPEERNAME:
+		return 0, unix.ENOTCONN
+	case unix.SYS_SETSOCKOPT:
+		return 0, e.setOption(call, &l.options)
+	case unix.SYS_GETSOCKOPT:
+		return 0, e.getOption(call, &l.options, true)
+	default:
+		return 0, unix.EINVAL
+	}
+}
+
+// executeOnNativeSocket handles a socket that the guest created itself.
+func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
+	isInetStream := (family == unix.AF_INET || family == unix.AF_INET6) && getIntOption(call.descriptor, unix.SO_TYPE) == unix.SOCK_STREAM
+	switch {
+	case !isInetStream && call.number == unix.SYS_CONNECT:
+		return e.connectNatively(call, family)
+	case !isInetStream:
+		return errRunNatively
+	case family == unix.AF_INET6 && (call.number == unix.SYS_CONNECT || call.number == unix.SYS_LISTEN || call.number == unix.SYS_BIND):
+		return unix.EADDRNOTAVAIL // The virtual network has no IPv6 addresses.
+	case call.number == unix.SYS_CONNECT:
+		return e.connectStream(call)
+	case call.number == unix.SYS_BIND:
+		return e.bindPort(call)
+	case call.number == unix.SYS_LISTEN:
+		return e.startListener(call)
+	default:
+		return errRunNatively
+	}
+}
