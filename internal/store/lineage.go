@@ -56,7 +56,7 @@ type lineage struct {
 	appendAddress address
 	// writerStartPages and streams protect, by segment ID, new pages that no root reaches yet.
 	writerStartPages map[uint64]uint64
-	streams          map[uint64]inboundStream
+	streams          streamLeases
 	// downloads maps the addresses being read from a source to a channel that closes afterwards.
 	downloads  map[address]chan struct{}
 	fetchCount int
@@ -80,7 +80,7 @@ func newLineage(j *job, id uint64) *lineage {
 		segments:         map[uint64]*segment{},
 		present:          addressSet{},
 		writerStartPages: map[uint64]uint64{},
-		streams:          map[uint64]inboundStream{},
+		streams:          streamLeases{},
 		downloads:        map[address]chan struct{}{},
 		scrubTime:        time.Now(),
 	}
@@ -152,10 +152,7 @@ func (l *lineage) markComplete(r *root, damageCount uint64) bool {
 		return false
 	}
 	r.isComplete, r.isDamaged = true, false
-	// The root of a streamed image is the last block of its stream.
-	if stream, exists := l.streams[r.top.address.segmentID]; exists && stream.startPage <= r.top.address.page {
-		delete(l.streams, r.top.address.segmentID)
-	}
+	l.streams.end(r.top.address)
 	return true
 }
 

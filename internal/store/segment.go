@@ -119,20 +119,23 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 			}
 			files[run.segmentID] = file
 		}
-		if _, err := files[run.segmentID].WriteAt(data[:run.getLength()], run.getOffset()); err != nil {
+		length, err := files[run.segmentID].WriteAt(data[:run.getLength()], run.getOffset())
+		l.noteWritten(pageRun{run.address, uint64(length) / pageSize})
+		if err != nil {
 			return err
 		}
-		data = data[run.getLength():]
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, run := range runs {
-		if segment := l.segments[run.segmentID]; segment != nil {
-			segment.pageCount = max(segment.pageCount, run.getEndPage())
-			l.present.addRun(run)
-		}
+		data = data[length:]
 	}
 	return nil
+}
+
+func (l *lineage) noteWritten(run pageRun) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if state := l.segments[run.segmentID]; state != nil && run.pageCount > 0 {
+		state.pageCount = max(state.pageCount, run.getEndPage())
+		l.present.addRun(run)
+	}
 }
 
 func (l *lineage) openForWriting(segmentID uint64) (vfs.File, error) {

@@ -113,18 +113,11 @@ func (s *Store) servePut(request *storepb.Request, data []byte) error {
 	}
 	defer l.release()
 	if put.StreamStartPage != nil {
-		l.renewStream(runs[0].segmentID, put.GetStreamStartPage())
+		l.mu.Lock()
+		l.streams.renew(address{runs[0].segmentID, put.GetStreamStartPage()}, time.Now())
+		l.mu.Unlock()
 	}
 	return l.writeSegments(runs, data)
-}
-
-func (l *lineage) renewStream(segmentID, startPage uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if previous, exists := l.streams[segmentID]; exists && previous.startPage < startPage {
-		l.noteGarbageLocked() // The previous stream's image was never completed here.
-	}
-	l.streams[segmentID] = inboundStream{startPage: startPage, expiry: time.Now().Add(streamLease)}
 }
 
 // decodePut returns one or more runs whose total length is that of data.
