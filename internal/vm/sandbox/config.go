@@ -1,0 +1,106 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// MainPID is the guest PID of the main process. Lower PIDs belong to the threads of the init. The
+// kernel never allocates a PID below 300 again once it has passed that value, so the two ranges
+// stay disjoint when PIDs wrap around.
+const MainPID = 300
+
+var (
+	// ErrCannotExecute reports a missing program, a missing interpreter or a missing permission.
+	ErrCannotExecute = errors.New("cannot execute")
+	// ErrExited reports that the sandbox no longer exists.
+	ErrExited = errors.New("sandbox has exited")
+)
+
+// Mount makes the host file or directory Source visible at the guest path Target.
+type Mount struct {
+	Source, Target string
+	Writable       bool
+}
+
+// Config describes a sandbox.
+type Config struct {
+	Hostname string
+	// Address is the /16 IPv4 address of eth0, which leads nowhere. Without it, only lo exists.
+	Address netip.Addr
+	// UID and GID are the guest's identity, on the host and inside. If the caller's user namespace
+	// maps a single ID, the host identity is the caller's.
+	UID, GID uint32
+	// WorkingDirectory is created if no mount provides it. The default is "/".
+	WorkingDirectory string
+	// Mounts are added to the read-only system directories, in any order and at any nesting.
+	Mounts []Mount
+	// HiddenPaths are host paths that stay unreadable below a system directory or a Mount. A Mount
+	// whose Source names a path inside one is allowed, but not one that gets there by a symlink.
+	HiddenPaths []string
+	// TemporaryBytes limits /tmp and /dev/shm, each. Zero selects the kernel's default.
+	TemporaryBytes uint64
+	// NotifySyscalls are sent to the seccomp listener. If it is empty, there is no listener.
+	NotifySyscalls []int
+	// Attach is called with the host PID of the init before any guest code runs. Guest processes
+	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
+	Attach func(pid int) error
+}
+
+// Command describes the main process.
+type Command struct {
+	// Path is a guest path. A name without a slash is searched in the PATH of Environment.
+	Path string
+	// Arguments includes the program name at index 0. If it is empty, Path is used.
+	Arguments   []string
+	Environment []string
+	// Files is indexed by guest descriptor. A nil entry is closed in the guest.
+	Files []*os.File
+}
+
+// RestorerConfig describes a process into which a checkpoint is restored.
+type RestorerConfig struct {
+	// GuestPID is at least MainPID. The process with MainPID is the main process.
+	GuestPID int
+	// Executable is the guest path that /proc/self/exe will name.
+	Executable string
+	// Monotonic and Boottime are what the process's clocks read now. If both are zero, the process
+	// shares the time namespace of the previous one.
+	Monotonic, Boottime time.Duration
+	// Files is indexed by guest descriptor. A nil entry is closed in the guest.
+	Files []*os.File
+}
+
+// ExitStatus is the result of the main process: Signal if a signal killed it, otherwise Code.
+type ExitStatus struct {
+	Code   int
+	Signal syscall.Signal
+}
+
+func (c *Config) validate() error {
+	if c.Address.IsValid() && !c.Address.Is4() {
+		return fmt.Errorf("address %s is not an IPv4 address", c.Address)
+	}
+	paths := slices.Clone(c.HiddenPaths)
+	if c.WorkingDirectory != "" {
+		paths = append(paths, c.WorkingDirectory)
+	}
+	for _, mount := range c.Mounts {
+		if filepath.Clean(mount.Target) == "/" {
+			return fmt.Errorf("mount of %s: the root directory cannot be a target", mount.Source)
+		}
+		paths = append(paths, mount.Source, mount.Target)
+	}
+	for _, path := range paths {
+		if !filepath.IsAbs(path) {
+			return fmt.Errorf("path %q is not absolute", path)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Offsets in the kernel's struct seccomp_data.
+const (
+	numberOffset       = 0
+	architectureOffset = 4
+	argumentsOffset    = 16
+)
+
+// condition compares the low 32 bits of an argument. Rules inspect only arguments of type int,
+// whose high bits the kernel ignores.
+type condition struct {
+	argumentIndex int
+	test          bpf.JumpTest
+	value         uint32
+}
+
+// rule fails a system call with errno if all conditions hold.
+type rule struct {
+	number     int
+	errno      unix.Errno
+	conditions []condition
+}
+
+func deny(number int, errno unix.Errno, conditions ...condition) rule {
+	return rule{number: number, errno: errno, conditions: conditions}
+}
+
+func returnErrno(errno unix.Errno) bpf.Instruction {
+	return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
+}
+
+// compileFilter returns a program that applies rules, sends notifySyscalls to the listener and
+// allows the rest. It loads no argument of a system call without conditions, so the kernel caches
+// the result and never runs the program for it.
+func compileFilter(rules []rule, notifySyscalls []int) []bpf.Instruction {
+	program := []bpf.Instruction{
+		bpf.LoadAbsolute{Off: architectureOffset, Size: 4},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: nativeArchitecture, SkipTrue: 1},
+		returnErrno(unix.ENOSYS),
+		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
+		bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: maxReviewedSyscall, SkipTrue: 1},
+		returnErrno(unix.ENOSYS),
+	}
+	var numbers []int
+	for _, rule := range rules {
+		numbers = append(numbers, rule.number)
+	}
+	isCompiled := map[int]bool{}
+	for _, number := range append(numbers, notifySyscalls...) {
+		if isCompiled[number] {
+			continue
+		}
+		isCompiled[number] = true
+		block := compileSyscall(number, rules, slices.Contains(notifySyscalls, number))
+		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(number), SkipFalse: uint8(len(block))})
+		program = append(program, block...)
+	}
+	return append(program, bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW})
+}
+
+// compileSyscall returns a block that decides one system call.
+func compileSyscall(number int, rules []rule, isNotified bool) []bpf.Instruction {
+	var block []bpf.Instruction
+	for _, rule := range rules {
+		if rule.number != number {
+			continue
+		}
+		for index, condition := range rule.conditions {
+			remainingCount := 2*(len(rule.conditions)-index) - 1
+			block = append(block,
+				bpf.LoadAbsolute{Off: uint32(argumentsOffset + 8*condition.argumentIndex), Size: 4},
+				bpf.JumpIf{Cond: condition.test, Val: condition.value, SkipFalse: uint8(remainingCount)})
+		}
+		block = append(block, returnErrno(rule.errno))
+	}
+	if isNotified {
+		return append(block, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF})
+	}
+	return append(block, bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW})
+}
+
+// installFilter filters the calling thread and its descendants. It returns the listener, unless
+// notifySyscalls is empty.
+func installFilter(notifySyscalls []int) ([]*os.File, error) {
+	instructions, err := bpf.Assemble(compileFilter(filterRules, notifySyscalls))
+	if err != nil {
+		return nil, fmt.Errorf("assemble seccomp filter: %w", err)
+	}
+	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
+	// Without SPEC_ALLOW, some kernels disable speculative store bypass, which slows computation.
+	flags := uintptr(unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW)
+	if len(notifySyscalls) > 0 {
+		flags |= unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	}
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return nil, fmt.Errorf("install seccomp filter with flags %#x (needs Linux 5.19): %w", flags, errno)
+	}
+	if len(notifySyscalls) == 0 {
+		return nil, nil
+	}
+	return []*os.File{os.NewFile(listener, "seccomp listener")}, nil
+}

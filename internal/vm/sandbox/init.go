@@ -1,0 +1,223 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// initName is argument 0 of the init.
+	initName          = "gang-sandbox-init"
+	controlDescriptor = 3
+	// spareThreadCount is more than the init ever has goroutines in blocking system calls.
+	spareThreadCount = 3
+)
+
+// initEnvironment keeps the Go runtime of the init small and free of signals.
+var initEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1"}
+
+func init() {
+	if isInit() {
+		runtime.LockOSThread() // Only during package initialization is this the main thread for certain.
+	}
+}
+
+func isInit() bool { return len(os.Args) == 1 && os.Args[0] == initName && os.Getpid() == 1 }
+
+// RunInitIfRequested must be the first call of main and of TestMain. In the init of a sandbox it
+// never returns.
+func RunInitIfRequested() {
+	if !isInit() {
+		return
+	}
+	if err := runInit(); err != nil && !errors.Is(err, ErrExited) {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", initName, err)
+	}
+	unix.Exit(0)
+}
+
+// initProcess is the state of the init. It is used only by the main thread, which carries the
+// seccomp filter.
+type initProcess struct {
+	control          *connection
+	workingDirectory string
+	clocks           *timeNamespaces
+}
+
+type receivedRequest struct {
+	request
+	attachments
+}
+
+func runInit() error {
+	control, err := newConnection(controlDescriptor)
+	if err != nil {
+		return err
+	}
+	requests := make(chan receivedRequest)
+	go receiveRequests(control, requests)
+	childExits := make(chan os.Signal, 1)
+	signal.Notify(childExits, unix.SIGCHLD)
+
+	process := &initProcess{control: control}
+	for {
+		select {
+		case received := <-requests:
+			attached, err := process.handleRequest(received)
+			closeFiles(received.files)
+			if err := process.sendReply(newReply(err), attached); err != nil {
+				return err
+			}
+		case <-childExits:
+			if status := reapChildren(); status != nil {
+				return process.sendReply(reply{Exit: status}, attachments{})
+			}
+		}
+	}
+}
+
+// receiveRequests ends the init when the control socket closes, even if the main thread is blocked.
+// PR_SET_PDEATHSIG cannot do this: it fires when the parent thread exits, not the parent process.
+func receiveRequests(control *connection, requests chan<- receivedRequest) {
+	for {
+		var message request
+		attached, err := control.receive(&message)
+		if err != nil {
+			unix.Exit(0)
+		}
+		requests <- receivedRequest{message, attached}
+	}
+}
+
+// sendReply sends from another thread, because the filter may route sendmsg to the listener.
+func (p *initProcess) sendReply(message reply, attached attachments) error {
+	defer closeFiles(attached.files)
+	result := make(chan error)
+	go func() { result <- p.control.send(message, attached) }()
+	return <-result
+}
+
+func (p *initProcess) handleRequest(received receivedRequest) (attachments, error) {
+	switch {
+	case received.Setup != nil:
+		files, err := p.setUp(received.Setup)
+		return attachments{files: files}, err
+	case received.Spawn != nil:
+		if err := p.spawn(received.Spawn, received.files); err != nil {
+			return attachments{}, err
+		}
+		return attachments{pid: received.Spawn.GuestPID}, nil
+	default:
+		return attachments{}, unix.Kill(-MainPID, received.Signal)
+	}
+}
+
+// setUp configures the namespaces and returns the seccomp listener, if there is one.
+func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
+	config := &setup.Config
+	p.workingDirectory = config.WorkingDirectory
+	unix.Umask(0o022)
+	if err := unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("mark inherited descriptors close-on-exec: %w", err)
+	}
+	var err error
+	if p.clocks, err = openTimeNamespaces(); err != nil {
+		return nil, err
+	}
+	if err := p.clocks.create(clockShift{}); err != nil {
+		return nil, err
+	}
+	if err := configureNetwork(config); err != nil {
+		return nil, err
+	}
+	if err := restrictNamespaces(); err != nil {
+		return nil, err
+	}
+	// Mount sources are opened with the caller's identity, and files are created with the guest's.
+	sources, err := openSources(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := assumeIdentity(setup); err != nil {
+		return nil, err
+	}
+	if err := buildRoot(config, sources); err != nil {
+		return nil, err
+	}
+	if err := forbidPrivilegeGain(); err != nil {
+		return nil, err
+	}
+	if err := ignoreSignals(); err != nil {
+		return nil, err
+	}
+	return installFilter(config.NotifySyscalls)
+}
+
+// restrictNamespaces forbids nested user namespaces, which a seccomp filter cannot do for clone3,
+// and separates the PIDs of guests from those of the init's threads.
+func restrictNamespaces() error {
+	if err := writeSysctl("user/max_user_namespaces", "0"); err != nil {
+		return err
+	}
+	startSpareThreads()
+	return writeSysctl("kernel/ns_last_pid", strconv.Itoa(MainPID))
+}
+
+func writeSysctl(name, value string) error {
+	return os.WriteFile("/proc/sys/"+name, []byte(value), 0)
+}
+
+// startSpareThreads leaves idle threads in the Go runtime. A thread that it started later would
+// take a PID that a restored guest may need.
+func startSpareThreads() {
+	var locked, released sync.WaitGroup
+	locked.Add(spareThreadCount)
+	for range spareThreadCount {
+		released.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	released.Wait()
+}
+
+// ignoreSignals removes the handlers of the Go runtime, with which a guest could end the init. The
+// kernel itself discards SIGKILL and SIGSTOP that come from inside the namespace.
+func ignoreSignals() error {
+	for _, number := range listCatchableSignals() {
+		if number == unix.SIGCHLD {
+			continue
+		}
+		if err := setSignalAction(number, &signalAction{handler: signalIgnore}); err != nil {
+			return fmt.Errorf("ignore signal %d: %w", number, err)
+		}
+	}
+	return nil
+}
+
+// reapChildren returns the status of the main process if it is among the exited children.
+func reapChildren() *ExitStatus {
+	for {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
+		switch {
+		case err != nil || pid == 0:
+			return nil
+		case pid == MainPID && status.Exited():
+			return &ExitStatus{Code: status.ExitStatus()}
+		case pid == MainPID && status.Signaled():
+			return &ExitStatus{Signal: status.Signal()}
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// mounter attaches trees in the new root directory. Its methods take guest paths.
+type mounter struct {
+	// scaffolds are the tmpfs mounts that hold only mount points and generated files. They stay
+	// writable until seal is called.
+	scaffolds []int
+}
+
+// enterEmptyRoot replaces the root directory by an empty one, and releases all host mounts.
+func (m *mounter) enterEmptyRoot() error {
+	root, err := m.createScaffold("/proc") // Any existing directory can be the temporary mount point.
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(moveTree(root), unix.Fchdir(root.descriptor)); err != nil {
+		return err
+	}
+	if err := unix.PivotRoot(".", "."); err != nil {
+		return fmt.Errorf("change the root mount: %w", err)
+	}
+	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
+		return fmt.Errorf("detach the host's root mount: %w", err)
+	}
+	return os.Chdir("/")
+}
+
+func (m *mounter) createScaffold(target string) (tree, error) {
+	scaffold, err := createFileSystem("tmpfs", target, writableAttributes, map[string]string{"mode": "755"})
+	if err == nil {
+		m.scaffolds = append(m.scaffolds, scaffold.descriptor)
+	}
+	return scaffold, err
+}
+
+// coverDirectory mounts an empty scaffold on path.
+func (m *mounter) coverDirectory(path string) error {
+	scaffold, err := m.createScaffold(path)
+	if err != nil {
+		return err
+	}
+	return moveTree(scaffold)
+}
+
+// seal makes all scaffolds read-only.
+func (m *mounter) seal() error {
+	for _, descriptor := range m.scaffolds {
+		if err := unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+			return fmt.Errorf("make tmpfs read-only: %w", err)
+		}
+		unix.Close(descriptor)
+	}
+	return nil
+}
+
+func moveTree(source tree) error {
+	err := unix.MoveMount(source.descriptor, "", unix.AT_FDCWD, source.target, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
+	if err != nil {
+		return fmt.Errorf("mount on %s: %w", source.target, err)
+	}
+	return nil
+}
+
+// attach mounts and closes each tree, and covers its hidden paths.
+func (m *mounter) attach(trees ...tree) error {
+	for _, source := range trees {
+		if err := m.createPath(source.target, source.isDirectory); err != nil {
+			return fmt.Errorf("create mount point %s: %w", source.target, err)
+		}
+		if err := moveTree(source); err != nil {
+			return err
+		}
+		unix.Close(source.descriptor)
+		if err := m.hide(source.hiddenPaths...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bind mounts the guest path source read-only on target.
+func (m *mounter) bind(source, target string) error {
+	cloned, err := cloneTree(source, target, readOnlyAttributes)
+	if err != nil {
+		return err
+	}
+	return m.attach(cloned)
+}
+
+// hide makes each path an empty directory or an empty file. It skips those that the guest cannot
+// reach anyway.
+func (m *mounter) hide(paths ...string) error {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission):
+			continue
+		case err == nil && info.IsDir():
+			err = m.coverDirectory(path)
+		case err == nil:
+			err = m.bind(emptyFilePath, path)
+		}
+		if err != nil {
+			return fmt.Errorf("hide %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// createPath creates a directory or an empty file with its parents, unless it exists.
+func (m *mounter) createPath(path string, isDirectory bool) error {
+	info, err := os.Stat(path)
+	if err == nil && info.IsDir() != isDirectory {
+		return fmt.Errorf("%s exists with mode %s, which is the wrong file type", path, info.Mode())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := m.createPath(parent, true); err != nil {
+		return err
+	}
+	if err := createEntry(path, isDirectory); !errors.Is(err, unix.EROFS) {
+		return err
+	}
+	if err := m.replaceWithScaffold(parent); err != nil {
+		return err
+	}
+	return createEntry(path, isDirectory)
+}
+
+// createEntry accepts an existing entry, because ranks that share a mount create it concurrently.
+func createEntry(path string, isDirectory bool) error {
+	if isDirectory {
+		return os.MkdirAll(path, 0o755)
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// replaceWithScaffold makes room for a new entry in a read-only directory: it covers the directory
+// and mounts each of its entries again.
+func (m *mounter) replaceWithScaffold(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	var trees []tree
+	symlinks := map[string]string{}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if entry.Type() == fs.ModeSymlink {
+			symlinks[path], err = os.Readlink(path)
+		} else {
+			var cloned tree
+			cloned, err = cloneTree(path, path, writableAttributes) // A clone stays read-only if it was.
+			trees = append(trees, cloned)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.coverDirectory(directory); err != nil {
+		return err
+	}
+	return errors.Join(m.attach(trees...), createSymlinks(symlinks))
+}
+
+func createSymlinks(targetsByPath map[string]string) error {
+	for path, target := range targetsByPath {
+		if err := os.Symlink(target, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

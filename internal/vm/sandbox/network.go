@@ -1,0 +1,139 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	interfaceName = "eth0"
+	// peerName is the other end of eth0 if that is a veth. It has no address, so MPI libraries skip it.
+	peerName     = "void0"
+	vethInfoPeer = 1 // VETH_INFO_PEER
+	linkTimeout  = 10 * time.Second
+)
+
+var netmask = []byte{255, 255, 0, 0}
+
+func configureNetwork(config *Config) error {
+	if err := unix.Sethostname([]byte(config.Hostname)); err != nil {
+		return fmt.Errorf("set hostname %q: %w", config.Hostname, err)
+	}
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("create socket for interface configuration: %w", err)
+	}
+	defer unix.Close(socket)
+	if err := setLinkUp(socket, "lo"); err != nil || !config.Address.IsValid() {
+		return err
+	}
+	// A link-local address would differ after a restore, and the virtual network does not route it.
+	if err := writeSysctl("net/ipv6/conf/default/disable_ipv6", "1"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createInterface(socket); err != nil {
+		return err
+	}
+	if err := setAddress(socket, config.Address); err != nil {
+		return fmt.Errorf("set address %s on %s: %w", config.Address, interfaceName, err)
+	}
+	if err := setLinkUp(socket, interfaceName); err != nil {
+		return err
+	}
+	return waitUntilRunning(socket)
+}
+
+// createInterface creates eth0 as a dummy link or, if the kernel has none, as a veth.
+func createInterface(socket int) error {
+	if createLink("dummy", nil) == nil {
+		return nil
+	}
+	if err := createLink("veth", encodeAttribute(vethInfoPeer, encodeLink(peerName))); err != nil {
+		return fmt.Errorf("create %s as a dummy or veth link: %w", interfaceName, err)
+	}
+	return setLinkUp(socket, peerName)
+}
+
+func createLink(kind string, data []byte) error {
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	info := slices.Concat(encodeAttribute(unix.IFLA_INFO_KIND, []byte(kind)), encodeAttribute(unix.IFLA_INFO_DATA, data))
+	message := slices.Concat(make([]byte, unix.SizeofNlMsghdr), encodeLink(interfaceName), encodeAttribute(unix.IFLA_LINKINFO, info))
+	binary.NativeEndian.PutUint32(message, uint32(len(message)))
+	binary.NativeEndian.PutUint16(message[4:], unix.RTM_NEWLINK)
+	binary.NativeEndian.PutUint16(message[6:], unix.NLM_F_REQUEST|unix.NLM_F_ACK|unix.NLM_F_CREATE|unix.NLM_F_EXCL)
+	if _, err := unix.Write(socket, message); err != nil {
+		return err
+	}
+	acknowledgment := make([]byte, unix.SizeofNlMsghdr+unix.SizeofNlMsgerr)
+	if _, err := unix.Read(socket, acknowledgment); err != nil {
+		return err
+	}
+	if code := int32(binary.NativeEndian.Uint32(acknowledgment[unix.SizeofNlMsghdr:])); code != 0 {
+		return unix.Errno(-code)
+	}
+	return nil
+}
+
+// encodeLink describes a link with one queue each way; the default is one for each CPU.
+func encodeLink(name string) []byte {
+	one := binary.NativeEndian.AppendUint32(nil, 1)
+	return slices.Concat(make([]byte, unix.SizeofIfInfomsg), encodeAttribute(unix.IFLA_IFNAME, append([]byte(name), 0)),
+		encodeAttribute(unix.IFLA_NUM_TX_QUEUES, one), encodeAttribute(unix.IFLA_NUM_RX_QUEUES, one))
+}
+
+func encodeAttribute(kind uint16, value []byte) []byte {
+	header := binary.NativeEndian.AppendUint16(nil, uint16(unix.SizeofRtAttr+len(value)))
+	header = binary.NativeEndian.AppendUint16(header, kind)
+	return slices.Concat(header, value, make([]byte, -len(value)&(unix.RTA_ALIGNTO-1)))
+}
+
+func setAddress(socket int, address netip.Addr) error {
+	request, err := unix.NewIfreq(interfaceName)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(request.SetInet4Addr(address.AsSlice()), unix.IoctlIfreq(socket, unix.SIOCSIFADDR, request)); err != nil {
+		return err
+	}
+	return errors.Join(request.SetInet4Addr(netmask), unix.IoctlIfreq(socket, unix.SIOCSIFNETMASK, request))
+}
+
+func setLinkUp(socket int, name string) error {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return err
+	}
+	request.SetUint16(unix.IFF_UP | unix.IFF_MULTICAST | unix.IFF_NOARP)
+	if err := unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request); err != nil {
+		return fmt.Errorf("set link %s up: %w", name, err)
+	}
+	return nil
+}
+
+// waitUntilRunning waits for IFF_RUNNING, which UCX requires and the kernel sets asynchronously.
+func waitUntilRunning(socket int) error {
+	request, err := unix.NewIfreq(interfaceName)
+	if err != nil {
+		return err
+	}
+	for start := time.Now(); time.Since(start) < linkTimeout; time.Sleep(time.Millisecond) {
+		if err := unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, request); err != nil {
+			return fmt.Errorf("get flags of %s: %w", interfaceName, err)
+		}
+		if request.Uint16()&unix.IFF_RUNNING != 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("link %s is not running after %s", interfaceName, linkTimeout)
+}

@@ -1,0 +1,151 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// generatedDirectory holds the files that are mounted over host files.
+	generatedDirectory = "/.sandbox"
+	emptyFilePath      = generatedDirectory + "/empty"
+)
+
+var (
+	temporaryDirectories = []string{"/tmp", "/dev/shm"}
+	deviceSymlinks       = map[string]string{
+		"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0",
+		"/dev/stdout": "/proc/self/fd/1", "/dev/stderr": "/proc/self/fd/2",
+	}
+	// hiddenKernelPaths include the PCI bus, because the kernel serializes hwloc's reads of its
+	// configuration space, and with them MPI_Init.
+	hiddenKernelPaths = []string{"/sys/bus/pci", "/sys/firmware", "/proc/keys"}
+)
+
+// buildRoot replaces the root directory by the guest's.
+func buildRoot(config *Config, opened *sources) error {
+	// The kernel creates proc and sysfs only while the host's instances are still mounted.
+	virtualTrees, err := createVirtualFileSystems(config)
+	if err != nil {
+		return err
+	}
+	var m mounter
+	for _, step := range []func() error{
+		m.enterEmptyRoot,
+		func() error { return m.createPath(emptyFilePath, false) },
+		func() error { return m.attach(virtualTrees...) },
+		func() error { return m.attach(opened.system...) },
+		func() error { return errors.Join(createSymlinks(opened.symlinks), createSymlinks(deviceSymlinks)) },
+		func() error { return protectProc(&m, config.UID) },
+		func() error { return m.hide(hiddenKernelPaths...) },
+		func() error { return generateNameDatabases(&m, config) },
+		func() error { return m.attach(opened.mounts...) },
+		func() error { return m.createPath(cmp.Or(config.WorkingDirectory, "/"), true) },
+		m.seal,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func createVirtualFileSystems(config *Config) ([]tree, error) {
+	proc, err := createFileSystem("proc", "/proc", writableAttributes|unix.MOUNT_ATTR_NOEXEC, map[string]string{"hidepid": "ptraceable"})
+	if err != nil {
+		return nil, err
+	}
+	sys, err := createFileSystem("sysfs", "/sys", readOnlyAttributes|unix.MOUNT_ATTR_NOEXEC, nil)
+	if err != nil {
+		return nil, err
+	}
+	trees := []tree{proc, sys}
+	options := map[string]string{"mode": "1777"}
+	if config.TemporaryBytes > 0 {
+		options["size"] = strconv.FormatUint(config.TemporaryBytes, 10)
+	}
+	for _, path := range temporaryDirectories {
+		temporary, err := createFileSystem("tmpfs", path, writableAttributes, options)
+		if err != nil {
+			return nil, err
+		}
+		trees = append(trees, temporary)
+	}
+	return trees, nil
+}
+
+// protectProc makes the system-wide parts of /proc read-only. A guest with UID 0 may own them all,
+// and needs no capability to write them or to change their mode for the whole host.
+func protectProc(m *mounter, uid uint32) error {
+	if uid != 0 {
+		return m.bind("/proc/sys", "/proc/sys")
+	}
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if _, err := strconv.Atoi(entry.Name()); err == nil || entry.Type() == fs.ModeSymlink {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		path := "/proc/" + entry.Name()
+		if isPublic := info.Mode()&0o004 != 0; isPublic {
+			err = m.bind(path, path)
+		} else {
+			err = m.hide(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// generateNameDatabases makes the hostname, the UID and the GID resolvable without a network.
+func generateNameDatabases(m *mounter, config *Config) error {
+	address := "127.0.1.1"
+	if config.Address.IsValid() {
+		address = config.Address.String()
+	}
+	hosts := fmt.Sprintf("127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n%s %s\n", address, config.Hostname)
+	return errors.Join(
+		replaceFile(m, "/etc/hosts", hosts),
+		addMissingEntry(m, "/etc/passwd", config.UID, fmt.Sprintf("user%d:x:%[1]d:%d::/tmp:/bin/sh\n", config.UID, config.GID)),
+		addMissingEntry(m, "/etc/group", config.GID, fmt.Sprintf("group%d:x:%[1]d:\n", config.GID)),
+	)
+}
+
+// addMissingEntry adds entry to a database in the format of /etc/passwd if id is not in it, as for
+// a user from LDAP.
+func addMissingEntry(m *mounter, path string, id uint32, entry string) error {
+	database, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for line := range strings.Lines(string(database)) {
+		if fields := strings.Split(line, ":"); len(fields) > 2 && fields[2] == fmt.Sprint(id) {
+			return nil
+		}
+	}
+	return replaceFile(m, path, entry+string(database))
+}
+
+func replaceFile(m *mounter, path, contents string) error {
+	generatedPath := filepath.Join(generatedDirectory, filepath.Base(path))
+	if err := os.WriteFile(generatedPath, []byte(contents), 0o644); err != nil {
+		return err
+	}
+	return m.bind(generatedPath, path)
+}

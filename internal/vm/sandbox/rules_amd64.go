@@ -1,0 +1,87 @@
+package sandbox
+
+import (
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	nativeArchitecture = unix.AUDIT_ARCH_X86_64
+	// maxReviewedSyscall is the highest system call that filterRules takes into account. Higher ones,
+	// which include the x32 ABI, fail with ENOSYS as they do on an older kernel.
+	maxReviewedSyscall = unix.SYS_FUTEX_REQUEUE
+
+	userfaultfdUserModeOnly = 1 // UFFD_USER_MODE_ONLY
+	// foreignNamespaces omits the time namespace, which a restorer may replace. Creating any
+	// namespace but a user namespace also needs a capability, which guests lack.
+	foreignNamespaces = namespaceFlags | unix.CLONE_NEWCGROUP
+)
+
+// filterRules lists what guests may not do. The data path of MPI comes first.
+var filterRules = []rule{
+	// Fast Open connects without connect, and an injected socket is in the host's network namespace.
+	deny(unix.SYS_SENDTO, unix.EOPNOTSUPP, condition{3, bpf.JumpBitsSet, unix.MSG_FASTOPEN}),
+	deny(unix.SYS_SENDMSG, unix.EOPNOTSUPP, condition{2, bpf.JumpBitsSet, unix.MSG_FASTOPEN}),
+	deny(unix.SYS_SENDMMSG, unix.EOPNOTSUPP, condition{3, bpf.JumpBitsSet, unix.MSG_FASTOPEN}),
+	deny(unix.SYS_SETSOCKOPT, unix.EOPNOTSUPP, condition{1, bpf.JumpEqual, unix.IPPROTO_TCP}, condition{2, bpf.JumpEqual, unix.TCP_FASTOPEN_CONNECT}),
+	// Other address families are attack surface, and some (AF_VSOCK) ignore network namespaces.
+	deny(unix.SYS_SOCKET, unix.EAFNOSUPPORT,
+		condition{0, bpf.JumpNotEqual, unix.AF_UNIX}, condition{0, bpf.JumpNotEqual, unix.AF_INET},
+		condition{0, bpf.JumpNotEqual, unix.AF_INET6}, condition{0, bpf.JumpNotEqual, unix.AF_NETLINK}),
+	deny(unix.SYS_SOCKETPAIR, unix.EAFNOSUPPORT, condition{0, bpf.JumpNotEqual, unix.AF_UNIX}),
+	// io_uring performs socket operations that the filter does not see.
+	deny(unix.SYS_IO_URING_SETUP, unix.ENOSYS),
+	deny(unix.SYS_IO_URING_ENTER, unix.ENOSYS),
+	deny(unix.SYS_IO_URING_REGISTER, unix.ENOSYS),
+
+	// Namespaces and mounts. The limit of zero user namespaces covers clone3.
+	deny(unix.SYS_CLONE, unix.EPERM, condition{0, bpf.JumpBitsSet, foreignNamespaces}),
+	deny(unix.SYS_UNSHARE, unix.EPERM, condition{0, bpf.JumpBitsSet, foreignNamespaces}),
+	deny(unix.SYS_SETNS, unix.EPERM, condition{1, bpf.JumpNotEqual, unix.CLONE_NEWTIME}),
+	deny(unix.SYS_MOUNT, unix.EPERM),
+	deny(unix.SYS_UMOUNT2, unix.EPERM),
+	deny(unix.SYS_PIVOT_ROOT, unix.EPERM),
+	deny(unix.SYS_CHROOT, unix.EPERM),
+	deny(unix.SYS_OPEN_TREE, unix.EPERM),
+	deny(unix.SYS_MOVE_MOUNT, unix.EPERM),
+	deny(unix.SYS_FSOPEN, unix.EPERM),
+	deny(unix.SYS_FSCONFIG, unix.EPERM),
+	deny(unix.SYS_FSMOUNT, unix.EPERM),
+	deny(unix.SYS_FSPICK, unix.EPERM),
+	deny(unix.SYS_MOUNT_SETATTR, unix.EPERM),
+	deny(unix.SYS_OPEN_BY_HANDLE_AT, unix.EPERM),
+
+	// The init has the guest's UID, so only this rule protects its resource limits.
+	deny(unix.SYS_PRLIMIT64, unix.EPERM, condition{0, bpf.JumpGreaterThan, 0}, condition{0, bpf.JumpLessThan, MainPID}),
+	// Input injection into a terminal of the host.
+	deny(unix.SYS_IOCTL, unix.EPERM, condition{1, bpf.JumpEqual, unix.TIOCSTI}),
+	deny(unix.SYS_IOCTL, unix.EPERM, condition{1, bpf.JumpEqual, unix.TIOCLINUX}),
+	// Dirty tracking needs userfaultfd, but not the mode that can stall the kernel.
+	deny(unix.SYS_USERFAULTFD, unix.EPERM, condition{0, bpf.JumpBitsNotSet, userfaultfdUserModeOnly}),
+
+	// Host-wide state, and interfaces that no computation needs.
+	deny(unix.SYS_ADD_KEY, unix.ENOSYS),
+	deny(unix.SYS_REQUEST_KEY, unix.ENOSYS),
+	deny(unix.SYS_KEYCTL, unix.ENOSYS),
+	deny(unix.SYS_BPF, unix.EPERM),
+	deny(unix.SYS_PERF_EVENT_OPEN, unix.EPERM),
+	deny(unix.SYS_FANOTIFY_INIT, unix.EPERM),
+	deny(unix.SYS_MEMFD_SECRET, unix.ENOSYS),
+	deny(unix.SYS_MODIFY_LDT, unix.EPERM),
+	deny(unix.SYS_SYSLOG, unix.EPERM),
+	deny(unix.SYS_ACCT, unix.EPERM),
+	deny(unix.SYS_QUOTACTL, unix.EPERM),
+	deny(unix.SYS_QUOTACTL_FD, unix.EPERM),
+	deny(unix.SYS_SWAPON, unix.EPERM),
+	deny(unix.SYS_SWAPOFF, unix.EPERM),
+	deny(unix.SYS_REBOOT, unix.EPERM),
+	deny(unix.SYS_KEXEC_LOAD, unix.EPERM),
+	deny(unix.SYS_KEXEC_FILE_LOAD, unix.EPERM),
+	deny(unix.SYS_INIT_MODULE, unix.EPERM),
+	deny(unix.SYS_FINIT_MODULE, unix.EPERM),
+	deny(unix.SYS_DELETE_MODULE, unix.EPERM),
+	deny(unix.SYS_IOPL, unix.EPERM),
+	deny(unix.SYS_IOPERM, unix.EPERM),
+	deny(unix.SYS_USELIB, unix.ENOSYS),
+	deny(unix.SYS_VHANGUP, unix.EPERM),
+}

@@ -1,0 +1,244 @@
+// Package sandbox runs an unmodified process tree in its own user, PID, mount, network, IPC, UTS
+// and time namespaces, with a private root directory, a seccomp filter and no privileges.
+//
+// Start executes the calling binary again as PID 1 of the new namespaces. This init builds the
+// root directory, starts guest processes on request and reaps orphans. It holds no guest state and
+// is not part of a checkpoint.
+//
+// Invariants:
+//   - Only the init resolves mount sources and guest paths. The caller may serve one of them with
+//     FUSE, and would hang if it were killed while it waited for its own reply.
+//   - The init exits when the main process exits or the control socket closes, and the kernel then
+//     kills every other process of the PID namespace.
+//   - Every guest process descends from one thread of the init, so all share one seccomp listener.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNS |
+	unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+
+// Sandbox is a running sandbox. It is safe for concurrent use.
+type Sandbox struct {
+	init     *exec.Cmd
+	control  *connection
+	identity identity
+	listener *os.File
+
+	callMu  sync.Mutex // Held from a request until its reply.
+	replies chan receivedReply
+
+	exited chan struct{} // Closed once the init is reaped.
+	status ExitStatus    // Valid once exited is closed.
+}
+
+type receivedReply struct {
+	reply
+	attachments
+}
+
+// Start creates a sandbox without a main process. It lives until that process exits, Kill is
+// called or the calling process dies. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Sandbox, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("start sandbox: %w", err)
+	}
+	sandbox, err := startInit(config.UID, config.GID)
+	if err != nil {
+		return nil, fmt.Errorf("start sandbox: %w", err)
+	}
+	if err := sandbox.configure(ctx, config); err != nil {
+		sandbox.Kill()
+		return nil, fmt.Errorf("start sandbox: %w", err)
+	}
+	return sandbox, nil
+}
+
+func startInit(uid, gid uint32) (*Sandbox, error) {
+	identity, err := selectIdentity(uid, gid)
+	if err != nil {
+		return nil, err
+	}
+	control, initEnd, err := newConnectionPair()
+	if err != nil {
+		return nil, err
+	}
+	defer initEnd.Close()
+	// CLONE_NEWUSER also keeps Go from using vfork, which can deadlock a FUSE server.
+	attributes := &syscall.SysProcAttr{Cloneflags: namespaceFlags, Setsid: true, AmbientCaps: initCapabilities}
+	identity.configureMappings(attributes)
+	command := &exec.Cmd{
+		Path:        "/proc/self/exe",
+		Args:        []string{initName},
+		Env:         initEnvironment,
+		Stderr:      os.Stderr,
+		ExtraFiles:  []*os.File{initEnd},
+		SysProcAttr: attributes,
+	}
+	if err := command.Start(); err != nil {
+		control.close()
+		return nil, fmt.Errorf("create namespaces for UID %d and GID %d: %w", uid, gid, err)
+	}
+	sandbox := &Sandbox{
+		init: command, control: control, identity: identity,
+		replies: make(chan receivedReply, 1), exited: make(chan struct{}),
+	}
+	go sandbox.receiveReplies()
+	return sandbox, nil
+}
+
+func (s *Sandbox) configure(ctx context.Context, config Config) error {
+	received, err := s.call(ctx, request{Setup: &setupRequest{Config: config, DropGroups: s.identity.canSetGroups}}, nil)
+	if err != nil {
+		return err
+	}
+	if config.Attach != nil {
+		if err := config.Attach(s.GetInitPID()); err != nil {
+			closeFiles(received.files)
+			return fmt.Errorf("attach PID %d: %w", s.GetInitPID(), err)
+		}
+	}
+	if len(received.files) > 0 {
+		s.listener = received.files[0]
+	}
+	return nil
+}
+
+// receiveReplies runs until the init exits, and then reaps it.
+func (s *Sandbox) receiveReplies() {
+	s.status = ExitStatus{Signal: unix.SIGKILL}
+	for {
+		var message reply
+		attached, err := s.control.receive(&message)
+		if err != nil {
+			break
+		}
+		if message.Exit != nil {
+			s.status = *message.Exit
+			break
+		}
+		s.replies <- receivedReply{message, attached}
+	}
+	s.control.close()
+	_ = s.init.Wait() // The status of the init itself has no meaning.
+	close(s.exited)
+}
+
+// call sends a request and returns the attachments of its reply. If ctx ends first, the sandbox is
+// killed, because the outcome of the request is unknown.
+func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (attachments, error) {
+	s.callMu.Lock()
+	defer s.callMu.Unlock()
+	if err := ctx.Err(); err != nil {
+		return attachments{}, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = s.init.Process.Kill() })()
+	if err := s.control.send(message, attachments{files: files}); err != nil {
+		return attachments{}, errors.Join(ctx.Err(), err)
+	}
+	var received receivedReply
+	select {
+	case received = <-s.replies:
+	case <-s.exited:
+		select {
+		case received = <-s.replies: // The main process exited right after it started.
+		default:
+			return attachments{}, errors.Join(ctx.Err(), ErrExited)
+		}
+	}
+	return received.attachments, received.getError()
+}
+
+// Run starts the main process, as leader of a new session, and returns its host PID.
+func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err error) {
+	for _, file := range command.Files {
+		if err := s.GrantPipe(file); err != nil {
+			return 0, err
+		}
+	}
+	return s.spawn(ctx, spawnRequest{
+		GuestPID: MainPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
+	}, command.Files)
+}
+
+// StartRestorer starts a single-threaded child of the init and returns its host PID. The process
+// has executed config.Executable and is in a SIGSTOP group stop before its first instruction,
+// without a tracer. It holds CAP_CHECKPOINT_RESTORE, CAP_SYS_ADMIN and CAP_SYS_RESOURCE in the
+// sandbox's user namespace. The caller must drop them in every thread, with capset, before guest
+// code runs.
+func (s *Sandbox) StartRestorer(ctx context.Context, config RestorerConfig) (hostPID int, err error) {
+	if config.GuestPID < MainPID {
+		return 0, fmt.Errorf("start restorer: guest PID %d is less than %d", config.GuestPID, MainPID)
+	}
+	return s.spawn(ctx, spawnRequest{
+		GuestPID: config.GuestPID, Path: config.Executable, IsRestorer: true,
+		Clocks: computeClockShift(config.Monotonic, config.Boottime),
+	}, config.Files)
+}
+
+func (s *Sandbox) spawn(ctx context.Context, spawn spawnRequest, files []*os.File) (int, error) {
+	var openFiles []*os.File
+	for descriptor, file := range files {
+		if file != nil {
+			spawn.Descriptors = append(spawn.Descriptors, descriptor)
+			openFiles = append(openFiles, file)
+		}
+	}
+	received, err := s.call(ctx, request{Spawn: &spawn}, openFiles)
+	return received.pid, err
+}
+
+// GrantPipe makes the guest the owner of file if it is an anonymous pipe, which the guest needs to
+// open it again as /dev/stdout. Run does this for Command.Files.
+func (s *Sandbox) GrantPipe(file *os.File) error {
+	if file == nil {
+		return nil
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(int(file.Fd()), &fileSystem); err != nil {
+		return fmt.Errorf("get file system type of %s: %w", file.Name(), err)
+	}
+	if fileSystem.Type != unix.PIPEFS_MAGIC {
+		return nil
+	}
+	return file.Chown(s.identity.hostUID, s.identity.hostGID)
+}
+
+// GetListener returns the seccomp listener of all guest processes, or nil if Config.NotifySyscalls
+// is empty. The caller closes it.
+func (s *Sandbox) GetListener() *os.File { return s.listener }
+
+// GetInitPID returns the host PID of the init.
+func (s *Sandbox) GetInitPID() int { return s.init.Process.Pid }
+
+// Wait returns the status of the main process once every process of the sandbox is reaped. If the
+// sandbox was killed, the status is SIGKILL.
+func (s *Sandbox) Wait() ExitStatus {
+	<-s.exited
+	return s.status
+}
+
+// Signal sends signal to the process group of the main process, as mpirun does.
+func (s *Sandbox) Signal(signal syscall.Signal) error {
+	if _, err := s.call(context.Background(), request{Signal: signal}, nil); err != nil {
+		return fmt.Errorf("send signal %d: %w", signal, err)
+	}
+	return nil
+}
+
+// Kill kills every process of the sandbox and returns once all are reaped. A tracer of a guest
+// process must keep calling wait, because the kernel waits for it.
+func (s *Sandbox) Kill() {
+	_ = s.init.Process.Kill() // It fails only if the init is already reaped.
+	<-s.exited
+}

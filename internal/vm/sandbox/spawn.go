@@ -1,0 +1,187 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const defaultSearchPath = "/usr/local/bin:/usr/bin:/bin"
+
+// spawn starts a guest process, whose descriptor spawn.Descriptors[i] is files[i].
+func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
+	if spawn.Clocks != nil {
+		if err := p.clocks.create(*spawn.Clocks); err != nil {
+			return err
+		}
+	}
+	path, err := p.findProgram(spawn)
+	if err != nil {
+		return err
+	}
+	var program childProgram
+	defer program.release()
+	descriptorLimit := controlDescriptor
+	if count := len(spawn.Descriptors); count > 0 {
+		descriptorLimit = max(descriptorLimit, spawn.Descriptors[count-1]+1)
+	}
+	if err := moveFilesAbove(files, descriptorLimit); err != nil {
+		return err
+	}
+	addDescriptorSteps(&program, spawn.Descriptors, files)
+	addAttributeSteps(&program, spawn)
+	if err := addExecutionSteps(&program, spawn, path, cmp.Or(p.workingDirectory, "/")); err != nil {
+		return fmt.Errorf("%w %s: an argument or variable contains a NUL byte", ErrCannotExecute, path)
+	}
+	if err := program.start(spawn.GuestPID, descriptorLimit); err != nil {
+		return p.explainFailure(path, err)
+	}
+	if spawn.IsRestorer {
+		return convertTrapToGroupStop(spawn.GuestPID)
+	}
+	return nil
+}
+
+func (p *initProcess) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return p.workingDirectory + "/" + path
+}
+
+func (p *initProcess) findProgram(spawn *spawnRequest) (string, error) {
+	if strings.Contains(spawn.Path, "/") {
+		return spawn.Path, nil
+	}
+	searchPath := defaultSearchPath
+	for _, variable := range spawn.Environment {
+		if value, found := strings.CutPrefix(variable, "PATH="); found {
+			searchPath = value
+		}
+	}
+	for _, directory := range filepath.SplitList(searchPath) {
+		path := filepath.Join(directory, spawn.Path)
+		if info, err := os.Stat(p.resolvePath(path)); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("%w %q: not found in PATH=%s", ErrCannotExecute, spawn.Path, searchPath)
+}
+
+// moveFilesAbove renumbers files, so that installing one below descriptorLimit replaces no other.
+func moveFilesAbove(files []*os.File, descriptorLimit int) error {
+	for index, file := range files {
+		descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, descriptorLimit)
+		if err != nil {
+			return fmt.Errorf("duplicate file to descriptor %d or higher: %w", descriptorLimit, err)
+		}
+		file.Close()
+		files[index] = os.NewFile(uintptr(descriptor), file.Name())
+	}
+	return nil
+}
+
+// addDescriptorSteps installs files at targets. Every other descriptor is closed by execve.
+func addDescriptorSteps(program *childProgram, targets []int, files []*os.File) {
+	program.addStep("close standard descriptors", unix.SYS_CLOSE_RANGE, 0, 2, unix.CLOSE_RANGE_CLOEXEC)
+	for index, file := range files {
+		program.addStep(fmt.Sprintf("install descriptor %d", targets[index]), unix.SYS_DUP3, file.Fd(), uintptr(targets[index]), 0)
+	}
+}
+
+func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
+	defaultAction := pin(program, &signalAction{})
+	for _, number := range listCatchableSignals() {
+		program.addStep("reset signal action", unix.SYS_RT_SIGACTION, uintptr(number), defaultAction, 0, signalSetSize)
+	}
+	program.addStep("reset signal mask", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(program, new(uint64)), 0, signalSetSize)
+	if spawn.GuestPID == MainPID {
+		program.addStep("create session", unix.SYS_SETSID)
+	}
+	var capabilities uint64
+	if spawn.IsRestorer {
+		capabilities = restorerCapabilities
+		program.addStep("request tracing", unix.SYS_PTRACE, unix.PTRACE_TRACEME)
+	}
+	// The ambient set, which execve keeps, shrinks with the permitted and inheritable sets.
+	low, high := uint32(capabilities), uint32(capabilities>>32)
+	program.addStep("set capabilities", unix.SYS_CAPSET,
+		pin(program, &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}),
+		pin(program, &[2]unix.CapUserData{
+			{Effective: low, Permitted: low, Inheritable: low},
+			{Effective: high, Permitted: high, Inheritable: high},
+		}))
+}
+
+func addExecutionSteps(program *childProgram, spawn *spawnRequest, path, workingDirectory string) error {
+	if len(spawn.Arguments) == 0 {
+		spawn.Arguments = []string{spawn.Path}
+	}
+	paths, pathError := syscall.SlicePtrFromStrings([]string{workingDirectory, path})
+	arguments, argumentError := syscall.SlicePtrFromStrings(spawn.Arguments)
+	environment, environmentError := syscall.SlicePtrFromStrings(spawn.Environment)
+	if err := errors.Join(pathError, argumentError, environmentError); err != nil {
+		return err
+	}
+	program.addStep("enter working directory "+workingDirectory, unix.SYS_CHDIR, pin(program, paths[0]))
+	program.addStep("execute "+path, unix.SYS_EXECVE, pin(program, paths[1]), pin(program, &arguments[0]), pin(program, &environment[0]))
+	return nil
+}
+
+// explainFailure names the cause of a failed execve, whose ENOENT is ambiguous.
+func (p *initProcess) explainFailure(path string, err error) error {
+	var failure *stepError
+	if !errors.As(err, &failure) || failure.step.number != unix.SYS_EXECVE {
+		return err
+	}
+	if _, err := os.Stat(p.resolvePath(path)); err != nil || failure.errno != unix.ENOENT {
+		return fmt.Errorf("%w %s: %w", ErrCannotExecute, path, failure.errno)
+	}
+	if interpreter := readScriptInterpreter(p.resolvePath(path)); interpreter != "" {
+		return fmt.Errorf("%w %s: its interpreter %q does not exist", ErrCannotExecute, path, interpreter)
+	}
+	return fmt.Errorf("%w %s: its ELF interpreter does not exist", ErrCannotExecute, path)
+}
+
+// readScriptInterpreter returns the path after "#!", or "" if path is not a readable script.
+func readScriptInterpreter(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	header := make([]byte, 256)
+	length, _ := file.Read(header)
+	line, isScript := strings.CutPrefix(string(header[:length]), "#!")
+	fields := strings.FieldsFunc(line, func(r rune) bool { return r == ' ' || r == '\t' || r == '\n' })
+	if !isScript || len(fields) == 0 {
+		return ""
+	}
+	return fields[0]
+}
+
+// convertTrapToGroupStop detaches from a child at the trap that follows its execve, and leaves it
+// stopped by SIGSTOP.
+func convertTrapToGroupStop(pid int) error {
+	if err := waitForStop(pid, unix.SIGTRAP); err != nil {
+		return err
+	}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(pid), 0, uintptr(unix.SIGSTOP), 0, 0); errno != 0 {
+		return fmt.Errorf("detach from guest PID %d: %w", pid, errno)
+	}
+	return waitForStop(pid, unix.SIGSTOP)
+}
+
+func waitForStop(pid int, expected syscall.Signal) error {
+	status, err := waitForChild(pid)
+	if err == nil && status.StopSignal() != expected {
+		return fmt.Errorf("guest PID %d has wait status %#x, expected a stop by signal %d", pid, status, expected)
+	}
+	return err
+}
