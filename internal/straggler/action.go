@@ -1,0 +1,47 @@
+package straggler
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrNoDestination marks a migration that failed because no quiet host had room. Such a failure
+// never leads to a restart. A gRPC status of RESOURCE_EXHAUSTED has the same meaning.
+var ErrNoDestination = errors.New("no quiet host has a spare slot")
+
+// ActionKind is a remedy. The kinds are in order of cost.
+type ActionKind int
+
+const (
+	// Throttle cuts the commodity zone of Action.Host for Action.Duration.
+	Throttle ActionKind = iota + 1
+	// Migrate moves Action.Ranks together from Action.Host to a host outside Action.AvoidHosts.
+	Migrate
+	// Restart restarts the job from its newest checkpoint, outside Action.AvoidHosts.
+	Restart
+)
+
+func (k ActionKind) String() string {
+	return map[ActionKind]string{Throttle: "throttle", Migrate: "migrate", Restart: "restart"}[k]
+}
+
+// Action is a remedy that the caller applies and then passes to Mitigator.ReportOutcome.
+type Action struct {
+	Kind  ActionKind
+	Host  string
+	Ranks []int
+	// Duration is set for Throttle.
+	Duration time.Duration
+	// PredictedCost is the job time that the action is expected to lose.
+	PredictedCost time.Duration
+	AvoidHosts    []string
+	// Reason is one sentence for people.
+	Reason string
+}
+
+// Outcome is the result of an Action.
+type Outcome struct {
+	Err error
+	// JobTimeLost is how long the action stopped the job.
+	JobTimeLost time.Duration
+}

@@ -1,0 +1,253 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+var errNoController = errors.New("the cgroup controller is not available to the agent")
+
+// quotaPeriod is short, so that a partial throttle causes no long bursts.
+const quotaPeriod = 50 * time.Millisecond
+
+// cgroup is one group, as a directory in each hierarchy. It hides the differences between v1 and
+// v2. Without cgroups it is empty. A setter reads its value back, so nil means "in force".
+type cgroup []hierarchy
+
+// selectControllers returns the hierarchies of g that have one of the controllers.
+func (g cgroup) selectControllers(controllers ...controller) cgroup {
+	return slices.DeleteFunc(slices.Clone(g), func(h hierarchy) bool {
+		return !slices.ContainsFunc(controllers, func(c controller) bool { return slices.Contains(h.controllers, c) })
+	})
+}
+
+// getChild returns the child of that name, without creating it.
+func (g cgroup) getChild(name string) cgroup {
+	child := slices.Clone(g)
+	for index := range child {
+		child[index].directory = filepath.Join(child[index].directory, name)
+	}
+	return child
+}
+
+// create returns the hierarchies in which g could be created.
+func (g cgroup) create() (created cgroup, err error) {
+	for _, h := range g {
+		if mkdirErr := os.Mkdir(h.directory, 0o755); mkdirErr != nil && !errors.Is(mkdirErr, fs.ErrExist) {
+			err = errors.Join(err, mkdirErr)
+			continue
+		}
+		created = append(created, h)
+		if !h.isUnified && slices.Contains(h.controllers, controllerCPUSet) {
+			// A v1 cpuset accepts no process until it has CPUs and memory nodes.
+			for _, file := range []string{"cpuset.cpus", "cpuset.mems"} {
+				inherited := readSetting(filepath.Join(filepath.Dir(h.directory), file))
+				err = errors.Join(err, writeSetting(filepath.Join(h.directory, file), inherited))
+			}
+		}
+	}
+	return created, err
+}
+
+// delegateControllers makes the controllers of a v2 cgroup available to its children.
+func (g cgroup) delegateControllers() (err error) {
+	for _, h := range g {
+		for _, c := range h.controllers {
+			if h.isUnified && c != controllerAccounting {
+				err = errors.Join(err, writeSetting(filepath.Join(h.directory, "cgroup.subtree_control"), "+"+c.getUnifiedName()))
+			}
+		}
+	}
+	return err
+}
+
+func (g cgroup) attach(pid int) error {
+	for _, h := range g {
+		if err := addMember(h.directory, pid); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setting is a value for one control file.
+type setting struct{ file, value string }
+
+// apply writes and verifies the setting for the version of the hierarchy that has controller c.
+func (g cgroup) apply(c controller, legacy, unified setting) error {
+	selected := g.selectControllers(c)
+	if len(selected) == 0 {
+		return errNoController
+	}
+	s := legacy
+	if selected[0].isUnified {
+		s = unified
+	}
+	path := filepath.Join(selected[0].directory, s.file)
+	if err := writeSetting(path, s.value); err != nil {
+		return err
+	}
+	if actual := readSetting(path); actual != s.value {
+		return fmt.Errorf("%s is %q, expected %q", path, actual, s.value)
+	}
+	return nil
+}
+
+// read returns the contents of the file for the version of the hierarchy that has controller c.
+func (g cgroup) read(c controller, legacyFile, unifiedFile string) (contents string, isUnified bool) {
+	for _, h := range g.selectControllers(c) {
+		if h.isUnified {
+			return readSetting(filepath.Join(h.directory, unifiedFile)), true
+		}
+		contents = readSetting(filepath.Join(h.directory, legacyFile))
+	}
+	return contents, false
+}
+
+func (g cgroup) has(c controller) bool { return len(g.selectControllers(c)) > 0 }
+
+func (g cgroup) setCPUs(set []int) error {
+	s := setting{"cpuset.cpus", formatCPUs(set)}
+	if err := g.apply(controllerCPUSet, s, s); err != nil {
+		return err
+	}
+	// In v2, CPUs that the parent lacks are accepted and have no effect.
+	if effective, _ := g.read(controllerCPUSet, "cpuset.cpus", "cpuset.cpus.effective"); effective != s.value {
+		return fmt.Errorf("effective CPUs are %q, expected %q", effective, s.value)
+	}
+	return nil
+}
+
+// limitMemory also turns swapping off, where the kernel can swap.
+func (g cgroup) limitMemory(bytes uint64) error {
+	pageBytes := uint64(os.Getpagesize())
+	value := strconv.FormatUint(bytes/pageBytes*pageBytes, 10)
+	_ = g.apply(controllerMemory, setting{"memory.swappiness", "0"}, setting{"memory.swap.max", "0"})
+	return g.apply(controllerMemory, setting{"memory.limit_in_bytes", value}, setting{"memory.max", value})
+}
+
+// protectMemory shields that many bytes from reclaim that other cgroups cause.
+func (g cgroup) protectMemory(bytes uint64) error {
+	pageBytes := uint64(os.Getpagesize())
+	value := strconv.FormatUint(bytes/pageBytes*pageBytes, 10)
+	return g.apply(controllerMemory, setting{"memory.soft_limit_in_bytes", value}, setting{"memory.low", value})
+}
+
+func (g cgroup) limitTasks(count int) error {
+	s := setting{"pids.max", strconv.Itoa(count)}
+	return g.apply(controllerPIDs, s, s)
+}
+
+// setCPUWeight gives the group the weight of processCount ordinary processes.
+func (g cgroup) setCPUWeight(processCount int) error {
+	count := max(1, min(processCount, 100))
+	return g.apply(controllerCPU, setting{"cpu.shares", strconv.Itoa(1024 * count)}, setting{"cpu.weight", strconv.Itoa(100 * count)})
+}
+
+// setIdleCPUWeight makes the group yield to its siblings. Linux has cpu.idle since 5.15.
+func (g cgroup) setIdleCPUWeight() error {
+	if idle := (setting{"cpu.idle", "1"}); g.apply(controllerCPU, idle, idle) == nil {
+		return nil
+	}
+	return g.apply(controllerCPU, setting{"cpu.shares", "2"}, setting{"cpu.weight", "1"})
+}
+
+// limitCPU limits the group to the time of cpuCount CPUs, or to the least that Linux accepts.
+func (g cgroup) limitCPU(cpuCount float64) error {
+	period := strconv.FormatInt(quotaPeriod.Microseconds(), 10)
+	quota := strconv.Itoa(max(1000, int(cpuCount*float64(quotaPeriod.Microseconds()))))
+	unified := setting{"cpu.max", quota + " " + period}
+	return errors.Join(
+		g.apply(controllerCPU, setting{"cpu.cfs_period_us", period}, unified),
+		g.apply(controllerCPU, setting{"cpu.cfs_quota_us", quota}, unified))
+}
+
+func (g cgroup) removeCPULimit() error {
+	period := strconv.FormatInt(quotaPeriod.Microseconds(), 10)
+	return g.apply(controllerCPU, setting{"cpu.cfs_quota_us", "-1"}, setting{"cpu.max", "max " + period})
+}
+
+// limitIO limits reads and writes on each disk, given as "MAJOR:MINOR". Zeros remove the limits.
+func (g cgroup) limitIO(disks []string, bytesPerSecond, operationsPerSecond int) error {
+	selected := g.selectControllers(controllerIO)
+	if len(selected) == 0 {
+		return errNoController
+	}
+	for _, disk := range disks {
+		for _, s := range listIOSettings(selected[0].isUnified, disk, bytesPerSecond, operationsPerSecond) {
+			path := filepath.Join(selected[0].directory, s.file)
+			if err := writeSetting(path, s.value); err != nil {
+				return err
+			}
+			// The file has a line for each limited disk.
+			if actual := readSetting(path); bytesPerSecond > 0 && !slices.Contains(strings.Split(actual, "\n"), s.value) {
+				return fmt.Errorf("%s is %q, expected a line %q", path, actual, s.value)
+			}
+		}
+	}
+	return nil
+}
+
+func listIOSettings(isUnified bool, disk string, bytesPerSecond, operationsPerSecond int) []setting {
+	bytes, operations := strconv.Itoa(bytesPerSecond), strconv.Itoa(operationsPerSecond)
+	if !isUnified {
+		return []setting{
+			{"blkio.throttle.read_bps_device", disk + " " + bytes},
+			{"blkio.throttle.write_bps_device", disk + " " + bytes},
+			{"blkio.throttle.read_iops_device", disk + " " + operations},
+			{"blkio.throttle.write_iops_device", disk + " " + operations},
+		}
+	}
+	if bytesPerSecond == 0 {
+		bytes, operations = "max", "max"
+	}
+	return []setting{{"io.max", fmt.Sprintf("%s rbps=%s wbps=%[2]s riops=%s wiops=%[3]s", disk, bytes, operations)}}
+}
+
+// getCPUTime includes descendants and processes that have exited.
+func (g cgroup) getCPUTime() time.Duration {
+	contents, isUnified := g.read(controllerAccounting, "cpuacct.usage", "cpu.stat")
+	if isUnified {
+		return time.Duration(findNumber(contents, "usage_usec")) * time.Microsecond
+	}
+	nanoseconds, _ := strconv.ParseInt(contents, 10, 64)
+	return time.Duration(nanoseconds)
+}
+
+func (g cgroup) countOOMKills() int64 {
+	contents, _ := g.read(controllerMemory, "memory.oom_control", "memory.events")
+	return findNumber(contents, "oom_kill")
+}
+
+// listProcesses returns the members of g and of its descendants.
+func (g cgroup) listProcesses() []int {
+	var pids []int
+	for _, h := range g.selectControllers(controllerAccounting) {
+		for _, directory := range listDirectories(h.directory) {
+			pids = append(pids, listMembers(directory)...)
+		}
+	}
+	return pids
+}
+
+// listDirectories returns root and the directories below it, each child before its parent.
+func listDirectories(root string) []string {
+	entries, err := os.ReadDir(root)
+	if err != nil {
+		return nil
+	}
+	var directories []string
+	for _, entry := range entries {
+		if entry.IsDir() {
+			directories = append(directories, listDirectories(filepath.Join(root, entry.Name()))...)
+		}
+	}
+	return append(directories, root)
+}

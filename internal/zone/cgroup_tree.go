@@ -1,0 +1,202 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/atomicfile"
+)
+
+const (
+	// JoinFileName is a file in the state directory that lists cgroup.procs files, one a line. A
+	// process of another scheduler joins the commodity zone by writing its PID to each of them.
+	JoinFileName = "commodity-cgroups"
+	// recordFileName lists the directories that RemoveLeftovers removes, one a line.
+	recordFileName = "cgroups"
+
+	slotPrefix   = "slot-"
+	batchPrefix  = "batch-"
+	externalName = "external"
+
+	removalTimeout = 5 * time.Second
+	// minCommodityBytes is left to the commodity zone even if the reserved zone claims all memory.
+	minCommodityBytes = 512 << 20
+)
+
+// cgroupTree is a host's cgroups, beneath the agent's own:
+//
+//	gang-HOST-HASH-reserved/slot-N
+//	gang-HOST-HASH-commodity/batch-N-ID
+//	gang-HOST-HASH-commodity/external
+//
+// HASH is of the state directory, so the hosts of several local clusters do not collide.
+type cgroupTree struct {
+	reserved, commodity cgroup
+	// The results of configuring the commodity zone.
+	cpusErr, weightErr, memoryErr error
+}
+
+func getGroupName(config Config, zone string) string {
+	absolute, _ := filepath.Abs(config.StateDirectory) // Fails only without a working directory.
+	return fmt.Sprintf("gang-%s-%08x-%s", url.PathEscape(config.Name), uint32(xxh3.HashString(absolute)), zone)
+}
+
+func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree, error) {
+	// In v1, ranks stay in the agent's cpu and blkio cgroups, where nothing limits them.
+	reserved := own.selectControllers(controllerAccounting, controllerCPUSet, controllerMemory, controllerPIDs).getChild(getGroupName(config, "reserved"))
+	commodity := own.getChild(getGroupName(config, "commodity"))
+	var directories []string
+	for _, h := range slices.Concat(reserved, commodity) {
+		directories = append(directories, h.directory)
+	}
+	if err := recordDirectories(config.StateDirectory, directories...); err != nil {
+		return nil, err
+	}
+
+	tree := &cgroupTree{}
+	var reservedErr, commodityErr error
+	tree.reserved, reservedErr = reserved.create()
+	tree.commodity, commodityErr = commodity.create()
+	err := errors.Join(reservedErr, commodityErr, tree.reserved.delegateControllers(), tree.commodity.delegateControllers())
+	if err != nil {
+		config.Logger.Info("some cgroup controllers are not available", "error", err)
+	}
+	// These two only refine the isolation, and v1 has no use for the first.
+	_ = tree.reserved.setCPUWeight(len(toSet(layout.reserved)))
+	_ = tree.reserved.protectMemory(config.ReservedMemoryBytes)
+	tree.cpusErr = tree.commodity.setCPUs(layout.commodity)
+	tree.weightErr = tree.commodity.setIdleCPUWeight()
+	tree.memoryErr = tree.commodity.limitMemory(getCommodityBytes(config))
+
+	external, err := tree.createCommodityLeaf(externalName)
+	if err != nil {
+		return nil, err
+	}
+	var joinList strings.Builder
+	for _, h := range external {
+		joinList.WriteString(filepath.Join(h.directory, "cgroup.procs") + "\n")
+	}
+	return tree, atomicfile.Write(filepath.Join(config.StateDirectory, JoinFileName), []byte(joinList.String()))
+}
+
+func getCommodityBytes(config Config) uint64 {
+	totalBytes := uint64(findNumber(readSetting("/proc/meminfo"), "MemTotal:")) << 10
+	return max(totalBytes-min(totalBytes, config.ReservedMemoryBytes), minCommodityBytes)
+}
+
+// createCommodityLeaf returns the directories that a member of the named group joins. The I/O
+// limits of v1 do not apply to child cgroups, so there it joins the zone's own directory.
+func (t *cgroupTree) createCommodityLeaf(name string) (cgroup, error) {
+	var nested, flat cgroup
+	for _, h := range t.commodity {
+		if slices.Equal(h.controllers, []controller{controllerIO}) {
+			flat = append(flat, h)
+		} else {
+			nested = append(nested, h)
+		}
+	}
+	leaf, err := nested.getChild(name).create()
+	return append(leaf, flat...), err
+}
+
+// recordDirectories adds directories to those that RemoveLeftovers removes.
+func recordDirectories(stateDirectory string, directories ...string) error {
+	all := append(readRecordedDirectories(stateDirectory), directories...)
+	return atomicfile.Write(filepath.Join(stateDirectory, recordFileName), []byte(strings.Join(all, "\n")))
+}
+
+func readRecordedDirectories(stateDirectory string) []string {
+	lines := strings.Split(readSetting(filepath.Join(stateDirectory, recordFileName)), "\n")
+	return slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(filepath.Base(line), "gang-") })
+}
+
+// RemoveLeftovers removes the cgroups of an agent that no longer runs, and kills the processes in
+// its slots and batch groups. stateDirectory is that agent's Config.StateDirectory.
+func RemoveLeftovers(stateDirectory string) error {
+	var err error
+	roots := readRecordedDirectories(stateDirectory)
+	for _, root := range roots {
+		for _, directory := range listDirectories(root) {
+			if isOwnedGroup(directory) {
+				killMembers(directory)
+			}
+		}
+	}
+	for _, root := range roots {
+		err = errors.Join(err, removeCgroup(root))
+	}
+	if err != nil {
+		return fmt.Errorf("remove cgroups recorded in %s: %w", stateDirectory, err)
+	}
+	for _, name := range []string{JoinFileName, recordFileName} {
+		if removeErr := os.Remove(filepath.Join(stateDirectory, name)); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}
+
+// isOwnedGroup reports whether the agent started every process in the cgroup at directory.
+func isOwnedGroup(directory string) bool {
+	name := filepath.Base(directory)
+	return strings.HasPrefix(name, slotPrefix) || strings.HasPrefix(name, batchPrefix)
+}
+
+func killMembers(directory string) {
+	signalProcesses(listMembers(directory), unix.SIGKILL)
+}
+
+func signalProcesses(pids []int, signal unix.Signal) {
+	for _, pid := range pids {
+		_ = unix.Kill(pid, signal) // The process may have exited.
+	}
+}
+
+// removeCgroup removes root and its descendants. It kills the agent's processes, and moves others
+// to the agent's own cgroup.
+func removeCgroup(root string) error {
+	// An empty cgroup goes at once. So does a resctrl group, whose subdirectories cannot be removed.
+	if unix.Rmdir(root) == nil {
+		return nil
+	}
+	deadline := time.Now().Add(removalTimeout)
+	for _, directory := range listDirectories(root) {
+		for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
+			err := unix.Rmdir(directory)
+			if err == nil || errors.Is(err, unix.ENOENT) {
+				break
+			}
+			if !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
+				return &fs.PathError{Op: "remove cgroup", Path: directory, Err: err}
+			}
+			if isOwnedGroup(directory) {
+				killMembers(directory)
+			} else {
+				evictMembers(directory, filepath.Dir(root))
+			}
+			time.Sleep(delay)
+		}
+	}
+	return nil
+}
+
+// evictMembers also continues the processes, which a killed agent may have left stopped.
+func evictMembers(directory, ownDirectory string) {
+	members := listMembers(directory)
+	for _, pid := range members {
+		if addMember(ownDirectory, pid) != nil {
+			_ = addMember(filepath.Join(ownDirectory, agentsLeaf), pid) // The caller tries again.
+		}
+	}
+	signalProcesses(members, unix.SIGCONT)
+}

@@ -1,0 +1,129 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/proctree"
+)
+
+// clockTick is the unit of times in /proc. USER_HZ is 100 on every architecture that gang runs on.
+const clockTick = 10 * time.Millisecond
+
+// processGroup is the processes of a slot or a batch job. Its cgroup tracks them if it can, and
+// otherwise they are the descendants of the attached processes.
+type processGroup struct {
+	cgroup cgroup
+
+	mu       sync.Mutex
+	roots    []rootProcess
+	cpuTime  time.Duration // the largest value seen, which outlasts the processes and the cgroup
+	oomKills int64         // likewise
+}
+
+// rootProcess includes the start time, because a PID can be reused.
+type rootProcess struct {
+	pid        int
+	startTicks int64
+}
+
+func (g *processGroup) attach(pid int, cpus []int) error {
+	if pid <= 0 {
+		return fmt.Errorf("PID is %d, expected a positive number", pid)
+	}
+	if err := g.cgroup.attach(pid); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	g.roots = append(g.roots, rootProcess{pid, readProcessTimes(pid).startTicks})
+	g.mu.Unlock()
+	// Joining a cpuset keeps the process's narrower affinity, so this comes second.
+	return setAffinity(pid, cpus)
+}
+
+func (g *processGroup) listProcesses() []int {
+	if g.cgroup.has(controllerAccounting) {
+		return g.cgroup.listProcesses()
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var pids []int
+	for _, root := range g.roots {
+		if readProcessTimes(root.pid).startTicks == root.startTicks {
+			pids = append(pids, proctree.ListTree(root.pid)...)
+		}
+	}
+	return toSet(pids)
+}
+
+// getCPUTime never decreases.
+func (g *processGroup) getCPUTime() time.Duration {
+	total := g.cgroup.getCPUTime()
+	if !g.cgroup.has(controllerAccounting) {
+		for _, pid := range g.listProcesses() {
+			total += time.Duration(readProcessTimes(pid).cpuTicks) * clockTick
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.cpuTime = max(g.cpuTime, total)
+	return g.cpuTime
+}
+
+func (g *processGroup) countOOMKills() int64 {
+	count := g.cgroup.countOOMKills()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.oomKills = max(g.oomKills, count)
+	return g.oomKills
+}
+
+// remove keeps the final counters, kills the processes that remain in the cgroup and removes it.
+func (g *processGroup) remove() (err error) {
+	g.getCPUTime()
+	g.countOOMKills()
+	for _, h := range g.cgroup {
+		if isOwnedGroup(h.directory) {
+			err = errors.Join(err, removeCgroup(h.directory))
+		}
+	}
+	return err
+}
+
+// processTimes is part of /proc/PID/stat. It is zero for a process that does not exist.
+type processTimes struct {
+	cpuTicks   int64 // including reaped children
+	startTicks int64
+}
+
+func readProcessTimes(pid int) processTimes {
+	return parseProcessTimes(readSetting("/proc/" + strconv.Itoa(pid) + "/stat"))
+}
+
+func parseProcessTimes(text string) processTimes {
+	// Field numbers from proc(5). The command name before field 3 may contain any character.
+	const firstField, userField, childSystemField, startField = 3, 14, 17, 22
+	numbers := parseNumbers(text[strings.LastIndexByte(text, ')')+1:])
+	if len(numbers) <= startField-firstField {
+		return processTimes{}
+	}
+	times := processTimes{startTicks: numbers[startField-firstField]}
+	for field := userField; field <= childSystemField; field++ {
+		times.cpuTicks += numbers[field-firstField]
+	}
+	return times
+}
+
+// parseNumbers returns the space-separated fields of text, with 0 for each that is not a number.
+func parseNumbers(text string) []int64 {
+	fields := strings.Fields(text)
+	numbers := make([]int64, len(fields))
+	for index, field := range fields {
+		numbers[index], _ = strconv.ParseInt(field, 10, 64)
+	}
+	return numbers
+}

@@ -1,0 +1,190 @@
+package zone
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+const (
+	// minUpdateInterval lets the callers of several jobs share one reading.
+	minUpdateInterval = 30 * time.Millisecond
+	noiseTimeConstant = 700 * time.Millisecond
+)
+
+// cpuTimes is part of one CPU's line in /proc/stat.
+type cpuTimes struct{ idle, steal time.Duration }
+
+// loadReading is the cumulative counters of a host at one instant.
+type loadReading struct {
+	time  time.Time
+	cpus  map[int]cpuTimes
+	slots map[*Slot]time.Duration
+	// The CPU times of the agent and the commodity zone.
+	agent, commodity time.Duration
+}
+
+// loadMonitor measures what disturbs the reserved zone. It reads counters only when asked.
+type loadMonitor struct {
+	zones *Zones
+
+	mu       sync.Mutex
+	previous loadReading
+	// noiseByCPU is the smoothed share of each reserved CPU that went to work of neither zone. It
+	// can be slightly negative, so that the rounding errors of /proc/stat cancel.
+	noiseByCPU     map[int]float64
+	elapsed, steal time.Duration
+	probe          memoryProbe
+}
+
+// GetLoad returns the host's load, without the fields about the store.
+func (z *Zones) GetLoad() *gangpb.HostLoad {
+	load := &gangpb.HostLoad{CommodityShare: z.throttle.getShare()}
+	noiseByCPU := z.monitor.getNoiseByCPU()
+	for _, noise := range noiseByCPU {
+		load.Noise += noise / float64(len(noiseByCPU))
+	}
+	load.Noise = max(0, min(load.Noise, 1))
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	for slot := range z.slots {
+		load.ReservedCpusUsed += uint32(len(slot.indexes))
+	}
+	load.ReservedMemoryBytesUsed = z.usedBytes
+	return load
+}
+
+// GetSignals returns the counters with which the straggler detector explains a slow rank.
+func (z *Zones) GetSignals() *stragglerpb.HostSignals {
+	signals := &stragglerpb.HostSignals{
+		IoStallNanoseconds: int64(parseStallTime(readSetting("/proc/pressure/io"))),
+		CommodityThrottled: z.throttle.getShare() < 1,
+		CommodityConfined:  z.cgroups.cpusErr == nil && !z.layout.zonesOverlap && !z.config.SharedCPUs,
+	}
+	m := &z.monitor
+	m.update()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	signals.ElapsedNanoseconds = int64(m.elapsed)
+	signals.StealNanoseconds = int64(m.steal)
+	signals.CommodityNanoseconds = int64(m.previous.commodity)
+	signals.MemoryLatencyNanoseconds = m.probe.getLatency(m.previous.time)
+	if z.layout.zonesOverlap {
+		signals.HousekeepingNanoseconds = int64(m.previous.agent)
+	}
+	return signals
+}
+
+func (m *loadMonitor) getNoiseByCPU() map[int]float64 {
+	m.update()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.noiseByCPU)
+}
+
+func (m *loadMonitor) close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probe.close()
+}
+
+func (m *loadMonitor) update() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.previous.time) >= minUpdateInterval {
+		m.addReadingLocked(m.zones.readLoad())
+	}
+}
+
+func (z *Zones) readLoad() loadReading {
+	z.mu.Lock()
+	slots := slices.Collect(maps.Keys(z.slots))
+	z.mu.Unlock()
+	var agent unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &agent) // The clock always exists.
+	reading := loadReading{
+		cpus: parseCPUTimes(readSetting("/proc/stat")), time: time.Now(), slots: map[*Slot]time.Duration{},
+		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(),
+	}
+	for _, slot := range slots {
+		reading.slots[slot] = slot.group.getCPUTime()
+	}
+	return reading
+}
+
+func (m *loadMonitor) addReadingLocked(current loadReading) {
+	previous := m.previous
+	m.previous = current
+	if m.noiseByCPU == nil {
+		m.noiseByCPU = map[int]float64{}
+		return
+	}
+	elapsed := current.time.Sub(previous.time)
+	cpus := toSet(m.zones.layout.reserved)
+
+	// What a reserved CPU did not spend idle or on the host's own work is noise.
+	ownTime := map[int]time.Duration{}
+	spread := func(used time.Duration, over []int) {
+		for _, cpu := range over {
+			ownTime[cpu] += used / time.Duration(len(over))
+		}
+	}
+	for slot, used := range current.slots {
+		spread(used-previous.slots[slot], slot.cpus)
+	}
+	// The last CPU time of a slot released since the previous reading is not noise either.
+	for slot, used := range previous.slots {
+		if _, exists := current.slots[slot]; !exists {
+			spread(slot.group.getCPUTime()-used, slot.cpus)
+		}
+	}
+	if m.zones.layout.zonesOverlap {
+		spread(current.agent-previous.agent+current.commodity-previous.commodity, cpus)
+	}
+
+	weight := 1 - math.Exp(-float64(elapsed)/float64(noiseTimeConstant))
+	var steal time.Duration
+	for _, cpu := range cpus {
+		if times, exists := current.cpus[cpu]; exists {
+			noise := float64(elapsed-(times.idle-previous.cpus[cpu].idle)-ownTime[cpu]) / float64(elapsed)
+			m.noiseByCPU[cpu] += weight * (noise - m.noiseByCPU[cpu])
+			steal = max(steal, times.steal-previous.cpus[cpu].steal)
+		}
+	}
+	m.elapsed += elapsed
+	m.steal += steal
+}
+
+// parseCPUTimes parses /proc/stat. Idle time is exact on a tickless kernel, but busy time is sampled.
+func parseCPUTimes(text string) map[int]cpuTimes {
+	const idleField, ioWaitField, stealField = 3, 4, 7
+	times := map[int]cpuTimes{}
+	for line := range strings.Lines(text) {
+		name, rest, _ := strings.Cut(line, " ")
+		cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu"))
+		if err != nil {
+			continue
+		}
+		if ticks := parseNumbers(rest); len(ticks) > stealField {
+			times[cpu] = cpuTimes{
+				idle:  time.Duration(ticks[idleField]+ticks[ioWaitField]) * clockTick,
+				steal: time.Duration(ticks[stealField]) * clockTick,
+			}
+		}
+	}
+	return times
+}
+
+// parseStallTime returns the total of the first line of a file in /proc/pressure, or 0.
+func parseStallTime(text string) time.Duration {
+	return time.Duration(findNumber(strings.ReplaceAll(text, "=", " "), "total")) * time.Microsecond
+}
