@@ -1,0 +1,77 @@
+package config
+
+import (
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+// Values of Job.Mitigation.
+const (
+	MitigationAuto = "auto"
+	MitigationOff  = "off"
+)
+
+// Program is one executable of a job.
+type Program struct {
+	RankCount Count
+	// Command is the program's name, followed by its arguments.
+	Command []string
+}
+
+// Job is a job as the user wrote it, with paths and variables not yet resolved.
+type Job struct {
+	Name     string
+	Programs []Program
+	// RankCount applies to the programs that have none of their own.
+	RankCount          Count
+	CPUsPerRank        Count
+	MemoryPerRank      Size
+	CheckpointInterval Duration
+	TimeLimit          Duration
+	Priority           int32
+	// Environment has entries NAME=VALUE, or NAME for the submitter's value.
+	Environment     []string
+	Mounts          []string
+	InputDirectory  string
+	OutputDirectory string
+	Mitigation      string
+	NoQueue         bool
+	// Line is the job's position in its file, or 0.
+	Line int
+}
+
+// NewJob returns a job with the default settings.
+func NewJob() *Job {
+	return &Job{
+		RankCount:          1,
+		CPUsPerRank:        1,
+		MemoryPerRank:      512 << 20,
+		CheckpointInterval: Duration(10 * time.Minute),
+		InputDirectory:     ".",
+		OutputDirectory:    ".",
+		Mitigation:         MitigationAuto,
+	}
+}
+
+// AddCommonFlags declares the settings that MPI jobs and batch jobs share.
+func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
+	flags.StringVarP(&j.Name, "name", "J", j.Name, "name of the job (default: the program's name)")
+	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "pass `VAR` from this environment, or set VAR=VALUE (repeatable)")
+	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")
+	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
+	flags.Int32Var(&j.Priority, "priority", j.Priority, "jobs with higher values start first")
+}
+
+// AddFlags declares all settings of an MPI job.
+func (j *Job) AddFlags(flags *pflag.FlagSet) {
+	flags.VarP(&j.RankCount, "ranks", "n", "number of ranks (also -np)")
+	flags.VarP(&j.CPUsPerRank, "cpus-per-rank", "c", "reserved CPUs of each rank")
+	flags.Var(&j.MemoryPerRank, "memory-per-rank", "memory limit of each rank")
+	flags.Var(&j.CheckpointInterval, "checkpoint-interval", "most work that a host failure may cost")
+	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
+	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
+	flags.Var(Choice{&j.Mitigation, []string{MitigationAuto, MitigationOff}}, "mitigation", "throttle noisy neighbors and migrate stragglers")
+	flags.BoolVar(&j.NoQueue, "no-queue", j.NoQueue, "exit with 3 if the job cannot start now")
+	j.AddCommonFlags(flags)
+}

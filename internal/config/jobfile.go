@@ -1,0 +1,208 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	maxJobCount     = 1000
+	maxProgramCount = 64
+)
+
+// keyAliases maps other usual spellings of a job's keys to their flag names.
+var keyAliases = map[string]string{"n": "ranks", "np": "ranks", "environment": "env", "mounts": "mount"}
+
+// ReadJobFile reads one job, a list of jobs, or a mapping with the keys "defaults" and "jobs".
+func ReadJobFile(path string) (jobs []*Job, err error) {
+	err = parseFile(path, func(contents []byte) (err error) {
+		jobs, err = parseJobs(contents)
+		return err
+	})
+	return jobs, err
+}
+
+func parseJobs(contents []byte) ([]*Job, error) {
+	root, err := parseDocument(contents)
+	if err != nil {
+		return nil, err
+	}
+	defaults, nodes, err := splitJobFile(root)
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) == 0 || len(nodes) > maxJobCount {
+		return nil, fmt.Errorf("the file has %d jobs, expected 1 to %d", len(nodes), maxJobCount)
+	}
+	jobs := make([]*Job, len(nodes))
+	linesByName := map[string]int{}
+	for index, node := range nodes {
+		job, err := parseJob(defaults, node)
+		if err != nil {
+			return nil, err
+		}
+		if line, exists := linesByName[job.Name]; exists && job.Name != "" {
+			return nil, fmt.Errorf("line %d: the job on line %d already has the name %q", job.Line, line, job.Name)
+		}
+		linesByName[job.Name], jobs[index] = job.Line, job
+	}
+	return jobs, nil
+}
+
+func splitJobFile(root *yaml.Node) (defaults []entry, jobs []*yaml.Node, err error) {
+	if root.Kind == yaml.SequenceNode {
+		return nil, root.Content, nil
+	}
+	entries, err := listEntries(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !slices.ContainsFunc(entries, func(e entry) bool { return e.key == "jobs" || e.key == "defaults" }) {
+		return nil, []*yaml.Node{root}, nil
+	}
+	for _, entry := range entries {
+		switch {
+		case entry.key != "defaults" && entry.key != "jobs":
+			err = fmt.Errorf("line %d: unknown key %q, expected defaults or jobs", entry.line, entry.key)
+		case isNull(entry.value):
+		case entry.key == "defaults":
+			defaults, err = listEntries(entry.value)
+		case entry.value.Kind != yaml.SequenceNode:
+			err = entry.wrapError(errors.New("expected a list"))
+		default:
+			jobs = entry.value.Content
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return defaults, jobs, nil
+}
+
+// parseJob applies defaults and then the job's own entries, which replace single values and
+// extend the lists env and mount.
+func parseJob(defaults []entry, node *yaml.Node) (*Job, error) {
+	entries, err := listEntries(node)
+	if err != nil {
+		return nil, err
+	}
+	job := NewJob()
+	job.Line = node.Line
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	job.AddFlags(flags)
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(resolveKeyAlias(name))
+	})
+	for _, layer := range [][]entry{defaults, entries} {
+		if err := job.applyEntries(layer, flags); err != nil {
+			return nil, err
+		}
+	}
+	if len(job.Programs) == 0 {
+		return nil, fmt.Errorf("line %d: the job has no command", node.Line)
+	}
+	return job, nil
+}
+
+func resolveKeyAlias(name string) string {
+	if flagName, ok := keyAliases[name]; ok {
+		return flagName
+	}
+	return name
+}
+
+func (j *Job) applyEntries(entries []entry, flags *pflag.FlagSet) (err error) {
+	earlier := map[string]entry{}
+	for _, entry := range entries {
+		setting := resolveKeyAlias(entry.getFlagName())
+		switch setting {
+		case "command":
+			setting, j.Programs = "programs", make([]Program, 1)
+			j.Programs[0].Command, err = parseCommand(entry)
+		case "programs":
+			j.Programs, err = parsePrograms(entry)
+		default:
+			err = entry.apply(flags)
+		}
+		if err != nil {
+			return err
+		}
+		if other, exists := earlier[setting]; exists {
+			return entry.wrapError(fmt.Errorf("conflicts with %s on line %d", other.key, other.line))
+		}
+		earlier[setting] = entry
+	}
+	return nil
+}
+
+func parsePrograms(list entry) ([]Program, error) {
+	if list.value.Kind != yaml.SequenceNode || len(list.value.Content) > maxProgramCount {
+		return nil, list.wrapError(fmt.Errorf("expected a list of up to %d programs", maxProgramCount))
+	}
+	programs := make([]Program, len(list.value.Content))
+	for index, node := range list.value.Content {
+		if err := programs[index].parse(node); err != nil {
+			return nil, err
+		}
+	}
+	return programs, nil
+}
+
+func (p *Program) parse(node *yaml.Node) error {
+	entries, err := listEntries(node)
+	if err != nil {
+		return err
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.Var(&p.RankCount, "ranks", "")
+	for _, entry := range entries {
+		if entry.key == "command" {
+			p.Command, err = parseCommand(entry)
+		} else {
+			err = entry.apply(flags)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(p.Command) == 0 {
+		return fmt.Errorf("line %d: the program has no command", node.Line)
+	}
+	return nil
+}
+
+// parseCommand reads a list of words, or splits one string with a shell's quoting rules.
+func parseCommand(command entry) ([]string, error) {
+	if command.value.Kind == yaml.MappingNode {
+		return nil, command.wrapError(errors.New("expected a string or a list"))
+	}
+	words, err := listTexts(command.value)
+	if err == nil && command.value.Kind == yaml.ScalarNode {
+		words, err = splitCommand(words[0])
+	}
+	if err == nil && len(words) == 0 {
+		err = errors.New("the value is empty")
+	}
+	return words, command.wrapError(err)
+}
+
+// splitCommand refuses shell syntax, which would otherwise reach the program as plain arguments.
+func splitCommand(text string) ([]string, error) {
+	words, err := shellquote.Split(text)
+	if err != nil {
+		return nil, err
+	}
+	for _, word := range words {
+		isUnquoted := slices.Contains(strings.Fields(text), word)
+		if isUnquoted && (word == ":" || strings.ContainsAny(word, "|&;<>$`*")) {
+			return nil, fmt.Errorf("%q is shell or mpirun syntax, and no shell runs; use `sh -c '...'`, a list of arguments, or the key programs", word)
+		}
+	}
+	return words, nil
+}

@@ -1,0 +1,197 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// MaxFileBytes limits the size of a YAML file.
+const MaxFileBytes = 4 << 20
+
+// maxValueCount limits the values of one key, which aliases could otherwise multiply.
+const maxValueCount = 4096
+
+// ApplyFile sets the flags that the YAML file at path names, except those already set on the
+// command line.
+func ApplyFile(path string, flags *pflag.FlagSet) error {
+	return parseFile(path, func(contents []byte) error {
+		document, err := parseDocument(contents)
+		if err != nil {
+			return err
+		}
+		entries, err := listEntries(document)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if flags.Changed(entry.getFlagName()) {
+				continue
+			}
+			if err := entry.apply(flags); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func parseFile(path string, parse func(contents []byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(contents) > MaxFileBytes {
+		return fmt.Errorf("%s exceeds the size limit of %v", path, Size(MaxFileBytes))
+	}
+	if err := parse(contents); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// parseDocument returns the root of the only document in contents.
+func parseDocument(contents []byte) (*yaml.Node, error) {
+	var root *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(contents)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errors.New("the file is empty")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, err
+		case isNull(document.Content[0]):
+		case root != nil:
+			return nil, fmt.Errorf("line %d: second YAML document, expected one", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
+}
+
+func isNull(node *yaml.Node) bool {
+	return node.ShortTag() == "!!null"
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	return cmp.Or(node.Alias, node)
+}
+
+// entry is one key of a mapping with its value.
+type entry struct {
+	key   string
+	line  int
+	value *yaml.Node
+}
+
+// listEntries returns the entries of a mapping in file order, with merge keys expanded.
+func listEntries(node *yaml.Node) ([]entry, error) {
+	node = resolveAlias(node)
+	if node.Kind != yaml.MappingNode || len(node.Content) > 2*maxValueCount {
+		return nil, fmt.Errorf("line %d: expected up to %d entries of the form `key: value`", node.Line, maxValueCount)
+	}
+	var values map[string]yaml.Node
+	if err := node.Decode(&values); err != nil {
+		return nil, err
+	}
+	keyLines := map[string]int{}
+	for pair := range slices.Chunk(node.Content, 2) {
+		keyLines[pair[0].Value] = pair[0].Line
+	}
+	entries := make([]entry, 0, len(values))
+	for key, value := range values {
+		entries = append(entries, entry{key: key, line: cmp.Or(keyLines[key], value.Line), value: resolveAlias(&value)})
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(a.line-b.line, strings.Compare(a.key, b.key)) })
+	return entries, nil
+}
+
+func (e entry) getFlagName() string {
+	return strings.ReplaceAll(e.key, "_", "-")
+}
+
+func (e entry) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("line %d: %s: %w", e.line, e.key, err)
+}
+
+// apply sets the entry's flag. A list or a mapping sets a repeatable flag once for each element.
+func (e entry) apply(flags *pflag.FlagSet) error {
+	flag := flags.Lookup(e.getFlagName())
+	if flag == nil {
+		return fmt.Errorf("line %d: unknown key %q", e.line, e.key)
+	}
+	texts, err := listTexts(e.value)
+	if err != nil {
+		return e.wrapError(err)
+	}
+	if e.value.Kind != yaml.ScalarNode && !isRepeatable(flag) {
+		return e.wrapError(errors.New("expected a single value"))
+	}
+	var boolean bool
+	if flag.Value.Type() == "bool" && e.value.Decode(&boolean) == nil {
+		texts = []string{strconv.FormatBool(boolean)}
+	}
+	for _, text := range texts {
+		if err := flag.Value.Set(text); err != nil {
+			return e.wrapError(err)
+		}
+	}
+	return nil
+}
+
+func isRepeatable(flag *pflag.Flag) bool {
+	switch flag.Value.(type) {
+	case pflag.SliceValue, *CPUList:
+		return true
+	}
+	return false
+}
+
+// listTexts returns a scalar, the elements of a list, or the entries of a mapping as KEY=VALUE,
+// all exactly as written.
+func listTexts(node *yaml.Node) ([]string, error) {
+	var texts []string
+	switch {
+	case isNull(node):
+		return nil, errors.New("the value is missing")
+	case node.Kind == yaml.ScalarNode:
+		return []string{node.Value}, nil
+	case len(node.Content) > maxValueCount:
+		return nil, fmt.Errorf("more than %d elements", maxValueCount)
+	case node.Kind == yaml.SequenceNode:
+		for _, element := range node.Content {
+			if element = resolveAlias(element); element.Kind != yaml.ScalarNode {
+				return nil, fmt.Errorf("the element on line %d is not a single value; quote it if it contains ': '", element.Line)
+			}
+			texts = append(texts, element.Value)
+		}
+		return texts, nil
+	}
+	entries, err := listEntries(node)
+	for _, entry := range entries {
+		if entry.value.Kind != yaml.ScalarNode {
+			return nil, fmt.Errorf("%s on line %d is not a single value", entry.key, entry.line)
+		}
+		texts = append(texts, entry.key+"="+entry.value.Value)
+	}
+	return texts, err
+}

@@ -1,0 +1,129 @@
+// Package jobspec turns a job as the user wrote it into a gangpb.JobSpec. It finds programs as a
+// shell would, and the host paths that they need in a VM.
+package jobspec
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
+)
+
+const maxDefaultNameLength = 48
+
+var unusualNameCharacters = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
+
+// Submitter is the context in which relative paths and variables are resolved.
+type Submitter struct {
+	// WorkingDirectory is absolute and has no symbolic links.
+	WorkingDirectory string
+	Environment      []string
+	// Executable is what the program name "gang" means if PATH has no such program.
+	Executable string
+}
+
+// GetCurrentSubmitter returns the context of this process.
+func GetCurrentSubmitter() (Submitter, error) {
+	directory, err := os.Getwd()
+	if err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
+	}
+	if err != nil {
+		return Submitter{}, fmt.Errorf("get current directory: %w", err)
+	}
+	executable, err := os.Executable()
+	return Submitter{WorkingDirectory: directory, Environment: os.Environ(), Executable: executable}, err
+}
+
+// BuildMPISpec returns the spec of an MPI job. Its WorkingDirectory is the input directory.
+func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
+	inputDirectory, err := s.resolveInputDirectory(job.InputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	outputDirectory := makeAbsolute(s.WorkingDirectory, job.OutputDirectory)
+	if err := checkOutputDirectory(outputDirectory); err != nil {
+		return nil, err
+	}
+	if job.MemoryPerRank == 0 || job.CheckpointInterval == 0 {
+		return nil, fmt.Errorf("memory-per-rank is %v and checkpoint-interval is %v, expected both above 0", job.MemoryPerRank, job.CheckpointInterval)
+	}
+	spec := &gangpb.JobSpec{
+		Kind:               gangpb.JobKind_JOB_KIND_MPI,
+		CpusPerRank:        uint32(job.CPUsPerRank),
+		MemoryBytesPerRank: uint64(job.MemoryPerRank),
+		CheckpointInterval: durationpb.New(time.Duration(job.CheckpointInterval)),
+		WorkingDirectory:   inputDirectory,
+		OutputDirectory:    outputDirectory,
+		MitigationDisabled: job.Mitigation == config.MitigationOff,
+		NoQueue:            job.NoQueue,
+	}
+	return spec, s.completeSpec(spec, job, inputDirectory)
+}
+
+// BuildBatchSpec returns the spec of a batch job, which has no input: its program is a mount.
+func (s Submitter) BuildBatchSpec(job *config.Job, host string) (*gangpb.JobSpec, error) {
+	spec := &gangpb.JobSpec{Kind: gangpb.JobKind_JOB_KIND_BATCH, WorkingDirectory: s.WorkingDirectory, Host: host}
+	return spec, s.completeSpec(spec, job, "")
+}
+
+func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDirectory string) (err error) {
+	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
+	spec.Priority = job.Priority
+	if job.TimeLimit > 0 {
+		spec.TimeLimit = durationpb.New(time.Duration(job.TimeLimit))
+	}
+	environment, err := buildEnvironment(s.Environment, job.Environment)
+	if err != nil {
+		return err
+	}
+	spec.Environment = environment.listEntries()
+	resolver := newResolver(s.WorkingDirectory, inputDirectory, environment)
+	for _, mount := range job.Mounts {
+		path := makeAbsolute(s.WorkingDirectory, mount)
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("mount %q: %w", mount, err)
+		}
+		resolver.mounts.addExplicit(path)
+	}
+	for _, program := range job.Programs {
+		path, err := resolver.resolveProgram(program.Command[0])
+		if err != nil && program.Command[0] == "gang" && s.Executable != "" {
+			path, err = resolver.resolveProgram(s.Executable)
+		}
+		if err != nil {
+			return err
+		}
+		rankCount := uint32(cmp.Or(program.RankCount, job.RankCount))
+		spec.Programs = append(spec.Programs, &gangpb.Program{RankCount: rankCount, Path: path, Arguments: program.Command})
+	}
+	spec.Mounts = resolver.mounts.list()
+	return nil
+}
+
+func getDefaultName(program string) string {
+	name := strings.Trim(unusualNameCharacters.ReplaceAllString(filepath.Base(program), "_"), "._-")
+	return name[:min(len(name), maxDefaultNameLength)]
+}
+
+func (s Submitter) resolveInputDirectory(name string) (string, error) {
+	directory, err := filepath.EvalSymlinks(makeAbsolute(s.WorkingDirectory, name))
+	if err != nil {
+		return "", fmt.Errorf("input directory %q: %w", name, err)
+	}
+	if !isDirectory(directory) {
+		return "", fmt.Errorf("input directory %q is not a directory", name)
+	}
+	if directory == "/" {
+		return "", fmt.Errorf("input directory %q is the root directory; select the job's directory with --input", name)
+	}
+	return directory, nil
+}
