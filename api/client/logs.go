@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/joblog"
+)
+
+// drainTimeout limits the wait for the live log of a job that ended without saving it.
+const drainTimeout = 2 * time.Second
+
+// LogOptions say where the ranks' output goes.
+type LogOptions struct {
+	Stdout, Stderr io.Writer
+	// Label prefixes each line with its rank.
+	Label bool
+	// OnDivergence, if set, is called when output that a rank replays after a restart differs from
+	// what was printed.
+	OnDivergence func(rank int)
+}
+
+// ReadLogs prints what the job has written so far.
+func (c *Client) ReadLogs(ctx context.Context, idOrName string, options LogOptions) error {
+	return c.readLogs(ctx, idOrName, joblog.NewPrinter(joblog.PrinterConfig(options)))
+}
+
+// FollowLogs prints the job's output from its beginning, each line once, through migrations and
+// restarts, and returns the job once it has ended and all output is printed.
+func (c *Client) FollowLogs(ctx context.Context, idOrName string, options LogOptions) (*gangpb.Job, error) {
+	printer := joblog.NewPrinter(joblog.PrinterConfig(options))
+	followLiveLog := func(ctx context.Context, job *gangpb.Job) error {
+		return c.followLiveLog(ctx, job, printer)
+	}
+	job, err := c.followIncarnations(ctx, idOrName, followLiveLog, func(job *gangpb.Job, done <-chan struct{}) {
+		if job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI && !hasFinalState(job) {
+			select {
+			case <-done:
+			case <-time.After(drainTimeout):
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return job, c.readLogs(ctx, job.GetId(), printer)
+}
+
+// hasFinalState reports whether the job's checkpoint was taken after its ranks ended.
+func hasFinalState(job *gangpb.Job) bool {
+	return job.GetCheckpoint().GetLogs() != nil && len(job.GetCheckpoint().GetRanks()) == 0
+}
+
+// followLiveLog reads until the job ends. A stream that ends earlier is reopened, because the
+// host may not have started the incarnation yet.
+func (c *Client) followLiveLog(ctx context.Context, job *gangpb.Job, printer *joblog.Printer) error {
+	for retry := (backoff{}); ; {
+		err := c.printLog(ctx, getLiveAddress(job), &gangpb.ReadLogsRequest{JobId: job.GetId(), Follow: true}, printer)
+		if _, isRemote := status.FromError(err); !isRemote || status.Code(err) == codes.PermissionDenied {
+			return err
+		}
+		if current, err := c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err == nil && current.GetState().IsFinal() {
+			return nil
+		}
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// readLogs prints the live log if there is one, and otherwise the newest saved log.
+func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.Printer) error {
+	return repeatTransfer(ctx, func() error {
+		job, err := c.GetJob(ctx, &gangpb.JobRequest{Job: idOrName})
+		if err != nil {
+			return err
+		}
+		read := func(address *gangpb.HostAddress) error {
+			return c.printLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId()}, printer)
+		}
+		if address := getLiveAddress(job); address != nil && !hasFinalState(job) {
+			if err = read(address); !isHostError(err) {
+				return err
+			}
+		}
+		if saved := job.GetCheckpoint().GetLogs(); saved != nil {
+			return c.readFromAnyHolder(job, saved, read)
+		}
+		if err != nil && job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH && job.GetState().IsFinal() {
+			// A batch log has one copy, so there is no other host to wait for.
+			return fmt.Errorf("read the log of batch job %s: %s", job.GetId(), status.Convert(err).Message())
+		}
+		return nil
+	})
+}
+
+func (c *Client) printLog(ctx context.Context, address *gangpb.HostAddress, request *gangpb.ReadLogsRequest, printer *joblog.Printer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	agent, err := c.connectToAgent(address)
+	if err != nil {
+		return err
+	}
+	stream, err := agent.ReadLogs(ctx, request)
+	if err != nil {
+		return err
+	}
+	return receiveAll(stream, func(batch *gangpb.LogBatch) error {
+		for _, record := range batch.GetRecords() {
+			if err := printer.Print(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

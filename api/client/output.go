@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+)
+
+// OutputSummary describes what DownloadOutput did.
+type OutputSummary struct {
+	WrittenFileCount int
+	WrittenBytes     uint64
+	RemovedCount     int
+	// Warnings name the changes that were not applied.
+	Warnings []string
+}
+
+// DownloadOutput applies to directory what the job changed in its job directory, as of its newest
+// saved checkpoint. Each file is replaced atomically, and the call may be repeated. onProgress,
+// if it is not nil, receives the number of bytes received so far.
+func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string, onProgress func(byteCount int64)) (OutputSummary, error) {
+	var summary jobfs.Summary
+	err := repeatTransfer(ctx, func() error {
+		job, err := c.GetJob(ctx, &gangpb.JobRequest{Job: idOrName})
+		if err != nil || job.GetCheckpoint().GetId() == 0 {
+			return err
+		}
+		return c.readFromAnyHolder(job, job.GetCheckpoint().GetDirectory(), func(address *gangpb.HostAddress) (err error) {
+			summary, err = c.downloadOutput(ctx, job.GetId(), address, directory, onProgress)
+			return err
+		})
+	})
+	return OutputSummary{
+		WrittenFileCount: summary.WrittenFileCount,
+		WrittenBytes:     summary.WrittenBytes,
+		RemovedCount:     summary.RemovedCount,
+		Warnings:         summary.Warnings,
+	}, err
+}
+
+// readFromAnyHolder calls read with the holders of image until one succeeds. The error is
+// transient if that of any holder was.
+func (c *Client) readFromAnyHolder(job *gangpb.Job, image *gangpb.SavedImage, read func(*gangpb.HostAddress) error) error {
+	failure := status.Errorf(codes.DataLoss, "no host has a copy of checkpoint %d of job %s", job.GetCheckpoint().GetId(), job.GetId())
+	for _, holder := range image.GetHolders() {
+		err := read(job.GetAddresses()[holder.GetHost()])
+		if !isHostError(err) {
+			return err
+		}
+		if !isTransient(failure) {
+			failure = status.Errorf(status.Code(err), "read job %s from host %s: %s", job.GetId(), holder.GetHost(), status.Convert(err).Message())
+		}
+	}
+	return failure
+}
+
+// isHostError reports whether err came from a host, and another host may answer differently.
+func isHostError(err error) bool {
+	_, isRemote := status.FromError(err)
+	return err != nil && isRemote && status.Code(err) != codes.PermissionDenied
+}
+
+func (c *Client) downloadOutput(ctx context.Context, jobID string, address *gangpb.HostAddress, directory string, onProgress func(int64)) (jobfs.Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	agent, err := c.connectToAgent(address)
+	if err != nil {
+		return jobfs.Summary{}, err
+	}
+	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: jobID})
+	if err != nil {
+		return jobfs.Summary{}, err
+	}
+	reader := &chunkReader{stream: stream, onProgress: onProgress}
+	summary, err := jobfs.ApplyChanges(ctx, reader, directory)
+	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
+		err = reader.err
+	}
+	return summary, err
+}
+
+type chunkReader struct {
+	stream     grpc.ServerStreamingClient[gangpb.Chunk]
+	onProgress func(int64)
+	unread     []byte
+	byteCount  int64
+	err        error
+}
+
+func (r *chunkReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		if r.err != nil {
+			return 0, r.err
+		}
+		var chunk *gangpb.Chunk
+		chunk, r.err = r.stream.Recv()
+		r.unread = chunk.GetData()
+		if r.byteCount += int64(len(r.unread)); r.onProgress != nil {
+			r.onProgress(r.byteCount)
+		}
+	}
+	byteCount := copy(buffer, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
+}

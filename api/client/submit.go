@@ -1,0 +1,177 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/jobfs"
+)
+
+const (
+	uploadChunkBytes = 1 << 20
+	abandonTimeout   = 3 * time.Second
+)
+
+// SubmitOptions are the optional settings of SubmitJob.
+type SubmitOptions struct {
+	// InputDirectory is uploaded as the job directory. The default is spec.WorkingDirectory.
+	InputDirectory string
+	// OnProgress receives the number of input bytes read so far.
+	OnProgress func(byteCount int64)
+	// DryRun validates the job and tests admission without recording it.
+	DryRun bool
+}
+
+// SubmitJob creates a job and uploads its input, without the client's credentials and the
+// cluster's data directory. It returns once the input is on two hosts. After an error it removes
+// the job, if a manager can be reached.
+func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions) (*gangpb.Job, error) {
+	if options.InputDirectory == "" {
+		options.InputDirectory = spec.GetWorkingDirectory()
+	}
+	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), OnProgress: options.OnProgress}
+	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+		if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
+			return nil, err
+		}
+	}
+	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: rand.Text(), DryRun: options.DryRun}
+	response, err := c.CreateJob(ctx, request)
+	if err != nil || options.DryRun {
+		return response.GetJob(), err
+	}
+	job := response.GetJob()
+	err = repeatTransfer(ctx, func() (err error) {
+		if response == nil {
+			// The repeated request names hosts that are alive now, or shows that the upload did complete.
+			if response, err = c.CreateJob(ctx, request); err != nil {
+				return err
+			}
+		}
+		defer func() { response = nil }()
+		return c.uploadToAnyHost(ctx, response, options.InputDirectory, packOptions)
+	})
+	if err != nil {
+		c.abandonJob(ctx, job.GetId())
+		return nil, err
+	}
+	if current, err := c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err == nil {
+		job = current
+	}
+	return job, nil
+}
+
+// listPrivatePaths returns the paths on this machine that hold keys or checkpoints.
+func (c *Client) listPrivatePaths() []string {
+	candidates := []string{c.path, c.config.DataDirectory}
+	if stateDirectory, err := config.GetStateDirectory(); err == nil {
+		candidates = append(candidates, stateDirectory)
+	}
+	var paths []string
+	for _, candidate := range candidates {
+		if path, err := getRealPath(candidate); err == nil && candidate != "" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func getRealPath(path string) (string, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+func checkInputIsPublic(directory string, privatePaths []string) error {
+	realDirectory, err := getRealPath(directory)
+	if err != nil {
+		return fmt.Errorf("read input directory: %w", err)
+	}
+	for _, path := range privatePaths {
+		if strings.HasPrefix(realDirectory+"/", path+"/") {
+			return fmt.Errorf("input directory %s is inside %s, which holds the cluster's keys and is hidden from jobs", directory, path)
+		}
+	}
+	return nil
+}
+
+func (c *Client) uploadToAnyHost(ctx context.Context, created *gangpb.CreateJobResponse, directory string, options jobfs.PackOptions) error {
+	job := created.GetJob()
+	if job.GetState() != gangpb.JobState_JOB_STATE_UPLOADING {
+		return nil
+	}
+	err := status.Error(codes.Unavailable, "no host is ready to receive the input")
+	for _, host := range created.GetUploadHosts() {
+		if err = c.uploadInput(ctx, job.GetId(), job.GetAddresses()[host], directory, options); !isTransient(err) {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) uploadInput(ctx context.Context, jobID string, address *gangpb.HostAddress, directory string, options jobfs.PackOptions) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	agent, err := c.connectToAgent(address)
+	if err != nil {
+		return err
+	}
+	stream, err := agent.UploadInput(ctx)
+	if err != nil {
+		return err
+	}
+	sender := &uploadWriter{stream: stream, jobID: jobID}
+	buffered := bufio.NewWriterSize(sender, uploadChunkBytes)
+	if err = jobfs.PackInput(ctx, directory, buffered, options); err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil && !sender.wasEndedByHost {
+		return err
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+type uploadWriter struct {
+	stream grpc.ClientStreamingClient[gangpb.UploadInputRequest, emptypb.Empty]
+	// jobID is cleared after the first message.
+	jobID          string
+	wasEndedByHost bool
+}
+
+func (w *uploadWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, uploadChunkBytes) {
+		if err := w.stream.Send(&gangpb.UploadInputRequest{JobId: w.jobID, Data: chunk}); err != nil {
+			w.wasEndedByHost = errors.Is(err, io.EOF)
+			return 0, err
+		}
+		w.jobID = ""
+	}
+	return len(data), nil
+}
+
+// abandonJob ignores errors: the caller already has one to report.
+func (c *Client) abandonJob(ctx context.Context, jobID string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+	defer cancel()
+	request := &gangpb.JobRequest{Job: jobID}
+	_, _ = c.CancelJob(ctx, request)
+	_, _ = c.RemoveJob(ctx, request)
+}
