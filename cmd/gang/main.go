@@ -1,0 +1,14 @@
+// Command gang runs MPI programs on a cluster, and checkpoints, restores and migrates them.
+package main
+
+import (
+	"os"
+
+	"github.com/gang-cluster/gang/internal/cli"
+	"github.com/gang-cluster/gang/internal/vm/sandbox"
+)
+
+func main() {
+	sandbox.RunInitIfRequested()
+	os.Exit(cli.Main(os.Args[1:]))
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+type jobCall func(gangpb.ClusterClient, context.Context, *gangpb.JobRequest, ...grpc.CallOption) (*gangpb.Job, error)
+
+func (a *application) newJobControlCommands() []*cobra.Command {
+	return []*cobra.Command{
+		a.newJobCallCommand("checkpoint", "Take a checkpoint, and return when it is saved", gangpb.ClusterClient.CheckpointJob, describeCheckpoint),
+		a.newMigrateCommand(),
+		a.newJobCallCommand("restart", "Restart a job from its newest saved checkpoint", gangpb.ClusterClient.RestartJob, describeJob),
+		a.newJobCallCommand("suspend", "Checkpoint a job and release its hosts", gangpb.ClusterClient.SuspendJob, describeJob),
+		a.newJobCallCommand("resume", "Continue a suspended job", gangpb.ClusterClient.ResumeJob, describeJob),
+		a.newSignalCommand(),
+		a.newJobCallCommand("cancel", "End a job", gangpb.ClusterClient.CancelJob, describeJob),
+		a.newOperationCommand("remove JOB", "Delete a finished job's record and stored output", "atlantic", a.completeJob,
+			func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
+				_, err := cluster.RemoveJob(ctx, &gangpb.JobRequest{Job: idOrName})
+				return "removed job " + idOrName, err
+			}),
+	}
+}
+
+func (a *application) newHostControlCommands() []*cobra.Command {
+	describeHost := func(host *gangpb.Host, err error) (string, error) {
+		return fmt.Sprintf("host %s is %s", host.GetDescription().GetName(), formatHostState(host)), err
+	}
+	return []*cobra.Command{
+		a.newOperationCommand("drain HOST", "Move all ranks and checkpoint copies off a host", "host-2", a.completeHost,
+			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+				return describeHost(cluster.DrainHost(ctx, &gangpb.HostRequest{Host: host}))
+			}),
+		a.newOperationCommand("undrain HOST", "Let a drained host take work again", "host-2", a.completeHost,
+			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+				return describeHost(cluster.UndrainHost(ctx, &gangpb.HostRequest{Host: host}))
+			}),
+		a.newOperationCommand("remove-host HOST", "Forget a host that is down", "host-2", a.completeHost,
+			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+				_, err := cluster.RemoveHost(ctx, &gangpb.HostRequest{Host: host})
+				return "removed host " + host, err
+			}),
+	}
+}
+
+// newOperationCommand returns a command that performs operate on each argument in turn, and
+// prints its result. use is the command's name and the name of its arguments.
+func (a *application) newOperationCommand(use, summary, exampleArgument string, complete cobra.CompletionFunc,
+	operate func(ctx context.Context, cluster *client.Client, argument string) (result string, err error)) *cobra.Command {
+	name, argumentName, _ := strings.Cut(use, " ")
+	command := &cobra.Command{
+		Use:               use + "...",
+		Short:             summary,
+		Example:           "  gang " + name + " " + exampleArgument,
+		Args:              expectSomeArguments(argumentName),
+		ValidArgsFunction: complete,
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			for _, argument := range arguments {
+				result, err := operate(ctx, cluster, argument)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintln(a.stdout, result)
+			}
+			return nil
+		}),
+	}
+	a.addTimeoutFlag(command)
+	return command
+}
+
+func (a *application) newJobCallCommand(name, summary string, call jobCall, describe func(*gangpb.Job) string) *cobra.Command {
+	return a.newOperationCommand(name+" JOB", summary, "atlantic", a.completeJob, func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
+		job, err := call(cluster, ctx, &gangpb.JobRequest{Job: idOrName})
+		return describe(job), err
+	})
+}
+
+func describeCheckpoint(job *gangpb.Job) string {
+	checkpoint := job.GetCheckpoint()
+	return fmt.Sprintf("job %s saved checkpoint %d: %s stored, paused for %s",
+		job.GetId(), checkpoint.GetId(), humanize.IBytes(checkpoint.GetStoredBytes()), formatDuration(checkpoint.GetPause().AsDuration()))
+}
+
+func (a *application) newMigrateCommand() *cobra.Command {
+	request := &gangpb.MigrateRankRequest{}
+	command := &cobra.Command{
+		Use:     "migrate JOB RANK",
+		Short:   "Move a running rank to another host, and return when it runs there",
+		Example: "  gang migrate atlantic 17\n  gang migrate atlantic 17 --to host-3",
+		Args: cobra.MatchAll(expectArguments("JOB", "RANK"), func(_ *cobra.Command, arguments []string) error {
+			rank, err := strconv.ParseUint(arguments[1], 10, 32)
+			if err != nil {
+				return fmt.Errorf("RANK is %q, expected a number from 0", arguments[1])
+			}
+			request.Job, request.Rank = arguments[0], uint32(rank)
+			return nil
+		}),
+		ValidArgsFunction: completeInOrder(a.completeJob),
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
+			job, err := cluster.MigrateRank(ctx, request)
+			if err != nil {
+				return err
+			}
+			result := describeJob(job)
+			if ranks := job.GetRanks(); int(request.Rank) < len(ranks) {
+				result = fmt.Sprintf("rank %d of job %s runs on %s", request.Rank, job.GetId(), ranks[request.Rank].GetHost())
+			}
+			_, err = fmt.Fprintln(a.stdout, result)
+			return err
+		}),
+	}
+	command.Flags().StringVar(&request.Destination, "to", "", "destination `host` (default: a quiet host with room)")
+	a.addTimeoutFlag(command)
+	registerFlagCompletion(command, "to", a.completeHost)
+	return command
+}
+
+func (a *application) newSignalCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "signal JOB SIGNAL",
+		Short:             "Send a signal to all ranks of a job",
+		Example:           "  gang signal atlantic USR1",
+		Args:              expectArguments("JOB", "SIGNAL"),
+		ValidArgsFunction: completeInOrder(a.completeJob, cobra.FixedCompletions([]string{"USR1", "USR2", "HUP", "INT", "TERM"}, cobra.ShellCompDirectiveNoFileComp)),
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			number, err := strconv.ParseUint(arguments[1], 10, 8)
+			if err != nil {
+				number = uint64(unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(arguments[1]), "SIG")))
+			}
+			if number == 0 {
+				return usageError{fmt.Errorf("SIGNAL is %q, expected a name such as USR1, or a number", arguments[1])}
+			}
+			_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: arguments[0], Signal: int32(number)})
+			return err
+		}),
+	}
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/daemon"
+)
+
+// daemonFlags are the flags that `gang manager` and `gang agent` share.
+type daemonFlags struct {
+	configPath          string
+	logLevel, logFormat string
+}
+
+// completeDaemonCommand adds the shared flags to command, and makes it fill process and call run.
+func (a *application) completeDaemonCommand(command *cobra.Command, process *daemon.Process, run func(ctx context.Context, configPath string) error) *cobra.Command {
+	options := daemonFlags{logLevel: "info", logFormat: "text"}
+	flags := command.Flags()
+	flags.StringVar(&process.Name, "name", "", "unique name in the cluster (default: the machine's name)")
+	flags.StringVar(&process.DataDirectory, "data-dir", "/var/lib/gang/"+command.Name(), "`directory` for state and credentials")
+	flags.Var(config.Choice{Value: &options.logLevel, Allowed: []string{"debug", "info", "warn", "error"}}, "log-level", "least severe level to log")
+	flags.Var(config.Choice{Value: &options.logFormat, Allowed: []string{"text", "json"}}, "log-format", "format of the log on standard error")
+	flags.StringVar(&options.configPath, "config", "", "YAML `file` whose keys are these flags; the command line takes precedence")
+	command.Args = expectArguments()
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.configPath != "" {
+			if err := config.ApplyFile(options.configPath, command.Flags()); err != nil {
+				return err
+			}
+		}
+		if err := a.completeProcess(process, options); err != nil {
+			return err
+		}
+		return run(command.Context(), options.configPath)
+	}
+	return command
+}
+
+func (a *application) completeProcess(process *daemon.Process, options daemonFlags) error {
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	process.Name, process.Version = cmp.Or(process.Name, hostname), getVersion()
+	if process.DataDirectory, err = filepath.Abs(process.DataDirectory); err != nil {
+		return err
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(options.logLevel)); err != nil {
+		return err
+	}
+	var handler slog.Handler = slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level})
+	if options.logFormat == "json" {
+		handler = slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: level})
+	}
+	process.Logger = slog.New(handler).With("node", process.Name)
+	slog.SetDefault(process.Logger)
+	return nil
+}
+
+func (a *application) newManagerCommand() *cobra.Command {
+	var manager daemon.Manager
+	command := &cobra.Command{
+		Use:   "manager",
+		Short: "Run a manager",
+		Long: "Run a manager in the foreground. A cluster has 1, 3 or 5.\n\n" +
+			"The first manager creates the cluster's certificate authority in DATA-DIR/authority, and an\n" +
+			"administrator's configuration in DATA-DIR/client.yaml. With several managers, start the first\n" +
+			"with --init, and copy its authority directory to the others.",
+		Example: "  gang manager\n  gang manager --name a --init --peers a=10.0.0.1:7401,b=10.0.0.2:7401,c=10.0.0.3:7401",
+	}
+	flags := command.Flags()
+	flags.StringVar(&manager.ListenAddress, "listen", ":7400", "`address` for clients and agents")
+	flags.StringVar(&manager.AdvertiseHost, "advertise-host", "", "this manager's `host` in client.yaml (default: that of --listen, or the machine's name)")
+	flags.StringVar(&manager.PeerListenAddress, "peer-listen", ":7401", "`address` for the other managers")
+	flags.StringSliceVar(&manager.Peers, "peers", nil, "`NAME=HOST:PORT` of every manager's --peer-listen, this one's included")
+	flags.StringSliceVar(&manager.EtcdEndpoints, "etcd-endpoints", nil, "`URLs` of an external etcd to use instead of the embedded one")
+	flags.StringVar(&manager.AuthorityDirectory, "authority-dir", "", "`directory` of the certificate authority (default DATA-DIR/authority)")
+	flags.BoolVar(&manager.CreatesAuthority, "init", false, "create the authority if it does not exist (implied for a single manager)")
+	return a.completeDaemonCommand(command, &manager.Process, func(ctx context.Context, _ string) error { return manager.Run(ctx) })
+}
+
+func (a *application) newAgentCommand() *cobra.Command {
+	var agent daemon.Agent
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Run a host's agent",
+		Long: "Run a host's agent in the foreground, as root. Its VMs die with it.\n\n" +
+			"At its first start it exchanges a token from `gang token` for its own credentials.",
+		Example: "  gang agent --managers 10.0.0.1:7400 --join-token-file token\n  gang agent --config /etc/gang/agent.yaml",
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&agent.Managers, "managers", nil, "`addresses` of the managers")
+	flags.StringVar(&agent.JoinTokenFile, "join-token-file", "", "`file` with a token from 'gang token'")
+	flags.StringVar(&agent.JoinToken, "join-token", "", "the `token` itself, which other users can read on a command line")
+	flags.StringVar(&agent.ListenAddress, "listen", ":7410", "`address` for control and checkpoint traffic")
+	flags.StringVar(&agent.StreamListenAddress, "stream-listen", ":7411", "`address` for streams between ranks")
+	flags.StringVar(&agent.AdvertiseHost, "advertise-host", "", "`host` at which others reach this agent (default: the address that routes to the managers)")
+	flags.StringVar(&agent.Rack, "rack", "", "failure domain; copies of a checkpoint go to different racks")
+	flags.Var(&agent.CPUs, "cpus", "CPUs of this host, such as 0-15 (default: all that the agent may run on)")
+	flags.Var(&agent.ReservedCPUCount, "reserved-cpus", "CPUs of the reserved zone (default: three quarters)")
+	flags.Var(&agent.ReservedMemory, "reserved-memory", "memory of the reserved zone, staging memory included (default: three quarters)")
+	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
+	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
+	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
+	return a.completeDaemonCommand(command, &agent.Process, func(ctx context.Context, configPath string) error {
+		secretPaths := append(agent.HiddenPaths, configPath, agent.JoinTokenFile)
+		agent.HiddenPaths = nil
+		for _, path := range secretPaths {
+			absolute, err := filepath.Abs(path)
+			if err != nil {
+				return fmt.Errorf("hide %s: %w", path, err)
+			}
+			if path != "" {
+				agent.HiddenPaths = append(agent.HiddenPaths, absolute)
+			}
+		}
+		return agent.Run(ctx)
+	})
+}
+
+func addAgentStorageFlags(flags *pflag.FlagSet, stagingMemory, storageBandwidth *config.Size) {
+	flags.Var(stagingMemory, "staging-memory", "part of the reserved memory that holds changed pages during a checkpoint (default: automatic)")
+	flags.Var(storageBandwidth, "storage-bandwidth", "bytes per second that a host's disk and link sustain for checkpoints (default: automatic)")
+}

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const hostStateDown = "down"
+
+func (a *application) newHostsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "hosts",
+		Short:   "List hosts, their reserved zones and the isolation in force",
+		Example: "  gang hosts\n  gang hosts --json",
+		Args:    expectArguments(),
+	}
+	return a.completeViewCommand(command, &viewOptions{}, func(ctx context.Context, cluster *client.Client, _ []string) (view, error) {
+		return fetchHosts(ctx, cluster)
+	})
+}
+
+type hostView struct {
+	Name               string          `json:"name"`
+	State              string          `json:"state"`
+	AgentPID           int32           `json:"agent_pid"`
+	CPUs               []int32         `json:"cpus"`
+	Reserved           reservedView    `json:"reserved"`
+	Address            string          `json:"address"`
+	Rack               string          `json:"rack"`
+	CPUClass           string          `json:"cpu_class"`
+	Version            string          `json:"version"`
+	Noise              float64         `json:"noise"`
+	CommodityShare     float64         `json:"commodity_share"`
+	BatchJobCount      uint32          `json:"batch_job_count"`
+	StagingMemoryBytes uint64          `json:"staging_memory_bytes"`
+	StoreUsedBytes     uint64          `json:"store_used_bytes"`
+	StoreFreeBytes     uint64          `json:"store_free_bytes"`
+	Isolation          []isolationView `json:"isolation"`
+}
+
+type reservedView struct {
+	CPUsTotal        uint32 `json:"cpus_total"`
+	CPUsUsed         uint32 `json:"cpus_used"`
+	MemoryBytesTotal uint64 `json:"memory_bytes_total"`
+	MemoryBytesUsed  uint64 `json:"memory_bytes_used"`
+}
+
+type isolationView struct {
+	Name    string `json:"name"`
+	InForce bool   `json:"in_force"`
+	Detail  string `json:"detail"`
+}
+
+func newHostView(host *gangpb.Host) hostView {
+	description, load := host.GetDescription(), host.GetLoad()
+	v := hostView{
+		Name:     description.GetName(),
+		State:    formatHostState(host),
+		AgentPID: description.GetAgentPid(),
+		CPUs:     append([]int32{}, description.GetCpus()...),
+		Reserved: reservedView{
+			CPUsTotal:        description.GetReservedCpuCount(),
+			CPUsUsed:         host.GetReservedCpusUsed(),
+			MemoryBytesTotal: description.GetReservedMemoryBytes(),
+			MemoryBytesUsed:  host.GetReservedMemoryBytesUsed(),
+		},
+		Address:            description.GetAddress().GetControl(),
+		Rack:               description.GetRack(),
+		CPUClass:           description.GetCpuClass(),
+		Version:            description.GetVersion(),
+		Noise:              load.GetNoise(),
+		CommodityShare:     load.GetCommodityShare(),
+		BatchJobCount:      host.GetBatchJobCount(),
+		StagingMemoryBytes: description.GetStagingMemoryBytes(),
+		StoreUsedBytes:     load.GetStoreUsedBytes(),
+		StoreFreeBytes:     load.GetStoreFreeBytes(),
+		Isolation:          []isolationView{},
+	}
+	for _, isolation := range description.GetIsolation() {
+		v.Isolation = append(v.Isolation, isolationView{isolation.GetName(), isolation.GetInForce(), isolation.GetDetail()})
+	}
+	return v
+}
+
+func formatHostState(host *gangpb.Host) string {
+	return strings.ToLower(strings.TrimPrefix(host.GetState().String(), "HOST_STATE_"))
+}
+
+// compareNames orders host-2 before host-10.
+func compareNames(a, b string) int {
+	const digits = "0123456789"
+	return cmp.Or(strings.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), len(a)-len(b), strings.Compare(a, b))
+}
+
+type hostListView []hostView
+
+func fetchHosts(ctx context.Context, cluster *client.Client) (hostListView, error) {
+	response, err := cluster.ListHosts(ctx, &emptypb.Empty{})
+	hosts := hostListView{}
+	for _, host := range response.GetHosts() {
+		hosts = append(hosts, newHostView(host))
+	}
+	slices.SortFunc(hosts, func(a, b hostView) int { return compareNames(a.Name, b.Name) })
+	return hosts, err
+}
+
+func (hosts hostListView) writeText(output io.Writer, hasHeader bool) error {
+	rows := newTable(output)
+	if hasHeader {
+		rows.addRow("NAME", "STATE", "PID", "CPUS", "MEMORY", "NOISE", "BATCH", "COMMODITY", "STORED", "ISOLATION")
+	}
+	for _, v := range hosts {
+		var inForce []string
+		for _, isolation := range v.Isolation {
+			if isolation.InForce {
+				inForce = append(inForce, isolation.Name)
+			}
+		}
+		rows.addRow(v.Name, v.State, strconv.Itoa(int(v.AgentPID)), v.Reserved.formatCPUs(), v.Reserved.formatMemory(), formatPercent(v.Noise),
+			strconv.Itoa(int(v.BatchJobCount)), formatPercent(v.CommodityShare), formatCompactSize(v.StoreUsedBytes), strings.Join(inForce, ","))
+	}
+	return rows.flush()
+}
+
+func (v reservedView) formatCPUs() string {
+	return fmt.Sprintf("%d/%d", v.CPUsUsed, v.CPUsTotal)
+}
+
+func (v reservedView) formatMemory() string {
+	return formatCompactSize(v.MemoryBytesUsed) + "/" + formatCompactSize(v.MemoryBytesTotal)
+}
+
+// formatCompactSize has no space, so that a table's cell is one field for awk.
+func formatCompactSize(byteCount uint64) string {
+	return strings.ReplaceAll(humanize.IBytes(byteCount), " ", "")
+}

@@ -1,0 +1,299 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/cobra"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+func (a *application) newJobsCommand() *cobra.Command {
+	request := &gangpb.ListJobsRequest{}
+	command := &cobra.Command{
+		Use:     "jobs",
+		Short:   "List jobs",
+		Example: "  gang jobs\n  gang jobs --active --json",
+		Args:    expectArguments(),
+	}
+	command.Flags().BoolVar(&request.ActiveOnly, "active", false, "omit jobs that have ended")
+	return a.completeViewCommand(command, &viewOptions{}, func(ctx context.Context, cluster *client.Client, _ []string) (view, error) {
+		return fetchJobs(ctx, cluster, request)
+	})
+}
+
+func (a *application) newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "status JOB",
+		Short:             "Show a job's state, checkpoint and placement",
+		Example:           "  gang status atlantic\n  gang status atlantic --json",
+		Args:              expectArguments("JOB"),
+		ValidArgsFunction: completeInOrder(a.completeJob),
+	}
+	return a.completeViewCommand(command, &viewOptions{}, func(ctx context.Context, cluster *client.Client, arguments []string) (view, error) {
+		job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: arguments[0]})
+		return newJobView(job), err
+	})
+}
+
+type jobView struct {
+	ID          string          `json:"id"`
+	Name        string          `json:"name"`
+	State       string          `json:"state"`
+	Incarnation uint64          `json:"incarnation"`
+	Ranks       []rankView      `json:"ranks"`
+	Checkpoint  *checkpointView `json:"checkpoint"`
+	Kind        string          `json:"kind"`
+	Owner       string          `json:"owner"`
+	RankCount   int             `json:"rank_count"`
+	Priority    int32           `json:"priority"`
+	Reason      string          `json:"reason"`
+	Coordinator string          `json:"coordinator"`
+	ExitCode    *int            `json:"exit_code"`
+	SubmitTime  *string         `json:"submit_time"`
+	StartTime   *string         `json:"start_time"`
+	EndTime     *string         `json:"end_time"`
+	Progress    *progressView   `json:"progress"`
+
+	job *gangpb.Job
+}
+
+type rankView struct {
+	Rank int    `json:"rank"`
+	Host string `json:"host"`
+	PID  int32  `json:"pid"`
+}
+
+type checkpointView struct {
+	ID           uint64   `json:"id"`
+	StoredBytes  uint64   `json:"stored_bytes"`
+	PauseSeconds float64  `json:"pause_seconds"`
+	CutTime      *string  `json:"cut_time"`
+	CommitTime   *string  `json:"commit_time"`
+	Hosts        []string `json:"hosts,omitempty"`
+}
+
+type progressView struct {
+	StepSeconds       float64 `json:"step_seconds"`
+	QuietStepSeconds  float64 `json:"quiet_step_seconds"`
+	WorkAtRiskSeconds float64 `json:"work_at_risk_seconds"`
+	Held              bool    `json:"held"`
+	Mitigation        string  `json:"mitigation"`
+}
+
+func newJobView(job *gangpb.Job) jobView {
+	v := jobView{
+		ID:          job.GetId(),
+		Name:        job.GetSpec().GetName(),
+		State:       formatState(job),
+		Incarnation: job.GetIncarnation(),
+		Ranks:       []rankView{},
+		Checkpoint:  newCheckpointView(job.GetCheckpoint()),
+		Kind:        strings.ToLower(strings.TrimPrefix(job.GetSpec().GetKind().String(), "JOB_KIND_")),
+		Owner:       job.GetOwner().GetName(),
+		RankCount:   job.GetSpec().CountRanks(),
+		Priority:    job.GetSpec().GetPriority(),
+		Reason:      job.GetReason(),
+		Coordinator: job.GetCoordinator(),
+		SubmitTime:  formatTime(job.GetSubmitTime()),
+		StartTime:   formatTime(job.GetStartTime()),
+		EndTime:     formatTime(job.GetEndTime()),
+		job:         job,
+	}
+	for rank, placement := range job.GetRanks() {
+		v.Ranks = append(v.Ranks, rankView{Rank: rank, Host: placement.GetHost(), PID: placement.GetPid()})
+	}
+	if job.GetState() == gangpb.JobState_JOB_STATE_UPLOADING {
+		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
+	}
+	if job.GetState().IsFinal() {
+		v.ExitCode = new(getExitCode(job))
+	}
+	if progress := job.GetProgress(); progress != nil {
+		v.Progress = &progressView{
+			StepSeconds:       progress.GetStepTime().AsDuration().Seconds(),
+			QuietStepSeconds:  progress.GetQuietStepTime().AsDuration().Seconds(),
+			WorkAtRiskSeconds: progress.GetWorkAtRisk().AsDuration().Seconds(),
+			Held:              progress.GetHeld(),
+			Mitigation:        progress.GetMitigation(),
+		}
+	}
+	return v
+}
+
+// newCheckpointView returns nil for the input, which users do not regard as a checkpoint.
+func newCheckpointView(checkpoint *gangpb.Checkpoint) *checkpointView {
+	if checkpoint.GetId() == 0 {
+		return nil
+	}
+	var hosts []string
+	for _, image := range checkpoint.ListImages() {
+		for _, holder := range image.GetHolders() {
+			hosts = append(hosts, holder.GetHost())
+		}
+	}
+	slices.SortFunc(hosts, compareNames)
+	return &checkpointView{
+		ID:           checkpoint.GetId(),
+		StoredBytes:  checkpoint.GetStoredBytes(),
+		PauseSeconds: checkpoint.GetPause().AsDuration().Seconds(),
+		CutTime:      formatTime(checkpoint.GetCutTime()),
+		CommitTime:   formatTime(checkpoint.GetCommitTime()),
+		Hosts:        slices.Compact(hosts),
+	}
+}
+
+// formatState shows a job whose input is still being uploaded as queued.
+func formatState(job *gangpb.Job) string {
+	if job.GetState() == gangpb.JobState_JOB_STATE_UPLOADING {
+		return gangpb.JobState_JOB_STATE_QUEUED.FormatName()
+	}
+	return job.GetState().FormatName()
+}
+
+func (v jobView) writeText(output io.Writer, hasHeader bool) error {
+	fields := newTable(output)
+	fields.addField("Job", v.ID)
+	fields.addField("Owner", v.Owner)
+	fields.addField("State", v.State)
+	fields.addField("Reason", v.formatReason())
+	if v.ExitCode != nil {
+		fields.addField("Exit code", strconv.Itoa(*v.ExitCode))
+	}
+	addSpecFields(fields, v.job.GetSpec())
+	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))
+	fields.addField("Elapsed", v.formatElapsed())
+	fields.addField("Incarnation", strconv.FormatUint(v.Incarnation, 10))
+	if checkpoint := v.job.GetCheckpoint(); v.Checkpoint != nil {
+		fields.addField("Checkpoint", fmt.Sprintf("%d, saved %s, %s stored, paused for %s", checkpoint.GetId(),
+			humanize.Time(checkpoint.GetCommitTime().AsTime()), humanize.IBytes(checkpoint.GetStoredBytes()), formatDuration(checkpoint.GetPause().AsDuration())))
+	}
+	fields.addField("Work at risk", v.formatWorkAtRisk())
+	fields.addField("Step time", v.formatStepTime())
+	fields.addField("Mitigation", v.job.GetProgress().GetMitigation())
+	if err := fields.flush(); err != nil || len(v.Ranks) == 0 {
+		return err
+	}
+	fmt.Fprintln(output)
+	ranks := newTable(output)
+	if hasHeader {
+		ranks.addRow("RANK", "HOST", "PID")
+	}
+	for _, rank := range v.Ranks {
+		ranks.addRow(strconv.Itoa(rank.Rank), rank.Host, strconv.Itoa(int(rank.PID)))
+	}
+	return ranks.flush()
+}
+
+func (v jobView) formatReason() string {
+	if v.job.GetProgress().GetHeld() {
+		return "held until a checkpoint is saved"
+	}
+	return v.Reason
+}
+
+func (v jobView) formatElapsed() string {
+	if v.job.GetStartTime() == nil {
+		return ""
+	}
+	end := time.Now()
+	if v.job.GetEndTime() != nil {
+		end = v.job.GetEndTime().AsTime()
+	}
+	return formatDuration(end.Sub(v.job.GetStartTime().AsTime()))
+}
+
+func (v jobView) formatWorkAtRisk() string {
+	if workAtRisk := v.job.GetProgress().GetWorkAtRisk(); workAtRisk != nil {
+		return formatDuration(workAtRisk.AsDuration())
+	}
+	return ""
+}
+
+func (v jobView) formatStepTime() string {
+	current, quiet := v.job.GetProgress().GetStepTime().AsDuration(), v.job.GetProgress().GetQuietStepTime().AsDuration()
+	switch {
+	case current == 0:
+		return ""
+	case quiet == 0:
+		return formatDuration(current)
+	}
+	return fmt.Sprintf("%s (%+.0f%%)", formatDuration(current), 100*(current.Seconds()/quiet.Seconds()-1))
+}
+
+func addSpecFields(fields table, spec *gangpb.JobSpec) {
+	fields.addField("Name", spec.GetName())
+	for _, program := range spec.GetPrograms() {
+		words := append([]string{program.GetPath()}, program.GetArguments()[min(1, len(program.GetArguments())):]...)
+		fields.addField("Program", fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...)))
+	}
+	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+		fields.addField("Each rank", countNoun(int(spec.GetCpusPerRank()), "CPU")+", "+humanize.IBytes(spec.GetMemoryBytesPerRank()))
+		fields.addField("Checkpoint interval", spec.GetCheckpointInterval().AsDuration().String())
+		fields.addField("Input", spec.GetWorkingDirectory())
+		fields.addField("Output", spec.GetOutputDirectory())
+	}
+	fields.addField("Mounts", shellquote.Join(spec.GetMounts()...))
+	if spec.GetTimeLimit() != nil {
+		fields.addField("Time limit", spec.GetTimeLimit().AsDuration().String())
+	}
+	if spec.GetPriority() != 0 {
+		fields.addField("Priority", strconv.Itoa(int(spec.GetPriority())))
+	}
+	if spec.GetMitigationDisabled() {
+		fields.addField("Mitigation", "off")
+	}
+}
+
+// writeSpecs prints the result of a dry run.
+func writeSpecs(output io.Writer, specs ...*gangpb.JobSpec) error {
+	for index, spec := range specs {
+		if index > 0 {
+			fmt.Fprintln(output)
+		}
+		fields := newTable(output)
+		addSpecFields(fields, spec)
+		fields.addField("Environment", shellquote.Join(spec.GetEnvironment()...))
+		if err := fields.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type jobListView []jobView
+
+func fetchJobs(ctx context.Context, cluster *client.Client, request *gangpb.ListJobsRequest) (jobListView, error) {
+	response, err := cluster.ListJobs(ctx, request)
+	jobs := jobListView{}
+	for _, job := range response.GetJobs() {
+		jobs = append(jobs, newJobView(job))
+	}
+	slices.SortStableFunc(jobs, func(a, b jobView) int { return a.job.GetSubmitTime().AsTime().Compare(b.job.GetSubmitTime().AsTime()) })
+	return jobs, err
+}
+
+func (jobs jobListView) writeText(output io.Writer, hasHeader bool) error {
+	rows := newTable(output)
+	if hasHeader {
+		rows.addRow("ID", "NAME", "OWNER", "KIND", "STATE", "RANKS", "ELAPSED", "CHECKPOINT", "REASON")
+	}
+	for _, v := range jobs {
+		checkpoint := ""
+		if v.Checkpoint != nil {
+			checkpoint = strconv.FormatUint(v.Checkpoint.ID, 10)
+		}
+		rows.addRow(v.ID, v.Name, v.Owner, v.Kind, v.State, strconv.Itoa(v.RankCount), v.formatElapsed(), checkpoint, v.formatReason())
+	}
+	return rows.flush()
+}

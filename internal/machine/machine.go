@@ -1,0 +1,54 @@
+// Package machine reports the resources and kernel features of the local machine.
+package machine
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// ListCPUs returns the CPUs that this process may run on.
+func ListCPUs() ([]int, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("get CPU affinity: %w", err)
+	}
+	cpus := make([]int, 0, set.Count())
+	for cpu := 0; len(cpus) < cap(cpus); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// GetMemoryBytes returns the size of physical memory.
+func GetMemoryBytes() (uint64, error) {
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		return 0, fmt.Errorf("get memory size: %w", err)
+	}
+	return info.Totalram * uint64(info.Unit), nil
+}
+
+// GetDefaultReservedCPUCount returns the reserved zone's share of a host's CPUs: three quarters,
+// leaving at least one for other work unless there is only one.
+func GetDefaultReservedCPUCount(cpuCount int) int {
+	return max(1, cpuCount-max(1, cpuCount/4))
+}
+
+// GetDefaultReservedMemory returns the reserved zone's share of a host's memory: three quarters,
+// in whole MiB.
+func GetDefaultReservedMemory(memoryBytes uint64) uint64 {
+	return (memoryBytes / 4 * 3) &^ (1<<20 - 1)
+}
+
+// IsPrivileged reports whether this process has the capabilities that an agent needs.
+func IsPrivileged() bool {
+	var data [2]unix.CapUserData
+	if unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &data[0]) != nil {
+		return false
+	}
+	const required = 1<<unix.CAP_SYS_ADMIN | 1<<unix.CAP_NET_ADMIN | 1<<unix.CAP_SYS_PTRACE
+	return data[0].Effective&required == required
+}
