@@ -1,0 +1,137 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+// Snapshot holds the changes of one capture. Call WriteTo, and then Accept or Discard; calls after
+// the first of those two do nothing. Its methods must not be called concurrently.
+type Snapshot struct {
+	tracker      *Tracker
+	pool         *Pool
+	populated    pageSet
+	private      pageSet
+	removed      pageSet // Pages of the base image that are no longer populated.
+	changedBytes uint64
+	batches      []batch
+	isFinished   bool
+
+	missingMu sync.Mutex
+	missing   pageSet // Pages that a live process unmapped before they were copied.
+}
+
+type batch struct {
+	pages pageSet
+	data  *block // nil if the pages went to Options.Overflow.
+}
+
+func (s *Snapshot) copyPages(ctx context.Context, space *addressSpace, pages pageSet, options Options) error {
+	s.changedBytes = pages.countBytes()
+	for _, batchPages := range pages.splitIntoBatches() {
+		s.batches = append(s.batches, batch{pages: batchPages})
+	}
+	return runInParallel(ctx, options.CPUs, len(s.batches), func(ctx context.Context, index int) error {
+		return s.copyBatch(ctx, space, &s.batches[index], options)
+	})
+}
+
+func (s *Snapshot) copyBatch(ctx context.Context, space *addressSpace, batch *batch, options Options) error {
+	if !options.Live || options.Overflow == nil {
+		if batch.data = s.pool.acquireBlock(); batch.data != nil {
+			return s.readBatch(space, batch.pages, batch.data, options.Live)
+		}
+	}
+	if options.Overflow == nil {
+		return ErrPoolExhausted
+	}
+	data := overflowBlocks.Get().(*block)
+	defer overflowBlocks.Put(data)
+	if err := s.readBatch(space, batch.pages, data, options.Live); err != nil {
+		return err
+	}
+	return s.writeBatch(ctx, options.Overflow, batch.pages, data)
+}
+
+func (s *Snapshot) readBatch(space *addressSpace, pages pageSet, data *block, isLive bool) error {
+	err := space.readPages(pages, data[:])
+	if err == nil || !isLive {
+		return err
+	}
+	missing, err := space.readRemainingPages(pages, data[:])
+	s.missingMu.Lock()
+	defer s.missingMu.Unlock()
+	s.missing = s.missing.union(missing)
+	return err
+}
+
+func (s *Snapshot) writeBatch(ctx context.Context, writer sparse.Writer, pages pageSet, data *block) error {
+	for extent, contents := range pages.layOut(data[:]) {
+		if err := writer.WriteAt(ctx, contents, s.tracker.region.Offset+extent.Offset); err != nil {
+			return fmt.Errorf("write pages %#x-%#x: %w", extent.Offset, extent.End(), err)
+		}
+	}
+	return nil
+}
+
+// WriteTo applies the changes to writer, whose base holds the last accepted snapshot. Before any
+// is accepted, the base may hold anything, and the whole region is replaced.
+func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
+	if s.isFinished {
+		return errors.New("write memory snapshot: it is already accepted or discarded")
+	}
+	for _, extent := range s.removed {
+		extent.Offset += s.tracker.region.Offset
+		if err := writer.Clear(ctx, extent); err != nil {
+			return fmt.Errorf("clear image range %#x-%#x: %w", extent.Offset, extent.End(), err)
+		}
+	}
+	return runInParallel(ctx, nil, len(s.batches), func(ctx context.Context, index int) error {
+		if batch := s.batches[index]; batch.data != nil {
+			return s.writeBatch(ctx, writer, batch.pages, batch.data)
+		}
+		return nil
+	})
+}
+
+// Accept makes the image that WriteTo produced the base of the next snapshot.
+func (s *Snapshot) Accept() { s.finish(true) }
+
+// Discard keeps the previous base, so the next snapshot includes the changes of this one.
+func (s *Snapshot) Discard() { s.finish(false) }
+
+func (s *Snapshot) finish(isAccepted bool) {
+	if s.isFinished {
+		return
+	}
+	s.isFinished = true
+	s.releaseBlocks()
+	s.tracker.mu.Lock()
+	defer s.tracker.mu.Unlock()
+	s.tracker.outstanding = nil
+	if isAccepted {
+		s.tracker.saved, s.tracker.clean = s.populated, s.populated.subtract(s.missing)
+	}
+}
+
+func (s *Snapshot) releaseBlocks() {
+	for _, batch := range s.batches {
+		if batch.data != nil {
+			s.pool.releaseBlock(batch.data)
+		}
+	}
+	s.batches = nil
+}
+
+// GetChangedBytes returns the size of the copied pages. It includes untracked pages that did not
+// change.
+func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes }
+
+// ListPrivatePages returns the addresses of the saved pages of FileBacked mappings. It includes
+// pages of zeros, which are holes in the image.
+func (s *Snapshot) ListPrivatePages() []sparse.Extent { return slices.Clone(s.private) }

@@ -1,0 +1,220 @@
+// Package memory saves and restores the page contents of a process's private mappings.
+//
+// A capture copies every populated page that is not known to equal the base image. That knowledge
+// comes from asynchronous userfaultfd write protection, which costs the process a page fault for
+// each page that it writes, so only chunks that change little are protected.
+//
+// Invariants:
+//   - A page in Tracker.clean that is registered and write-protected equals the base image. The
+//     process can only remove protection. The tracker removes a page from clean before it registers
+//     or protects it, and only Accept adds pages, so a discarded or failed capture loses no change.
+//   - The choice of chunks to protect affects speed only.
+//   - A page is protected before it is copied.
+//
+// Lock order: Tracker.mu, then Pool.mu.
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+const pageSize = sparse.PageSize
+
+// Mapping is the private mapping of the addresses [Start, End).
+type Mapping struct {
+	Start, End uint64
+	// FileBacked selects only the pages that differ from the file.
+	FileBacked         bool
+	Readable, Writable bool
+}
+
+func (m Mapping) getExtent() sparse.Extent { return newExtent(m.Start, m.End) }
+
+// Options control one capture.
+type Options struct {
+	// Pool holds the pages until Snapshot.WriteTo. It may be nil.
+	Pool *Pool
+	// Overflow is the writer that Snapshot.WriteTo will get. Pages for which Pool has no room go
+	// straight to it, as do all pages of a Live capture. If it is nil, such a capture fails.
+	Overflow sparse.Writer
+	// CPUs are idle while the process is frozen, and do the work. A Live capture ignores them.
+	CPUs []int
+	// Live says that the process is running. The contents are then fuzzy, and the next capture
+	// corrects them.
+	Live bool
+	// Quiesce returns once every system call that the process had begun has ended or been
+	// interrupted, as after a freeze and a resume. A Live capture calls it between protecting and
+	// copying, because direct I/O that has pinned a page writes it without a fault. If it is nil, a
+	// Live capture protects nothing, and the next capture copies the same pages again.
+	Quiesce func(context.Context) error
+}
+
+// Tracker captures one process repeatedly. It is safe for concurrent use.
+type Tracker struct {
+	pid    int
+	region sparse.Extent
+
+	mu          sync.Mutex
+	features    scanFeatures
+	userfaultfd *userfaultfd // nil: no dirty tracking.
+	policy      policy
+	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
+	clean       pageSet // See the package comment.
+	saved       pageSet // The pages that the base image may hold.
+	outstanding *Snapshot
+}
+
+// NewTracker returns a tracker that stores the page at address A at offset A of the given region.
+//
+// It takes ownership of file, a userfaultfd that the process created with UserfaultfdFlags and on
+// which no handshake was made. If file is nil, the kernel is older than Linux 6.7 or the process
+// calls execve later, captures are still correct but copy every populated page.
+func NewTracker(pid int, file *os.File, region int) (*Tracker, error) {
+	tracker := &Tracker{
+		pid: pid, region: sparse.GetRegion(region), features: probeScanFeatures(),
+		saved: pageSet{{Length: sparse.RegionSize}},
+	}
+	if file == nil {
+		return tracker, nil
+	}
+	var err error
+	if tracker.userfaultfd, err = enableWriteTracking(file); err != nil {
+		file.Close()
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return nil, fmt.Errorf("track memory of PID %d: %w", pid, err)
+		}
+	}
+	return tracker, nil
+}
+
+// Close ends dirty tracking. An outstanding snapshot stays usable.
+func (t *Tracker) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.userfaultfd != nil {
+		t.userfaultfd.close()
+		t.userfaultfd = nil
+	}
+}
+
+// Capture copies the pages of mappings that differ from the last accepted snapshot. mappings are
+// sorted, disjoint and page-aligned. The previous snapshot must be accepted or discarded.
+func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	snapshot, err := t.captureLocked(ctx, mappings, options)
+	if err != nil {
+		return nil, fmt.Errorf("capture memory of PID %d: %w", t.pid, err)
+	}
+	t.outstanding = snapshot
+	return snapshot, nil
+}
+
+func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
+	if t.outstanding != nil {
+		return nil, errors.New("the previous snapshot is neither accepted nor discarded")
+	}
+	if err := validateMappings(mappings); err != nil {
+		return nil, err
+	}
+	if options.Live {
+		options.CPUs = nil
+	}
+	// The files are opened each time, because they refer to an address space, which execve replaces.
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer space.close()
+	var pages pageStates
+	if err := runOnCPUs(options.CPUs, func() (err error) {
+		pages, err = t.selectPagesLocked(ctx, space, mappings, options)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{
+		tracker: t, pool: options.Pool, populated: pages.populated, private: pages.private,
+		removed: t.saved.subtract(pages.populated),
+	}
+	if err := snapshot.copyPages(ctx, space, pages.populated.subtract(t.clean), options); err != nil {
+		snapshot.releaseBlocks()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func validateMappings(mappings []Mapping) error {
+	var previousEnd uint64
+	for _, mapping := range mappings {
+		if mapping.Start < previousEnd || mapping.End <= mapping.Start || mapping.End > sparse.RegionSize || (mapping.Start|mapping.End)%pageSize != 0 {
+			return fmt.Errorf("mapping %#x-%#x is empty, unaligned, outside the region or starts before %#x", mapping.Start, mapping.End, previousEnd)
+		}
+		previousEnd = mapping.End
+	}
+	return nil
+}
+
+// selectPagesLocked reduces t.clean to the pages that need no copy, and renews write protection.
+func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, mappings []Mapping, options Options) (pageStates, error) {
+	pages, err := space.scanMappings(mappings, t.features)
+	if err != nil {
+		return pageStates{}, err
+	}
+	if t.userfaultfd == nil || !t.features.hasScan {
+		t.clean = nil
+		return pages, nil
+	}
+	t.clean = t.clean.intersect(pages.protected).intersect(t.registered)
+	if options.Live && options.Quiesce == nil {
+		return pages, nil
+	}
+	written, err := t.renewProtectionLocked(space, mappings, pages, options.Live)
+	if err != nil || !options.Live {
+		return pages, err
+	}
+	pages.populated = pages.populated.union(written)
+	return pages, options.Quiesce(ctx)
+}
+
+// renewProtectionLocked returns the pages that it protected.
+func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping, pages pageStates, isLive bool) (pageSet, error) {
+	t.registerMappingsLocked(mappings, pages)
+	candidates := pages.populated.intersect(t.registered)
+	decision := t.policy.decide(candidates, pages.protected, space, isLive)
+	for _, extent := range decision.unprotect.intersect(t.registered) {
+		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
+	}
+	written, err := space.protectWrittenPages(decision.protect.intersect(t.registered))
+	if err != nil {
+		t.clean = nil // It is unknown which pages were protected.
+		return nil, err
+	}
+	t.clean = t.clean.subtract(written)
+	return written, nil
+}
+
+// registerMappingsLocked registers the anonymous mappings that are new, moved or replaced. A private
+// file mapping is never tracked: after MADV_DONTNEED, its pages would look unchanged.
+func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
+	unregistered := pages.populated.subtract(pages.registered.intersect(t.registered))
+	var kept, added pageSet
+	for _, mapping := range mappings {
+		extent := mapping.getExtent()
+		switch {
+		case mapping.FileBacked:
+		case !unregistered.overlaps(extent):
+			kept.add(extent)
+		case extent.Length >= minTrackedBytes && t.userfaultfd.register(extent) == nil:
+			added.add(extent)
+		}
+	}
+	t.registered = t.registered.intersect(kept).union(added)
+	t.clean = t.clean.subtract(added) // Before Linux 6.13, a moved page keeps its protection bit.
+}
