@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -67,10 +68,16 @@ func (p bufferPolicy) setReceiveWindow(descriptor, size int) error {
 	)
 }
 
-func (p bufferPolicy) limitTCP(descriptor int) error {
+// limitTCP must precede all traffic, because a window that autotuning has advertised cannot shrink.
+func (p bufferPolicy) limitTCP(conn syscall.Conn) error {
 	if p.limitBytes == 0 {
 		return nil
 	}
+	descriptor, err := duplicateDescriptor(conn)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(descriptor)
 	return errors.Join(p.setSize(descriptor, unix.SO_SNDBUF, p.limitBytes/4), p.setReceiveWindow(descriptor, p.limitBytes/4))
 }
 

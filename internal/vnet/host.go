@@ -97,6 +97,9 @@ func (h *Host) serveConnection(conn net.Conn) error {
 	if !isTCP {
 		return fmt.Errorf("connection has type %T, expected *net.TCPConn", conn)
 	}
+	if err := h.buffers.limitTCP(tcpConn); err != nil {
+		return err
+	}
 	session, job, err := acceptSession(h.ctx, tcpConn, h.findJob)
 	if err != nil {
 		return err

@@ -203,14 +203,7 @@ func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*rewi
 // adoptSocket writes outbound to kernelSocket and makes it carry the saved stream. It takes
 // ownership of kernelSocket.
 func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.Stream, kernelSocket *socket, outbound []byte) error {
-	err := e.job.host.buffers.preload(ctx, kernelSocket.descriptor, outbound)
-	if err == nil {
-		err = errors.Join(decodeOptions(saved.Options).applyToStream(kernelSocket.descriptor), unix.SetNonblock(kernelSocket.descriptor, false))
-	}
-	if err == nil && saved.WriteShutdown {
-		e.job.host.monitor.noteClosed(kernelSocket.connection)
-		err = unix.Shutdown(kernelSocket.descriptor, unix.SHUT_WR)
-	}
+	err := e.job.host.prepareSocket(ctx, saved, kernelSocket, outbound)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	s := e.streams[decodeStreamEnd(saved.End)]
@@ -224,6 +217,24 @@ func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.S
 	e.attachSocketLocked(s, kernelSocket)
 	e.storeReplacementLocked(r, saved.FileId, kernelSocket)
 	return nil
+}
+
+func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSocket *socket, outbound []byte) error {
+	err := h.buffers.preload(ctx, kernelSocket.descriptor, outbound)
+	// The other guest may already run and have closed the stream. The monitor reports a real reset.
+	if err != nil && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.ECONNRESET) {
+		return err
+	}
+	if saved.WriteShutdown {
+		h.shutDownSocket(kernelSocket.descriptor, kernelSocket.connection, unix.SHUT_WR)
+	}
+	return errors.Join(decodeOptions(saved.Options).applyToStream(kernelSocket.descriptor), unix.SetNonblock(kernelSocket.descriptor, false))
+}
+
+// shutDownSocket repeats a guest's shutdown, which takes effect even when it reports ENOTCONN.
+func (h *Host) shutDownSocket(descriptor int, c *connection, how int) {
+	h.monitor.noteClosed(c)
+	_ = unix.Shutdown(descriptor, how)
 }
 
 // storeReplacementLocked keeps kernelSocket for the guest. oldFileID is 0 for a socket in a backlog.
@@ -259,10 +270,9 @@ func (e *Endpoint) takeReplacements(r *rewiring) (map[uint64]*os.File, error) {
 			return nil, fmt.Errorf("reconnect rank %d: %w", e.rank, err)
 		}
 		files[oldFileID] = os.NewFile(uintptr(descriptor), "socket")
-		// On AF_UNIX this stops the peer's writes, so it waits until all preloading is complete.
+		// On AF_UNIX this stops the peer's writes, so it comes as late as possible.
 		if s := e.streamsByFile[fileID]; s != nil && s.readShutdown {
-			e.job.host.monitor.noteClosed(s.connection)
-			_ = unix.Shutdown(descriptor, unix.SHUT_RD) // It takes effect even if it reports ENOTCONN.
+			e.job.host.shutDownSocket(descriptor, s.connection, unix.SHUT_RD)
 		}
 	}
 	return files, nil

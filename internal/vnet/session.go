@@ -57,7 +57,10 @@ func (j *Job) dialSession(ctx context.Context, location Location) (*session, err
 		return nil, fmt.Errorf("connect to host %s: %w", location.Host, err)
 	}
 	s := &session{conn: conn.(*net.TCPConn), isDialer: true, secret: j.config.Secret}
-	if err := s.exchange(ctx, j.buildHello(), &vnetpb.Hello{}, maxHelloBytes); err != nil {
+	if err = j.host.buffers.limitTCP(s.conn); err == nil {
+		err = s.exchange(ctx, j.buildHello(), &vnetpb.Hello{}, maxHelloBytes)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("authenticate with host %s for job %s incarnation %d: %w", location.Host, j.config.ID, j.config.Incarnation, err)
 	}

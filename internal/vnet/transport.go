@@ -139,7 +139,7 @@ func (j *Job) convertSession(s *session, connectionID uint64, peerHost string, f
 		remote:   s.conn.RemoteAddr().(*net.TCPAddr).AddrPort(),
 	})
 	result.fileID, err = getFileID(descriptor)
-	if err = errors.Join(err, configureTCP(descriptor), j.host.buffers.limitTCP(descriptor)); err == nil {
+	if err = errors.Join(err, configureTCP(descriptor)); err == nil {
 		err = finishHandshake()
 	}
 	if err != nil {
