@@ -1,0 +1,134 @@
+package jobfs
+
+import (
+	"maps"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/wire"
+)
+
+// maxLeaseCacheSize bounds the number of cached inodes and names. A full cache is emptied, which
+// needs no message: a client acknowledges every recall, whether or not it still has the lease.
+const maxLeaseCacheSize = 1 << 14
+
+type leasedInode struct {
+	// attributes is immutable. A local write replaces it.
+	attributes  *jobfspb.Attributes
+	isExclusive bool
+	// entries maps the names that were looked up in a directory to inode numbers, or to 0 if absent.
+	entries map[string]uint64
+}
+
+// leaseCache is the metadata that a client may use without asking the server.
+type leaseCache struct {
+	inodes map[uint64]*leasedInode
+	size   int
+	// unconfirmedWrites maps an inode to the request ID of its last one-way write.
+	unconfirmedWrites map[uint64]uint64
+}
+
+func newLeaseCache() leaseCache {
+	return leaseCache{inodes: map[uint64]*leasedInode{}, unconfirmedWrites: map[uint64]uint64{}}
+}
+
+func (l *leaseCache) dropLease(inode uint64) {
+	if leased := l.inodes[inode]; leased != nil {
+		l.size -= 1 + len(leased.entries)
+		delete(l.inodes, inode)
+	}
+}
+
+func (l *leaseCache) storeResponse(request *jobfspb.Request, response *jobfspb.Response) {
+	if l.size >= maxLeaseCacheSize {
+		l.inodes, l.size = map[uint64]*leasedInode{}, 0
+	}
+	maps.DeleteFunc(l.unconfirmedWrites, func(_, requestID uint64) bool { return requestID <= response.LastReceivedId })
+	l.storeState(response.Inode)
+	if directory := l.storeState(response.Directory); directory != nil {
+		if directory.entries == nil {
+			directory.entries = map[string]uint64{}
+		}
+		l.size -= len(directory.entries)
+		directory.entries[string(request.GetLookup())] = response.Inode.GetAttributes().GetInode()
+		l.size += len(directory.entries)
+	}
+}
+
+// storeState caches state if it has a lease and is not older than a write of this client.
+func (l *leaseCache) storeState(state *jobfspb.InodeState) *leasedInode {
+	inode := state.GetAttributes().GetInode()
+	if _, isOutdated := l.unconfirmedWrites[inode]; isOutdated || inode == 0 || state.Lease == jobfspb.Lease_LEASE_NONE {
+		return nil
+	}
+	leased := l.inodes[inode]
+	if leased == nil {
+		leased = &leasedInode{}
+		l.inodes[inode] = leased
+		l.size++
+	}
+	leased.attributes, leased.isExclusive = state.Attributes, state.Lease == jobfspb.Lease_LEASE_EXCLUSIVE
+	return leased
+}
+
+// getLease returns the attributes of inode, or nil if the client has no lease on it.
+func (c *connection) getLease(inode uint64) (attributes *jobfspb.Attributes, isExclusive bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if leased := c.leases.inodes[inode]; leased != nil {
+		return leased.attributes, leased.isExclusive
+	}
+	return nil, false
+}
+
+// lookUpLeased resolves name from the cache. If isKnown is true, nil attributes mean that it is absent.
+func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser bool) (attributes *jobfspb.Attributes, isKnown bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	parent := c.leases.inodes[directory]
+	if parent == nil || !isPermitted(parent.attributes.Mode, searchAccess, isSuperuser) {
+		return nil, false
+	}
+	inode, isKnown := parent.entries[string(name)]
+	if child := c.leases.inodes[inode]; child != nil {
+		return child.attributes, true
+	}
+	return nil, isKnown && inode == 0
+}
+
+// openLeased sends an open request one-way if a lease guarantees that it succeeds. An unlinked
+// inode has no such guarantee, because its last close deletes it without a recall. Neither has any
+// inode while this client is removing a name, because the server does not wait for the requester's leases.
+func (c *connection) openLeased(request *jobfspb.Request, isSuperuser bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leased, open := c.leases.inodes[request.Inode], request.GetOpen()
+	if leased == nil || open.Truncate || leased.attributes.LinkCount == 0 || c.pendingRemovalCount > 0 ||
+		!isPermitted(leased.attributes.Mode, open.RequiredAccess, isSuperuser) {
+		return false
+	}
+	c.sendLocked(request, nil, nil)
+	return true
+}
+
+// writeLeased sends a write request one-way if the client has an exclusive lease, and then takes
+// ownership of payload.
+func (c *connection) writeLeased(request *jobfspb.Request, payload *wire.Buffer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leased, write, length := c.leases.inodes[request.Inode], request.GetWrite(), len(payload.Bytes())
+	if leased == nil || !leased.isExclusive {
+		return false
+	}
+	previous := leased.attributes
+	offset, isWithinLimit := getWriteOffset(write, length, previous.Size)
+	if !isWithinLimit {
+		return false
+	}
+	leased.attributes = &jobfspb.Attributes{
+		Inode: previous.Inode, Mode: previous.Mode, LinkCount: previous.LinkCount, AccessTime: previous.AccessTime,
+		Size: max(previous.Size, offset+uint64(length)), Version: previous.Version + 1,
+		ModificationTime: write.Time, ChangeTime: write.Time,
+	}
+	c.leases.unconfirmedWrites[previous.Inode] = c.sendLocked(request, payload, nil)
+	return true
+}

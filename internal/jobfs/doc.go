@@ -1,0 +1,30 @@
+// Package jobfs implements the job directory: one coherent POSIX directory that all ranks of a job
+// share, and that is part of every checkpoint.
+//
+// One Server per job owns the tree, the file contents and the locks. Each host has one Client, with
+// one FUSE Mount per rank. PackInput and ImportInput create the first image from the user's
+// directory; ExportChanges and ApplyChanges bring the job's changes back.
+//
+// The kernel caches no names, attributes or file contents, except for memory mappings. A Client
+// caches them under leases, which the server recalls before it applies a conflicting operation.
+//
+// Invariants:
+//   - While a client has an exclusive lease on an inode, no other client has a lease on it, and the
+//     server neither reads nor changes it for another client.
+//   - A client queues a one-way request under the same lock that it checks the lease with, and the
+//     server applies one-way requests in order. So the acknowledgement of a recall follows every
+//     request that relied on the lease.
+//   - Leases do not expire. If a client is unreachable, conflicting operations wait until the job
+//     restarts. Time only decides whether a new lease is granted.
+//   - A guest sees only the errors that a local file system would return. After any other failure
+//     its requests stay unanswered, and a callback reports the failure.
+//   - Only lock waits are interruptible, because every other request may already have been applied.
+//   - Inode numbers are never reused, and are the same on all mounts and after a restart.
+//
+// Lock order: Client.mu, the FUSE device's read lock, Mount.mu, connection.mu. Server.mu is
+// independent of these. Neither Server.mu nor connection.mu is held during network I/O on a
+// job-directory connection.
+//
+// The process that serves a mount must not access files in it: if it were killed during such an
+// access, it could never exit.
+package jobfs

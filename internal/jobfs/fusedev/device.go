@@ -1,0 +1,172 @@
+// Package fusedev mounts a FUSE file system and exchanges messages with the kernel.
+//
+// It uses go-fuse's definitions of the ABI but not its server, which keeps threads blocked in
+// read, each with a buffer of the maximum write size, and which cannot drain the kernel's queue or
+// answer a request after its handler has returned. An idle Device is one parked goroutine.
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxTransferSize is the largest read or write that the kernel requests.
+	MaxTransferSize = 1 << 20
+
+	protocolMajor = 7
+	protocolMinor = 39
+	// capabilities are requested if the kernel offers them. Shared mappings of files opened with
+	// FOPEN_DIRECT_IO need CAP_DIRECT_IO_ALLOW_MMAP, which Linux has had since 6.6.
+	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS | fuse.CAP_ATOMIC_O_TRUNC |
+		fuse.CAP_BIG_WRITES | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS |
+		fuse.CAP_INIT_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	// maxDrainCount ends Drain when running processes refill the queue as fast as it is read.
+	maxDrainCount = 1 << 16
+)
+
+type messageBuffer [MaxTransferSize + 4096]byte
+
+var messageBuffers = sync.Pool{New: func() any { return new(messageBuffer) }}
+
+// Handler processes one request. Calls are sequential and in the kernel's order. message includes
+// the header and is valid only during the call.
+type Handler func(request Request, message []byte)
+
+// Device is the user-space end of one mount.
+type Device struct {
+	file     *os.File
+	conn     syscall.RawConn
+	handler  Handler
+	isClosed atomic.Bool
+	// readMu is held from reading a request until its handler returns.
+	readMu sync.Mutex
+}
+
+// Mount mounts a file system at path that every user may access. The kernel checks no permissions.
+// Requests wait until Serve is called.
+func Mount(path string, handler Handler) (*Device, error) {
+	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open /dev/fuse: %w", err)
+	}
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other",
+		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxTransferSize)
+	if err := unix.Mount("gang", path, "fuse.gang", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return nil, errors.Join(fmt.Errorf("mount FUSE file system at %s: %w", path, err), unix.Close(descriptor))
+	}
+	// The descriptor joins the runtime's poller only now, because it reports EPOLLERR before the mount.
+	device := &Device{file: os.NewFile(uintptr(descriptor), "/dev/fuse"), handler: handler}
+	if device.conn, err = device.file.SyscallConn(); err != nil {
+		return nil, errors.Join(err, device.file.Close(), Unmount(path))
+	}
+	return device, nil
+}
+
+// Unmount detaches the mount at path. Close its Device first, so that this sends no request.
+func Unmount(path string) error {
+	if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil {
+		return fmt.Errorf("unmount %s: %w", path, err)
+	}
+	return nil
+}
+
+// Serve handles requests. It returns nil after Close.
+func (d *Device) Serve() error {
+	var readErr error
+	pollErr := d.conn.Read(func(descriptor uintptr) bool {
+		readErr = d.handleQueued(int(descriptor), math.MaxInt)
+		return readErr != nil
+	})
+	if d.isClosed.Load() {
+		return nil
+	}
+	return errors.Join(pollErr, readErr)
+}
+
+// Drain returns once the handler has processed the requests that were queued before the call.
+// The kernel queues RELEASE and writeback requests without waiting for their replies.
+func (d *Device) Drain() error {
+	var readErr error
+	controlErr := d.conn.Control(func(descriptor uintptr) { readErr = d.handleQueued(int(descriptor), maxDrainCount) })
+	return errors.Join(controlErr, readErr)
+}
+
+// Close aborts the connection, so that pending and later requests fail. It waits for the handler.
+func (d *Device) Close() error {
+	d.isClosed.Store(true)
+	return d.file.Close()
+}
+
+func (d *Device) handleQueued(descriptor, maxCount int) error {
+	buffer := messageBuffers.Get().(*messageBuffer)
+	defer messageBuffers.Put(buffer)
+	for range maxCount {
+		if d.isClosed.Load() {
+			return os.ErrClosed
+		}
+		switch err := d.handleNext(descriptor, buffer); {
+		case errors.Is(err, unix.EAGAIN):
+			return nil
+		case err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT):
+			return fmt.Errorf("read /dev/fuse: %w", err)
+		}
+	}
+	return nil
+}
+
+func (d *Device) handleNext(descriptor int, buffer *messageBuffer) error {
+	d.readMu.Lock()
+	defer d.readMu.Unlock()
+	length, err := unix.Read(descriptor, buffer[:])
+	if err != nil {
+		return err
+	}
+	message := buffer[:length]
+	header, _ := Decode[fuse.InHeader](message)
+	request := Request{InHeader: header, device: d}
+	switch header.Opcode {
+	case opInit:
+		negotiateProtocol(request, message)
+	case opForget, opBatchForget: // Node IDs are inode numbers, which need no reference counts.
+	default:
+		d.handler(request, message)
+	}
+	return nil
+}
+
+func negotiateProtocol(request Request, message []byte) {
+	input, _ := Decode[fuse.InitIn](message)
+	flags := input.Flags64() & capabilities
+	Reply(request, &fuse.InitOut{
+		Major:               protocolMajor,
+		Minor:               protocolMinor,
+		MaxReadAhead:        input.MaxReadAhead,
+		Flags:               uint32(flags),
+		Flags2:              uint32(flags >> 32),
+		MaxBackground:       64,
+		CongestionThreshold: 48,
+		MaxWrite:            MaxTransferSize,
+		MaxPages:            uint16(MaxTransferSize / os.Getpagesize()),
+		TimeGran:            1,
+	})
+}
+
+// writeReply ignores errors. They mean that the request or the connection no longer exists, or that
+// the kernel has rejected the reply and failed the request.
+func (d *Device) writeReply(unique uint64, errno unix.Errno, data []byte) {
+	header := fuse.OutHeader{Status: -int32(errno), Unique: unique}
+	header.Length = uint32(unsafe.Sizeof(header)) + uint32(len(data))
+	_ = d.conn.Control(func(descriptor uintptr) {
+		_, _ = unix.Writev(int(descriptor), [][]byte{getBytes(&header), data})
+	})
+}

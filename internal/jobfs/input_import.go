@@ -1,0 +1,84 @@
+package jobfs
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+// ImportInput builds a job directory's first image from the stream of PackInput. The base of w is empty.
+func ImportInput(ctx context.Context, r io.Reader, w sparse.Writer) error {
+	if err := importInput(ctx, newStreamReader(ctx, r), w); err != nil {
+		return fmt.Errorf("import input directory: %w", err)
+	}
+	return nil
+}
+
+func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) error {
+	input, err := stream.readListing(MaxInputEntryCount + 1)
+	if err != nil {
+		return err
+	}
+	imported, nodes, err := buildInputTree(input.entries)
+	if err != nil {
+		return err
+	}
+	for _, entry := range input.entries {
+		if !hasContents(entry) {
+			continue
+		}
+		extent := nodes[string(entry.Path)].contents.Extent
+		err := stream.readContents(entry, func(data []byte, offset uint64) error {
+			return w.WriteAt(ctx, sparse.PadToPage(data), extent.Offset+offset)
+		})
+		if err != nil {
+			return fmt.Errorf("store %q: %w", entry.Path, err)
+		}
+	}
+	if err := stream.readEnd(); err != nil {
+		return err
+	}
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries}
+	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
+		return err
+	}
+	return writeTree(ctx, w, imported.encode())
+}
+
+// buildInputTree returns the tree of checked entries, and its inodes by path.
+func buildInputTree(entries []*jobfspb.Entry) (*tree, map[string]*inode, error) {
+	now := time.Now().UnixNano()
+	t := newTree(entries[0].Mode&^unix.S_IFMT, now)
+	nodes := map[string]*inode{".": t.inodes[rootInode]}
+	var totalBytes uint64
+	for _, entry := range entries[1:] {
+		node := nodes[string(entry.HardLinkTarget)]
+		if node == nil {
+			node = t.createInode(entry.Mode, entry.SymlinkTarget, now)
+		}
+		if hasContents(entry) {
+			node.size = entry.Size
+			totalBytes += entry.Size
+		}
+		if totalBytes > MaxInputBytes || !t.hasCapacity() {
+			return nil, nil, fmt.Errorf("%w: %q is past the limit of %d bytes of data or %d bytes of metadata",
+				ErrInputTooLarge, entry.Path, MaxInputBytes, maxMetadataBytes)
+		}
+		name := string(entry.Path)
+		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).isInput = true
+		nodes[name] = node
+	}
+	// Adding an entry changes its directory's time, so the times are set last.
+	for _, entry := range entries {
+		nodes[string(entry.Path)].modificationTime = entry.ModificationTime
+	}
+	return t, nodes, nil
+}

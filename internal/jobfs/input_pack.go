@@ -1,0 +1,266 @@
+package jobfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+// ErrInputTooLarge reports an input directory above MaxInputEntryCount or MaxInputBytes.
+var ErrInputTooLarge = errors.New("input directory is too large")
+
+// PackOptions configures PackInput.
+type PackOptions struct {
+	// Exclude lists absolute paths that are left out, with everything below them and links to them.
+	// A path that contains the input directory itself excludes only what is outside that directory.
+	Exclude []string
+	// OnProgress, if set, receives the total number of bytes read so far.
+	OnProgress func(bytes int64)
+}
+
+// PackInput writes directory to w, for ImportInput. It checks the limits before it writes anything.
+//
+// A symbolic link to something outside directory is replaced by its target. A second link to the
+// same file becomes a hard link, and one to the same directory a symbolic link, which also ends loops.
+// Links into directory, dangling links and links to devices stay symbolic links. Sockets, FIFOs and
+// devices are left out.
+func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
+	scanner, err := scanInput(ctx, directory, options.Exclude)
+	if err != nil {
+		return fmt.Errorf("read input directory %s: %w", directory, err)
+	}
+	buffer := make([]byte, wire.MaxPayloadSize)
+	var totalBytes int64
+	err = writeStream(ctx, w, &listing{entries: scanner.entries}, func(entry *jobfspb.Entry, handler dataHandler) error {
+		return readInputFile(scanner.sourcePaths[entry], entry.Size, buffer, func(data []byte, offset uint64) error {
+			if totalBytes += int64(len(data)); options.OnProgress != nil {
+				options.OnProgress(totalBytes)
+			}
+			return handler(data, offset)
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("read input directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+// readInputFile reads the first size bytes of a file, without its holes.
+func readInputFile(sourcePath string, size uint64, buffer []byte, handler dataHandler) error {
+	file, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for offset := uint64(0); offset < size; {
+		// An error means a final hole or no support for SEEK_DATA. Reading on is correct for both.
+		if dataOffset, err := file.Seek(int64(offset), unix.SEEK_DATA); err == nil {
+			offset = min(uint64(dataOffset), size-1) &^ (sparse.PageSize - 1)
+		} else if errors.Is(err, unix.ENXIO) {
+			offset = (size - 1) &^ (sparse.PageSize - 1)
+		}
+		data := buffer[:min(uint64(len(buffer)), size-offset)]
+		if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
+			return fmt.Errorf("the file became shorter than %d bytes while it was read", size)
+		} else if err != nil {
+			return err
+		}
+		if err := handler(data, offset); err != nil {
+			return err
+		}
+		offset += uint64(len(data))
+	}
+	return nil
+}
+
+type fileIdentity struct{ device, inode uint64 }
+
+// inputScanner lists an input directory. A source path is absolute and has no symbolic links.
+type inputScanner struct {
+	ctx           context.Context
+	root          string
+	excludedPaths []string
+
+	entries     []*jobfspb.Entry
+	sourcePaths map[*jobfspb.Entry]string
+	// firstPaths holds the path in the job directory of each file and directory listed so far.
+	firstPaths map[fileIdentity]string
+	totalBytes uint64
+}
+
+func resolvePath(name string) (string, error) {
+	absolute, err := filepath.Abs(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// getPathWithin returns name relative to directory, if it is directory or below it.
+func getPathWithin(directory, name string) (relative string, isWithin bool) {
+	relative, err := filepath.Rel(directory, name)
+	return relative, err == nil && filepath.IsLocal(relative)
+}
+
+func scanInput(ctx context.Context, directory string, excludedPaths []string) (*inputScanner, error) {
+	root, err := resolvePath(directory)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(root)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, unix.ENOTDIR
+	}
+	s := &inputScanner{ctx: ctx, root: root, sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}}
+	for _, excluded := range excludedPaths {
+		// A path that cannot be resolved cannot be reached by the scan either.
+		if resolved, err := resolvePath(excluded); err == nil {
+			s.excludedPaths = append(s.excludedPaths, resolved)
+		}
+	}
+	return s, s.scanTarget(&jobfspb.Entry{Path: []byte(".")}, root, info)
+}
+
+func (s *inputScanner) isExcluded(sourcePath string) bool {
+	_, isInsideRoot := getPathWithin(s.root, sourcePath)
+	return slices.ContainsFunc(s.excludedPaths, func(excluded string) bool {
+		_, isWithin := getPathWithin(excluded, sourcePath)
+		_, containsRoot := getPathWithin(excluded, s.root)
+		return isWithin && (!containsRoot || !isInsideRoot)
+	})
+}
+
+func (s *inputScanner) addEntry(entry *jobfspb.Entry) error {
+	switch {
+	case len(s.entries) > MaxInputEntryCount:
+		return fmt.Errorf("%w: %q is past the limit of %d files and directories", ErrInputTooLarge, entry.Path, MaxInputEntryCount)
+	case s.totalBytes > MaxInputBytes:
+		return fmt.Errorf("%w: %q is past the limit of %s", ErrInputTooLarge, entry.Path, humanize.IBytes(MaxInputBytes))
+	case len(entry.Path) > maxPathLength:
+		return fmt.Errorf("path %.100q is longer than %d bytes", entry.Path, maxPathLength)
+	}
+	s.entries = append(s.entries, entry)
+	return s.ctx.Err()
+}
+
+func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
+	children, err := os.ReadDir(sourcePath)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		childSource := filepath.Join(sourcePath, child.Name())
+		info, err := child.Info()
+		entry := &jobfspb.Entry{Path: []byte(path.Join(jobPath, child.Name()))}
+		switch {
+		case s.isExcluded(childSource) || errors.Is(err, fs.ErrNotExist):
+			continue
+		case err != nil:
+		case info.Mode().Type() == fs.ModeSymlink:
+			err = s.scanSymlink(entry, childSource, info)
+		case info.IsDir() || info.Mode().IsRegular():
+			err = s.scanTarget(entry, childSource, info)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanTarget lists a regular file or a directory.
+func (s *inputScanner) scanTarget(entry *jobfspb.Entry, sourcePath string, info fs.FileInfo) error {
+	status := info.Sys().(*syscall.Stat_t)
+	entry.Mode, entry.ModificationTime = status.Mode, *joinTime(info.ModTime())
+	identity := fileIdentity{status.Dev, status.Ino}
+	firstPath, isListed := s.firstPaths[identity]
+	if !isListed {
+		s.firstPaths[identity] = string(entry.Path)
+	}
+	switch {
+	case info.IsDir() && isListed:
+		return s.addAlias(entry, firstPath)
+	case info.IsDir():
+		if err := s.addEntry(entry); err != nil {
+			return err
+		}
+		return s.scanDirectory(string(entry.Path), sourcePath)
+	case isListed:
+		entry.HardLinkTarget = []byte(firstPath)
+	default:
+		s.sourcePaths[entry] = sourcePath
+		s.totalBytes += uint64(info.Size())
+	}
+	entry.Size = uint64(info.Size())
+	return s.addEntry(entry)
+}
+
+func (s *inputScanner) scanSymlink(entry *jobfspb.Entry, sourcePath string, linkInfo fs.FileInfo) error {
+	target, err := os.Readlink(sourcePath)
+	if err != nil {
+		return err
+	}
+	entry.SourceSymlinkTarget, entry.ModificationTime = []byte(target), *joinTime(linkInfo.ModTime())
+	resolved, err := filepath.EvalSymlinks(sourcePath)
+	var info fs.FileInfo
+	if err == nil {
+		info, err = os.Stat(resolved)
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("follow symbolic link %s: %w", sourcePath, err)
+	}
+	if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return s.addSymlink(entry, target)
+	}
+	jobPath, isInside := getPathWithin(s.root, resolved)
+	switch {
+	case s.isExcluded(resolved):
+		return nil
+	case !isInside:
+		return s.scanTarget(entry, resolved, info)
+	case s.isPortableTarget(string(entry.Path), target, resolved):
+		return s.addSymlink(entry, target)
+	}
+	return s.addAlias(entry, jobPath)
+}
+
+// isPortableTarget reports whether a link's own text also leads to resolved inside the job directory.
+func (s *inputScanner) isPortableTarget(jobPath, target, resolved string) bool {
+	joined := path.Join(path.Dir(jobPath), target)
+	if path.IsAbs(target) || !filepath.IsLocal(joined) {
+		return false
+	}
+	actual, err := filepath.EvalSymlinks(filepath.Join(s.root, joined))
+	return err == nil && actual == resolved
+}
+
+// addAlias lists a relative symbolic link to another path of the job directory.
+func (s *inputScanner) addAlias(entry *jobfspb.Entry, jobPath string) error {
+	target, err := filepath.Rel(path.Dir(string(entry.Path)), jobPath)
+	if err != nil {
+		return err
+	}
+	return s.addSymlink(entry, target)
+}
+
+func (s *inputScanner) addSymlink(entry *jobfspb.Entry, target string) error {
+	entry.Mode, entry.SymlinkTarget = unix.S_IFLNK|0o777, []byte(target)
+	return s.addEntry(entry)
+}

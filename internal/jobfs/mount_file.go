@@ -1,0 +1,166 @@
+package jobfs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/wire"
+)
+
+const (
+	// maxHandleCount bounds the open file descriptions of one rank.
+	maxHandleCount = 1 << 16
+	// openForExecution is the kernel's FMODE_EXEC, which execve sets in the open flags.
+	openForExecution = 0x20
+)
+
+// fileHandle is an open file description. Only the sequential request handler uses its fields.
+type fileHandle struct {
+	isReadOnly bool
+	// isMappingNoted is set once the server knows that the handle fills the page cache.
+	isMappingNoted bool
+	// The latest run of sequential reads is [runStart, runEnd).
+	runStart, runEnd uint64
+}
+
+func convertOpenFlags(flags uint32) *jobfspb.Open {
+	open := &jobfspb.Open{Truncate: flags&unix.O_TRUNC != 0}
+	switch accessMode := flags & unix.O_ACCMODE; {
+	case flags&openForExecution != 0:
+		open.RequiredAccess = unix.X_OK
+	case accessMode == unix.O_RDONLY:
+		open.RequiredAccess = unix.R_OK
+	case accessMode == unix.O_WRONLY:
+		open.RequiredAccess = unix.W_OK
+	default:
+		open.RequiredAccess = unix.R_OK | unix.W_OK
+	}
+	if open.Truncate {
+		open.RequiredAccess |= unix.W_OK
+	}
+	return open
+}
+
+// rejectExcessHandle answers request with ENFILE if the rank has too many open files.
+func (m *Mount) rejectExcessHandle(request fusedev.Request) (isRejected bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if isRejected = len(m.handles) >= maxHandleCount; isRejected {
+		request.ReplyStatus(unix.ENFILE)
+	}
+	return isRejected
+}
+
+func (m *Mount) addHandle(request fusedev.Request, inode uint64, flags uint32) fuse.OpenOut {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lastHandle++
+	m.handles[m.lastHandle] = &fileHandle{isReadOnly: flags&unix.O_ACCMODE == unix.O_RDONLY}
+	m.openCounts[inode]++
+	if request.Opcode == fusedev.OpOpendir {
+		return fuse.OpenOut{Fh: m.lastHandle}
+	}
+	return fuse.OpenOut{Fh: m.lastHandle, OpenFlags: fuse.FOPEN_DIRECT_IO}
+}
+
+func (m *Mount) getHandle(id uint64) *fileHandle {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.handles[id]
+}
+
+func (m *Mount) createFile(request fusedev.Request, message []byte) {
+	if m.rejectExcessHandle(request) {
+		return
+	}
+	input, rest := fusedev.Decode[fuse.CreateIn](message)
+	name, _ := fusedev.CutName(rest)
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_Create{Create: &jobfspb.Create{
+		Name: name, Mode: unix.S_IFREG | input.Mode&^unix.S_IFMT,
+		Open: convertOpenFlags(input.Flags), AllowExisting: input.Flags&unix.O_EXCL == 0,
+	}}
+	m.forwardRequest(request, remote, func(response *jobfspb.Response) {
+		entry := m.convertEntry(response.Inode.GetAttributes())
+		fusedev.Reply(request, &fuse.CreateOut{EntryOut: entry, OpenOut: m.addHandle(request, entry.NodeId, input.Flags)})
+	})
+}
+
+func (m *Mount) openInode(request fusedev.Request, message []byte) {
+	if m.rejectExcessHandle(request) {
+		return
+	}
+	input, _ := fusedev.Decode[fuse.OpenIn](message)
+	open := convertOpenFlags(input.Flags)
+	if m.isReopening(request) {
+		open.RequiredAccess = 0
+	}
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_Open{Open: open}
+	replyHandle := func(*jobfspb.Response) { fusedev.Reply(request, new(m.addHandle(request, request.NodeId, input.Flags))) }
+	if m.connection.openLeased(remote, m.isSuperuser()) {
+		replyHandle(nil)
+	} else {
+		m.forwardRequest(request, remote, replyHandle)
+	}
+}
+
+func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
+	input, _ := fusedev.Decode[fuse.ReleaseIn](message)
+	m.mu.Lock()
+	delete(m.handles, input.Fh)
+	if m.openCounts[request.NodeId]--; m.openCounts[request.NodeId] <= 0 {
+		delete(m.openCounts, request.NodeId)
+		delete(m.lockedInodes, request.NodeId)
+	}
+	m.mu.Unlock()
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}
+	m.connection.send(remote, nil, nil)
+	request.ReplyStatus(0)
+}
+
+func (m *Mount) writeFile(request fusedev.Request, message []byte) {
+	input, data := fusedev.Decode[fuse.WriteIn](message)
+	isWriteback := input.WriteFlags&fuse.WRITE_CACHE != 0
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_Write{Write: &jobfspb.Write{
+		Offset: input.Offset, Append: input.Flags&unix.O_APPEND != 0 && !isWriteback, IsWriteback: isWriteback, Time: time.Now().UnixNano(),
+	}}
+	payload := wire.NewBuffer(len(data))
+	copy(payload.Bytes(), data)
+	output := &fuse.WriteOut{Size: uint32(len(data))}
+	if m.connection.writeLeased(remote, payload) {
+		fusedev.Reply(request, output)
+		return
+	}
+	if m.transferSlots.Acquire(m.ctx, 1) != nil {
+		return
+	}
+	m.connection.send(remote, payload, func(response *jobfspb.Response, _ []byte) {
+		defer m.transferSlots.Release(1)
+		if response.Errno != 0 {
+			request.ReplyStatus(unix.Errno(response.Errno))
+			return
+		}
+		fusedev.Reply(request, output)
+	})
+}
+
+// allocateFile only extends the file. No write fails for lack of space, so nothing is reserved.
+func (m *Mount) allocateFile(request fusedev.Request, message []byte) {
+	switch input, _ := fusedev.Decode[fuse.FallocateIn](message); input.Mode {
+	case 0:
+		remote := m.newRequest(request)
+		remote.Operation = &jobfspb.Request_Allocate{Allocate: input.Offset + input.Length}
+		m.forwardRequest(request, remote, nil)
+	case unix.FALLOC_FL_KEEP_SIZE:
+		request.ReplyStatus(0)
+	default:
+		request.ReplyStatus(unix.EOPNOTSUPP)
+	}
+}

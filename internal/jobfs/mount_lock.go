@@ -1,0 +1,119 @@
+package jobfs
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+)
+
+// readGuestPID returns the ID of a thread's process in its own PID namespace, or 0 if it has exited.
+func readGuestPID(hostThreadID uint32) uint32 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", hostThreadID))
+	if err != nil {
+		return 0
+	}
+	return parseGuestPID(string(status))
+}
+
+// parseGuestPID returns the last value of the NStgid line of /proc/PID/status, or 0.
+func parseGuestPID(status string) uint32 {
+	_, rest, _ := strings.Cut(status, "\nNStgid:")
+	line, _, _ := strings.Cut(rest, "\n")
+	pid, err := strconv.ParseUint(line[strings.LastIndexByte(line, '\t')+1:], 10, 32)
+	if err != nil {
+		return 0
+	}
+	return uint32(pid)
+}
+
+func decodeLockRequest(request fusedev.Request, message []byte) *jobfspb.LockRequest {
+	input, _ := fusedev.Decode[fuse.LkIn](message)
+	lock := &jobfspb.Lock{Start: input.Lk.Start, End: input.Lk.End, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, GuestPid: readGuestPID(request.Pid)}
+	switch input.Lk.Typ {
+	case unix.F_RDLCK:
+		lock.Type = jobfspb.Lock_TYPE_SHARED
+	case unix.F_WRLCK:
+		lock.Type = jobfspb.Lock_TYPE_EXCLUSIVE
+	}
+	return &jobfspb.LockRequest{Lock: lock, Owner: input.Owner, Handle: input.Fh, Wait: request.Opcode == fusedev.OpSetlkw}
+}
+
+func (m *Mount) noteLockedInodes(inodes ...uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, inode := range inodes {
+		m.lockedInodes[inode] = struct{}{}
+	}
+}
+
+// getLock reports PID 0 for the holder, as NFS does for a process on another host.
+func (m *Mount) getLock(request fusedev.Request, message []byte) {
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_GetLock{GetLock: decodeLockRequest(request, message)}
+	m.forwardRequest(request, remote, func(response *jobfspb.Response) {
+		conflict := response.ConflictingLock
+		lock := fuse.FileLock{Start: conflict.GetStart(), End: conflict.GetEnd(), Typ: unix.F_UNLCK}
+		switch conflict.GetType() {
+		case jobfspb.Lock_TYPE_SHARED:
+			lock.Typ = unix.F_RDLCK
+		case jobfspb.Lock_TYPE_EXCLUSIVE:
+			lock.Typ = unix.F_WRLCK
+		}
+		fusedev.Reply(request, &fuse.LkOut{Lk: lock})
+	})
+}
+
+func (m *Mount) setLock(request fusedev.Request, message []byte) {
+	lockRequest := decodeLockRequest(request, message)
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_SetLock{SetLock: lockRequest}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !lockRequest.Lock.IsFlock {
+		m.lockedInodes[request.NodeId] = struct{}{}
+	}
+	m.lockWaits[request.Unique] = remote
+	m.connection.send(remote, nil, func(response *jobfspb.Response, _ []byte) {
+		m.mu.Lock()
+		delete(m.lockWaits, request.Unique)
+		m.mu.Unlock()
+		request.ReplyStatus(unix.Errno(response.Errno))
+	})
+}
+
+// interruptLockWait asks the server to answer a waiting lock request with EINTR. The kernel turns
+// that into ERESTARTSYS, so a ptrace stop is invisible to the guest. Other requests run to completion.
+func (m *Mount) interruptLockWait(message []byte) {
+	input, _ := fusedev.Decode[fuse.InterruptIn](message)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if waiting := m.lockWaits[input.Unique]; waiting != nil {
+		m.connection.send(&jobfspb.Request{
+			Mount: m.id, Inode: waiting.Inode, Operation: &jobfspb.Request_CancelLockWait{CancelLockWait: waiting.Id},
+		}, nil, nil)
+	}
+}
+
+// releaseProcessLocks handles the FLUSH request of every close, which ends the process's fcntl locks.
+func (m *Mount) releaseProcessLocks(request fusedev.Request, message []byte) {
+	m.mu.Lock()
+	_, isLocked := m.lockedInodes[request.NodeId]
+	m.mu.Unlock()
+	if !isLocked {
+		request.ReplyStatus(0)
+		return
+	}
+	input, _ := fusedev.Decode[fuse.FlushIn](message)
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_ReleaseProcessLocks{ReleaseProcessLocks: &jobfspb.LockRequest{
+		Owner: input.LockOwner, Lock: &jobfspb.Lock{GuestPid: readGuestPID(request.Pid)},
+	}}
+	m.forwardRequest(request, remote, nil)
+}

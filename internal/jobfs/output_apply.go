@@ -1,0 +1,238 @@
+package jobfs
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+)
+
+const (
+	// divertedSuffix is appended to a path that cannot be written without destroying or following
+	// something that the job did not create.
+	divertedSuffix = ".job-output"
+	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs.
+	maxOutputRecordCount = maxMetadataBytes/linkCostBytes + 2*MaxInputEntryCount
+	maxWarningCount      = 100
+	ownerPermissions     = 0o700
+)
+
+// Summary describes what ApplyChanges did.
+type Summary struct {
+	WrittenFileCount int
+	WrittenBytes     uint64
+	RemovedCount     int
+	// Warnings name the paths at which the result differs from the job's directory, and say why.
+	Warnings []string
+}
+
+// ApplyChanges applies the stream of ExportChanges to outputDirectory, which it creates if necessary.
+// Each file is replaced atomically, and a transfer can be repeated or followed by a later one.
+//
+// It follows no symbolic link and so changes nothing outside outputDirectory. A link to a file that
+// the job wrote is replaced by that file. If the job wrote below a link to a directory, or a path has
+// an incompatible type, the output goes to the same name with the suffix ".job-output". A path that
+// the job removed is removed only if it is still the job's input or earlier output, and a directory
+// only if it is then empty.
+func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
+	a := &applier{stream: newStreamReader(ctx, r), localPaths: map[string]string{".": "."}, finalModes: map[string]fs.FileMode{}}
+	if err := a.applyStream(outputDirectory); err != nil {
+		return a.summary, fmt.Errorf("write output directory %s: %w", outputDirectory, err)
+	}
+	return a.summary, nil
+}
+
+// applier applies one stream. A job path names something in the job directory, and a local path
+// something in the output directory.
+type applier struct {
+	stream  *streamReader
+	root    *os.Root
+	changes *listing
+	summary Summary
+	// localPaths maps the job path of each entry written so far to its local path.
+	localPaths map[string]string
+	// finalModes holds the permissions that local directories get at the end. Until then they are writable.
+	finalModes map[string]fs.FileMode
+}
+
+func (a *applier) applyStream(outputDirectory string) (err error) {
+	if a.changes, err = a.stream.readListing(maxOutputRecordCount); err != nil {
+		return err
+	}
+	for _, warning := range a.changes.warnings {
+		a.addWarning(warning)
+	}
+	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
+		return err
+	}
+	if a.root, err = os.OpenRoot(outputDirectory); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, a.setFinalModes(), a.root.Close()) }()
+
+	// Other removals wait until the stream is complete, so that a failed transfer of a renamed file
+	// leaves its old name.
+	obstacles, otherRemovals := a.planRemovals()
+	if err := a.applyRemovals(obstacles); err != nil {
+		return err
+	}
+	a.markDirectory(".")
+	for _, entry := range a.changes.entries[1:] {
+		if err := a.writeEntry(entry); err != nil {
+			return fmt.Errorf("write %q: %w", entry.Path, err)
+		}
+	}
+	if err := a.stream.readEnd(); err != nil {
+		return err
+	}
+	if err := a.applyRemovals(otherRemovals); err != nil {
+		return err
+	}
+	return a.applyUpdates()
+}
+
+func (a *applier) addWarning(warning string) {
+	switch count := len(a.summary.Warnings); {
+	case count < maxWarningCount:
+		a.summary.Warnings = append(a.summary.Warnings, warning)
+	case count == maxWarningCount:
+		a.summary.Warnings = append(a.summary.Warnings, "further warnings are not shown")
+	}
+}
+
+func getPermissions(mode uint32) fs.FileMode { return fs.FileMode(mode).Perm() }
+
+// selectLocalPath returns where entry is written, and what is there now or nil.
+func (a *applier) selectLocalPath(entry *jobfspb.Entry) (string, fs.FileInfo, error) {
+	jobPath := string(entry.Path)
+	preferredPath := path.Join(a.localPaths[path.Dir(jobPath)], path.Base(jobPath))
+	for localPath := preferredPath; ; localPath += divertedSuffix {
+		existing, err := a.root.Lstat(localPath)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", nil, err
+		}
+		if existing != nil && existing.IsDir() != isDirectory(entry.Mode) {
+			continue
+		}
+		if localPath != preferredPath {
+			a.addWarning(fmt.Sprintf("the job's output for %q is in %q, because the former is a symbolic link or has another type", preferredPath, localPath))
+		}
+		return localPath, existing, nil
+	}
+}
+
+func (a *applier) writeEntry(entry *jobfspb.Entry) error {
+	localPath, existing, err := a.selectLocalPath(entry)
+	if err != nil {
+		return err
+	}
+	a.localPaths[string(entry.Path)] = localPath
+	if isDirectory(entry.Mode) {
+		return a.writeDirectory(entry, localPath, existing)
+	}
+	temporaryPath := path.Join(path.Dir(localPath), ".gang-"+rand.Text())
+	// Besides failures, renaming a hard link onto the same inode leaves the temporary name.
+	defer func() { _ = a.root.Remove(temporaryPath) }()
+	switch {
+	case isSymlink(entry.Mode):
+		err = a.root.Symlink(string(entry.SymlinkTarget), temporaryPath)
+	case hasContents(entry):
+		err = a.writeFile(entry, temporaryPath, localPath)
+	default:
+		err = a.root.Link(a.localPaths[string(entry.HardLinkTarget)], temporaryPath)
+	}
+	if err != nil {
+		return err
+	}
+	if existing != nil && existing.Mode().Type() == fs.ModeSymlink && isRegular(entry.Mode) {
+		a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
+	}
+	a.summary.WrittenFileCount++
+	return a.root.Rename(temporaryPath, localPath)
+}
+
+func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) error {
+	if existing == nil {
+		if err := a.root.Mkdir(localPath, ownerPermissions); err != nil {
+			return err
+		}
+		a.finalModes[localPath] = getPermissions(entry.Mode)
+	} else if err := a.makeWritable(localPath, existing); err != nil {
+		return err
+	}
+	a.markDirectory(localPath)
+	return nil
+}
+
+// makeWritable opens up a directory that the job may have written before it made it read-only.
+func (a *applier) makeWritable(localPath string, info fs.FileInfo) error {
+	if info.Mode()&ownerPermissions == ownerPermissions {
+		return nil
+	}
+	a.finalModes[localPath] = info.Mode()
+	return a.root.Chmod(localPath, info.Mode()|ownerPermissions)
+}
+
+func (a *applier) writeFile(entry *jobfspb.Entry, temporaryPath, localPath string) (err error) {
+	file, err := a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	err = a.stream.readContents(entry, func(data []byte, offset uint64) error {
+		_, err := file.WriteAt(data, int64(offset))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := file.Truncate(int64(entry.Size)); err != nil {
+		return err
+	}
+	if err := a.root.Chtimes(temporaryPath, time.Time{}, time.Unix(0, entry.ModificationTime)); err != nil {
+		return err
+	}
+	a.markOutput(file, localPath)
+	a.summary.WrittenBytes += entry.Size
+	return file.Chmod(getPermissions(entry.Mode))
+}
+
+func (a *applier) applyUpdates() error {
+	for _, update := range a.changes.updates {
+		localPath := string(update.Input.Path)
+		info := a.statWithoutLinks(localPath)
+		if info == nil || info.Mode().Type() == fs.ModeSymlink || !a.isUnchangedInput(update.Input, info) {
+			continue
+		}
+		if info.IsDir() {
+			a.finalModes[localPath] = getPermissions(update.Mode)
+			continue
+		}
+		if err := a.root.Chtimes(localPath, time.Time{}, time.Unix(0, update.ModificationTime)); err != nil {
+			return err
+		}
+		if err := a.root.Chmod(localPath, getPermissions(update.Mode)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *applier) setFinalModes() error {
+	// A directory must stay searchable until everything below it is done.
+	localPaths := slices.SortedFunc(maps.Keys(a.finalModes), func(first, second string) int { return len(second) - len(first) })
+	var errs []error
+	for _, localPath := range localPaths {
+		errs = append(errs, a.root.Chmod(localPath, a.finalModes[localPath]))
+	}
+	return errors.Join(errs...)
+}

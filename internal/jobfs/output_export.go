@@ -1,0 +1,145 @@
+package jobfs
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+// ExportChanges writes the differences between image and the job's input to w, for ApplyChanges.
+// Sockets and FIFOs are left out.
+func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer) error {
+	current, _, err := readTree(ctx, image)
+	if err != nil {
+		return err
+	}
+	manifest := &jobfspb.InputManifest{}
+	if err := sparse.ReadMessage(ctx, image, manifestExtent, formatVersion, manifest); err != nil {
+		return fmt.Errorf("export job directory: %w", err)
+	}
+	finder := findChanges(current, manifest)
+	buffer := make([]byte, wire.MaxPayloadSize)
+	err = writeStream(ctx, w, &finder.changes, func(entry *jobfspb.Entry, handler dataHandler) error {
+		return readImageFile(ctx, image, finder.files[entry], buffer, handler)
+	})
+	if err != nil {
+		return fmt.Errorf("export job directory: %w", err)
+	}
+	return nil
+}
+
+// readImageFile reads a file that has no layers, without its holes.
+func readImageFile(ctx context.Context, image sparse.Reader, node *inode, buffer []byte, handler dataHandler) error {
+	start := node.contents.Extent.Offset
+	extents, err := image.ListExtents(ctx, node.contents.Extent)
+	if err != nil {
+		return err
+	}
+	for _, extent := range extents {
+		end := min(extent.End(), start+node.size)
+		for offset := extent.Offset; offset < end; offset += uint64(len(buffer)) {
+			data := buffer[:min(uint64(len(buffer)), end-offset)]
+			if err := image.ReadAt(ctx, data, offset); err != nil {
+				return err
+			}
+			if err := handler(data, offset-start); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// changeFinder compares a tree with the input that it began as.
+type changeFinder struct {
+	changes listing
+	files   map[*jobfspb.Entry]*inode
+	// firstPaths holds the first listed path of each regular file.
+	firstPaths map[*inode]string
+	// removedInputs starts as all inputs, and loses each path that still exists with the same type.
+	removedInputs map[string]*jobfspb.Entry
+}
+
+func findChanges(current *tree, manifest *jobfspb.InputManifest) *changeFinder {
+	f := &changeFinder{
+		changes: listing{inputID: manifest.Id},
+		files:   map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
+	}
+	for _, input := range manifest.Entries {
+		f.removedInputs[string(input.Path)] = input
+	}
+	f.visitPath(".", current.inodes[rootInode], true)
+	for _, input := range slices.Backward(manifest.Entries) {
+		if f.removedInputs[string(input.Path)] != nil {
+			f.changes.removals = append(f.changes.removals, input)
+		}
+	}
+	return f
+}
+
+// visitPath lists the changes at and below name. isInput means that the path has never been renamed,
+// removed or replaced. A path that was is listed even if it is back, because an earlier transfer may
+// have removed it from the output directory.
+func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
+	input := f.removedInputs[name]
+	isInput = isInput && input != nil
+	if isInput || input != nil && isReplacedInPlace(input, node) {
+		delete(f.removedInputs, name)
+	}
+	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
+	switch {
+	case len(name) > maxPathLength:
+		f.changes.warnings = append(f.changes.warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, maxPathLength))
+	case node.children != nil:
+		f.visitDirectory(entry, node, isInput)
+		if isInput && node.mode != input.Mode {
+			f.addUpdate(input, node)
+		}
+	case isInput && node.version == 0:
+		if isRegular(node.mode) && (node.mode != input.Mode || node.modificationTime != input.ModificationTime) {
+			f.addUpdate(input, node)
+		}
+	case isSymlink(node.mode):
+		f.changes.entries = append(f.changes.entries, entry)
+	case isRegular(node.mode):
+		f.addFile(entry, node)
+	}
+}
+
+// isReplacedInPlace reports whether writing node also disposes of the input at the same path.
+func isReplacedInPlace(input *jobfspb.Entry, node *inode) bool {
+	if node.children != nil {
+		return isDirectory(input.Mode) && len(input.SourceSymlinkTarget) == 0
+	}
+	return !isDirectory(input.Mode) && (isRegular(node.mode) || isSymlink(node.mode))
+}
+
+// visitDirectory lists an input directory only if an entry below it needs it.
+func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput bool) {
+	index := len(f.changes.entries)
+	f.changes.entries = append(f.changes.entries, entry)
+	for child := range node.children.iterateAfter(0) {
+		f.visitPath(path.Join(string(entry.Path), child.name), child.child, isInput && child.isInput)
+	}
+	if isInput && index > 0 && len(f.changes.entries) == index+1 {
+		f.changes.entries = f.changes.entries[:index]
+	}
+}
+
+func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
+	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
+	if hasContents(entry) {
+		f.firstPaths[node], f.files[entry] = string(entry.Path), node
+	}
+	f.changes.entries = append(f.changes.entries, entry)
+}
+
+func (f *changeFinder) addUpdate(input *jobfspb.Entry, node *inode) {
+	f.changes.updates = append(f.changes.updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, ModificationTime: node.modificationTime})
+}

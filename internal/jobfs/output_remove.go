@@ -1,0 +1,178 @@
+package jobfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+)
+
+// originAttribute is the extended attribute that marks what ApplyChanges wrote. A later transfer of
+// the same job uses it to remove files that the job has since deleted or renamed. It covers the path,
+// size and modification time, so it does not match a file that the user edited, moved or copied.
+// On a file system without extended attributes such files stay.
+const originAttribute = "user.gang.origin"
+
+// removal is a local path that the job no longer has.
+type removal struct {
+	localPath string
+	// input is nil for the output of an earlier transfer.
+	input *jobfspb.Entry
+}
+
+func (a *applier) formatOrigin(localPath string, info fs.FileInfo) string {
+	if info.IsDir() {
+		return fmt.Sprintf("%s %q", a.changes.inputID, localPath)
+	}
+	return fmt.Sprintf("%s %q %d %d", a.changes.inputID, localPath, info.Size(), info.ModTime().UnixNano())
+}
+
+func (a *applier) markOutput(file *os.File, localPath string) {
+	if info, err := file.Stat(); err == nil {
+		_ = unix.Fsetxattr(int(file.Fd()), originAttribute, []byte(a.formatOrigin(localPath, info)), 0)
+	}
+}
+
+func (a *applier) markDirectory(localPath string) {
+	if file, err := a.root.Open(localPath); err == nil {
+		a.markOutput(file, localPath)
+		_ = file.Close()
+	}
+}
+
+// isEarlierOutput reports whether localPath is a directory that an earlier transfer of this job wrote
+// into, or a file that it wrote and that has not changed since.
+func (a *applier) isEarlierOutput(localPath string, info fs.FileInfo) bool {
+	if !info.IsDir() && !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := a.root.Open(localPath)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	expected := a.formatOrigin(localPath, info)
+	actual := make([]byte, len(expected))
+	length, err := unix.Fgetxattr(int(file.Fd()), originAttribute, actual)
+	return err == nil && string(actual[:length]) == expected
+}
+
+// isUnchangedInput reports whether info describes the input as it was packed.
+func (a *applier) isUnchangedInput(input *jobfspb.Entry, info fs.FileInfo) bool {
+	switch {
+	case len(input.SourceSymlinkTarget) > 0:
+		target, err := a.root.Readlink(string(input.Path))
+		return err == nil && target == string(input.SourceSymlinkTarget)
+	case isDirectory(input.Mode):
+		return info.IsDir()
+	}
+	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size && info.ModTime().UnixNano() == input.ModificationTime
+}
+
+// statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.
+func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
+	if parent := path.Dir(localPath); parent != "." {
+		if info := a.statWithoutLinks(parent); info == nil || !info.IsDir() {
+			return nil
+		}
+	}
+	info, _ := a.root.Lstat(localPath)
+	return info
+}
+
+// planRemovals returns the removals that must precede the writes because a new entry needs the path,
+// and all others. In both, a directory follows its contents.
+func (a *applier) planRemovals() (obstacles, others []removal) {
+	modes := make(map[string]uint32, len(a.changes.entries))
+	for _, entry := range a.changes.entries {
+		modes[string(entry.Path)] = entry.Mode
+	}
+	removals := a.findObsoleteOutput(nil, ".", modes)
+	for _, input := range a.changes.removals {
+		removals = append(removals, removal{string(input.Path), input})
+	}
+	for _, candidate := range removals {
+		// The root is always listed, so this ends.
+		listedPath := candidate.localPath
+		for modes[listedPath] == 0 {
+			listedPath = path.Dir(listedPath)
+		}
+		if listedPath == candidate.localPath || !isDirectory(modes[listedPath]) {
+			obstacles = append(obstacles, candidate)
+		} else {
+			others = append(others, candidate)
+		}
+	}
+	return obstacles, others
+}
+
+// findObsoleteOutput appends the earlier output at and below localPath that modes does not list with
+// the same type.
+func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes map[string]uint32) []removal {
+	info, err := a.root.Lstat(localPath)
+	if err != nil || !a.isEarlierOutput(localPath, info) {
+		return removals
+	}
+	mode, isListed := modes[localPath]
+	if info.IsDir() {
+		for _, name := range a.listNames(localPath) {
+			removals = a.findObsoleteOutput(removals, path.Join(localPath, name), modes)
+		}
+	}
+	if isListed && info.IsDir() == isDirectory(mode) {
+		return removals
+	}
+	return append(removals, removal{localPath: localPath})
+}
+
+// listNames returns the names that can be read from a directory.
+func (a *applier) listNames(localPath string) []string {
+	directory, err := a.root.Open(localPath)
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0)
+	return names
+}
+
+func (a *applier) applyRemovals(removals []removal) error {
+	for _, candidate := range removals {
+		if err := a.applyRemoval(candidate); err != nil {
+			return fmt.Errorf("remove %q: %w", candidate.localPath, err)
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyRemoval(candidate removal) error {
+	localPath := candidate.localPath
+	info := a.statWithoutLinks(localPath)
+	switch {
+	case info == nil || localPath == ".":
+		return nil
+	case candidate.input == nil && !a.isEarlierOutput(localPath, info):
+		return nil
+	case candidate.input != nil && !a.isUnchangedInput(candidate.input, info):
+		if !a.isEarlierOutput(localPath, info) && !info.IsDir() {
+			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it differs from the job's input", localPath))
+		}
+		return nil
+	}
+	err := a.root.Remove(localPath)
+	if errors.Is(err, unix.ENOTEMPTY) {
+		if candidate.input != nil {
+			a.addWarning(fmt.Sprintf("kept the directory %q, which the job removed, because it is not empty", localPath))
+		}
+		return nil
+	}
+	if err == nil {
+		a.summary.RemovedCount++
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package jobfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+var (
+	// ErrMappingConflict reports that a rank wrote a file through a shared mapping while another
+	// rank had the file mapped or changed it. Mappings are not coherent between ranks.
+	ErrMappingConflict = errors.New("conflicting use of a shared file mapping by two ranks")
+	// ErrClosed reports the use of a closed server or client, or of an abandoned mount.
+	ErrClosed = errors.New("job directory is closed")
+)
+
+// ServerConfig configures a Server. The callbacks are optional and run on their own goroutine.
+// At most one of them is called, once; the server then serves nothing and takes no snapshot.
+type ServerConfig struct {
+	// Image is the result of ImportInput or of a snapshot.
+	Image sparse.Reader
+	// ScratchDirectory holds the changes since the last accepted snapshot, in an unlinked file.
+	ScratchDirectory string
+	Logger           *slog.Logger
+	// OnFailure reports a storage error or a lost client. The job must restart.
+	OnFailure func(error)
+	// OnFatal reports an error of the program, such as ErrMappingConflict, that a restart would repeat.
+	OnFatal func(error)
+}
+
+// Server owns the job directory for one incarnation of a job.
+type Server struct {
+	config ServerConfig
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	tree    *tree
+	backing blockmap.Backing
+	// imageReaders counts the reads of backing.Image that run without mu.
+	imageReaders *sync.WaitGroup
+	sessions     map[*session]struct{}
+	// failure is the reason why the server has stopped, or nil.
+	failure error
+
+	// changedFiles are the files that have layers.
+	changedFiles map[*inode]struct{}
+	// deletedSlots maps a slot whose file was deleted since the last image to the generation of the deletion.
+	deletedSlots map[uint32]uint64
+	snapshot     *Snapshot
+
+	lockedInodes map[*inode]struct{}
+	lockCount    int
+	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
+	inheritedOpens map[uint32][]*inode
+	replacedInodes []replacedInode
+}
+
+// NewServer loads the directory in config.Image. ctx bounds only the loading.
+func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	loaded, saved, err := readTree(ctx, config.Image)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		config:         config,
+		tree:           loaded,
+		backing:        blockmap.Backing{Image: config.Image},
+		imageReaders:   &sync.WaitGroup{},
+		sessions:       map[*session]struct{}{},
+		changedFiles:   map[*inode]struct{}{},
+		deletedSlots:   map[uint32]uint64{},
+		lockedInodes:   map[*inode]struct{}{},
+		inheritedOpens: map[uint32][]*inode{},
+	}
+	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
+	if err := s.restoreLocks(saved.Locks); err != nil {
+		return nil, err
+	}
+	for _, record := range saved.Inodes {
+		for _, rank := range record.OpenRanks {
+			s.addInheritedOpen(loaded.inodes[record.Attributes.Inode], rank)
+		}
+	}
+	if s.backing.Scratch, err = blockmap.NewScratch(config.ScratchDirectory); err != nil {
+		return nil, fmt.Errorf("start job directory server: %w", err)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// Close closes all connections and deletes the scratch file. Afterwards the image is no longer used.
+func (s *Server) Close() {
+	s.cancel()
+	s.mu.Lock()
+	s.failure = cmp.Or(s.failure, ErrClosed)
+	s.closeSessionsLocked()
+	imageReaders := s.imageReaders
+	s.mu.Unlock()
+	imageReaders.Wait()
+	_ = s.backing.Scratch.Close() // The file is unlinked, so an error loses nothing.
+}
+
+func (s *Server) closeSessionsLocked() {
+	for session := range s.sessions {
+		session.cancel()
+	}
+}
+
+// failLocked stops the server. An error of the program leaves the connections open, so that no
+// client asks for a restart.
+func (s *Server) failLocked(err error) {
+	if s.failure != nil || s.ctx.Err() != nil {
+		return
+	}
+	s.failure = fmt.Errorf("job directory: %w", err)
+	s.config.Logger.Warn("job directory server stopped", "error", err)
+	callback := s.config.OnFatal
+	if !errors.Is(err, ErrMappingConflict) && !errors.Is(err, blockmap.ErrTooManyChunks) {
+		callback = s.config.OnFailure
+		s.closeSessionsLocked()
+	}
+	if callback != nil {
+		go callback(s.failure)
+	}
+}

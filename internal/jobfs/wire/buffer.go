@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// bufferPools[n] holds buffers with a capacity of 2^n bytes.
+var bufferPools [maxPayloadBits + 1]sync.Pool
+
+// Buffer is a pooled payload with one owner at a time. A nil *Buffer is an empty payload.
+type Buffer struct {
+	data []byte
+}
+
+// NewBuffer returns a buffer of length bytes with undefined contents, where length <= MaxPayloadSize.
+func NewBuffer(length int) *Buffer {
+	if length == 0 {
+		return nil
+	}
+	sizeClass := bits.Len(uint(length - 1))
+	buffer, ok := bufferPools[sizeClass].Get().(*Buffer)
+	if !ok {
+		buffer = &Buffer{data: make([]byte, 1<<sizeClass)}
+	}
+	buffer.data = buffer.data[:length]
+	return buffer
+}
+
+// Bytes returns the contents, which are valid until Release.
+func (b *Buffer) Bytes() []byte {
+	if b == nil {
+		return nil
+	}
+	return b.data
+}
+
+// Release returns the buffer to its pool.
+func (b *Buffer) Release() {
+	if b != nil {
+		bufferPools[bits.Len(uint(cap(b.data)-1))].Put(b)
+	}
+}
