@@ -40,7 +40,8 @@ type MembershipClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
 	// IssueUserCertificate is for administrators.
 	IssueUserCertificate(ctx context.Context, in *IssueUserCertificateRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
-	// RenewCertificate issues a new certificate with the caller's identity.
+	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it:
+	// certificates are not revoked, so a user's access ends when the certificate expires.
 	RenewCertificate(ctx context.Context, in *RenewCertificateRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
 }
 
@@ -107,7 +108,8 @@ type MembershipServer interface {
 	Join(context.Context, *JoinRequest) (*IssuedCertificate, error)
 	// IssueUserCertificate is for administrators.
 	IssueUserCertificate(context.Context, *IssueUserCertificateRequest) (*IssuedCertificate, error)
-	// RenewCertificate issues a new certificate with the caller's identity.
+	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it:
+	// certificates are not revoked, so a user's access ends when the certificate expires.
 	RenewCertificate(context.Context, *RenewCertificateRequest) (*IssuedCertificate, error)
 	mustEmbedUnimplementedMembershipServer()
 }

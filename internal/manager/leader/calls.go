@@ -1,0 +1,62 @@
+package leader
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// CallID identifies a Call within one Core. It is never 0.
+type CallID uint64
+
+// Call is a request to an agent. Unless it is canceled, the driver must pass its result to
+// CompleteCall, also if it times out.
+type Call struct {
+	ID      CallID
+	Address string
+	Timeout time.Duration
+	// Request selects the method of gangpb.Agent by its type. An *emptypb.Empty is a Ping.
+	Request proto.Message
+}
+
+// CallResult is the outcome of a Call.
+type CallResult struct {
+	Err error
+	// Refused is set if a Ping failed because no process listens at the address.
+	Refused bool
+	// InstanceID is the reply to a Ping.
+	InstanceID string
+	// Holder is the reply to CopyImage.
+	Holder *gangpb.Holder
+}
+
+// CompleteCall takes the result of a Call. It ignores repeated results and those of canceled calls.
+func (c *Core) CompleteCall(id CallID, result CallResult) {
+	if complete, found := c.calls[id]; found {
+		delete(c.calls, id)
+		complete(result)
+	}
+}
+
+func (c *Core) startCall(target *host, request proto.Message, timeout time.Duration, complete func(CallResult)) CallID {
+	c.lastCall++
+	c.calls[c.lastCall] = complete
+	c.effects.Calls = append(c.effects.Calls, Call{
+		ID:      c.lastCall,
+		Address: target.getAddress().GetControl(),
+		Timeout: timeout,
+		Request: request,
+	})
+	return c.lastCall
+}
+
+// cancelCall cancels the call, if it is outstanding, and clears *id.
+func (c *Core) cancelCall(id *CallID) {
+	if _, found := c.calls[*id]; found {
+		delete(c.calls, *id)
+		c.effects.CanceledCalls = append(c.effects.CanceledCalls, *id)
+	}
+	*id = 0
+}

@@ -1,0 +1,175 @@
+package leader
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// maxCheckpointBytes keeps a job's record within one etcd request.
+const maxCheckpointBytes = 1 << 20
+
+// CommitCheckpoint implements gangpb.ControlServer.CommitCheckpoint for the agent on host caller.
+func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointRequest) error {
+	if request.GetJob().GetIncarnation() == 0 {
+		return c.commitInput(caller, request)
+	}
+	if c.isCommitted(request) {
+		return nil
+	}
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(request.GetCheckpoint())); err != nil {
+		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
+	}
+	c.setCheckpoint(j, request.GetCheckpoint())
+	j.record.FailureCount, j.cut = 0, nil
+	c.continueJob(j, request)
+	return nil
+}
+
+// isCommitted reports whether request repeats the commit of the job's checkpoint.
+func (c *Core) isCommitted(request *gangpb.CommitCheckpointRequest) bool {
+	j := c.jobsByID[request.GetJob().GetJobId()]
+	if j == nil {
+		return false
+	}
+	current, proposed := j.GetCheckpoint(), request.GetCheckpoint()
+	return current.GetId() == proposed.GetId() && current.GetGeneration().Compare(proposed.GetGeneration()) == 0 &&
+		current.GetGeneration().GetIncarnation() == request.GetJob().GetIncarnation()
+}
+
+// commitInput submits a job. If a client uploads twice, the first input stands.
+func (c *Core) commitInput(caller string, request *gangpb.CommitCheckpointRequest) error {
+	j, err := c.findUpload(caller, request.GetJob().GetJobId())
+	if err != nil || j.GetState() != stateUploading {
+		return err
+	}
+	input := request.GetCheckpoint()
+	if input.GetId() != 0 || input.GetGeneration().Compare(nil) != 0 || len(input.GetRanks()) > 0 {
+		return status.Errorf(codes.Aborted, "commit input of job %s: expected ID 0, the zero generation and no rank images", j.GetId())
+	}
+	if err := c.validateCopies(input); err != nil {
+		return status.Errorf(codes.Aborted, "commit input of job %s: %v", j.GetId(), err)
+	}
+	c.setCheckpoint(j, input)
+	c.submitJob(j)
+	return nil
+}
+
+func (c *Core) setCheckpoint(j *job, checkpoint *gangpb.Checkpoint) {
+	j.Checkpoint = proto.CloneOf(checkpoint)
+	j.Checkpoint.CommitTime = timestamppb.New(c.now)
+}
+
+// validateSuccession checks that the request holds a whole cut that follows the job's checkpoint.
+func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
+	current, proposed := j.GetCheckpoint(), request.GetCheckpoint()
+	generation := proposed.GetGeneration()
+	isEnd := request.GetContinuation() == gangpb.Continuation_CONTINUATION_END
+	switch rankCount := len(proposed.GetRanks()); {
+	case j.isBatch():
+		return errors.New("a batch job has no checkpoints")
+	case proposed.GetId() != current.GetId()+1:
+		return fmt.Errorf("expected ID %d", current.GetId()+1)
+	case generation.GetIncarnation() != j.GetIncarnation() || generation.Compare(current.GetGeneration()) <= 0:
+		return fmt.Errorf("generation %d.%d is not a new one of incarnation %d", generation.GetIncarnation(), generation.GetOperation(), j.GetIncarnation())
+	case rankCount != len(j.GetRanks()) && (!isEnd || rankCount != 0):
+		return fmt.Errorf("it has %d rank images, expected %d", rankCount, len(j.GetRanks()))
+	case proposed.GetLogs() == nil:
+		return errors.New("it has no image of the logs")
+	case isEnd && !request.GetResult().GetState().IsFinal():
+		return fmt.Errorf("state %s of its result is not final", request.GetResult().GetState().FormatName())
+	case gangpb.Continuation_name[int32(request.GetContinuation())] == "":
+		return fmt.Errorf("continuation %d is unknown", request.GetContinuation())
+	}
+	return nil
+}
+
+// validateCopies enforces P1: each image is in the current stores of two hosts.
+func (c *Core) validateCopies(checkpoint *gangpb.Checkpoint) error {
+	if checkpoint.GetDirectory() == nil {
+		return errors.New("it has no image of the job directory")
+	}
+	if size := proto.Size(checkpoint); size > maxCheckpointBytes {
+		return fmt.Errorf("its record has %d bytes, above the limit of %d", size, maxCheckpointBytes)
+	}
+	for name, image := range iterateImages(checkpoint) {
+		hosts := listHolderHosts(image)
+		for index, holder := range image.GetHolders() {
+			if !c.isCurrentStore(holder) {
+				return fmt.Errorf("%s is in store %q, which host %q does not have", name, holder.GetStoreId(), holder.GetHost())
+			}
+			if slices.Index(hosts, holder.GetHost()) != index {
+				return fmt.Errorf("%s lists host %s twice", name, holder.GetHost())
+			}
+		}
+		if len(hosts) < requiredCopyCount {
+			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), requiredCopyCount)
+		}
+	}
+	return nil
+}
+
+func (c *Core) isCurrentStore(holder *gangpb.Holder) bool {
+	h := c.hostsByName[holder.GetHost()]
+	return h != nil && h.record.GetDescription().GetStoreId() == holder.GetStoreId()
+}
+
+// continueJob saves the job, in one transaction with what the continuation does to it.
+func (c *Core) continueJob(j *job, request *gangpb.CommitCheckpointRequest) {
+	var events []*gangpb.Event
+	if len(j.GetCheckpoint().GetRanks()) > 0 {
+		events = append(events, newCommitEvent(j.GetCheckpoint()))
+	}
+	switch continuation := request.GetContinuation(); {
+	case continuation == gangpb.Continuation_CONTINUATION_RUN:
+		c.saveJob(j, events...)
+	case continuation == gangpb.Continuation_CONTINUATION_END:
+		c.endJob(j, request.GetResult(), events...)
+	case j.GetStopRequest() != nil:
+		c.endJob(j, j.GetStopRequest(), events...)
+	case continuation == gangpb.Continuation_CONTINUATION_SUSPEND:
+		c.suspendJob(j, events...)
+	default:
+		c.releaseJob(j, stateRecovering, "the job moves to other hosts with no work lost")
+		c.saveJob(j, events...)
+	}
+}
+
+func (c *Core) suspendJob(j *job, earlierEvents ...*gangpb.Event) {
+	c.releaseJob(j, stateSuspended, "")
+	c.saveJob(j, append(earlierEvents, &gangpb.Event{
+		Type:    gangpb.EventJobSuspended,
+		Message: fmt.Sprintf("job %s suspended at checkpoint %d", j.GetId(), j.GetCheckpoint().GetId()),
+		Numbers: map[string]float64{"checkpoint": float64(j.GetCheckpoint().GetId())},
+	})...)
+}
+
+func newCommitEvent(checkpoint *gangpb.Checkpoint) *gangpb.Event {
+	event := &gangpb.Event{
+		Type:    gangpb.EventCheckpointCommitted,
+		Message: fmt.Sprintf("checkpoint %d saved %s of new data", checkpoint.GetId(), humanize.IBytes(checkpoint.GetStoredBytes())),
+		Numbers: map[string]float64{
+			"checkpoint":    float64(checkpoint.GetId()),
+			"incarnation":   float64(checkpoint.GetGeneration().GetIncarnation()),
+			"stored_bytes":  float64(checkpoint.GetStoredBytes()),
+			"pause_seconds": checkpoint.GetPause().AsDuration().Seconds(),
+		},
+	}
+	if checkpoint.GetCutTime() != nil {
+		event.Numbers["duration_seconds"] = checkpoint.GetCommitTime().AsTime().Sub(checkpoint.GetCutTime().AsTime()).Seconds()
+	}
+	return event
+}

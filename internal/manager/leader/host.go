@@ -1,0 +1,160 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/state/statepb"
+)
+
+// host is a member of the cluster.
+type host struct {
+	name string
+	// record is replaced, never modified.
+	record *statepb.HostRecord
+	load   *gangpb.HostLoad
+	// storedJobs holds the IDs of the jobs in the host's store, sorted.
+	storedJobs []string
+
+	// The ledger, which chargeJob derives from the jobs' records.
+	used          scheduler.Resources
+	batchJobCount int
+	jobs          map[string]*job
+	// replicaCount is the number of second copies that the jobs' current plans send here.
+	replicaCount int
+
+	// session is 0 while the agent is not connected.
+	session  SessionID
+	liveness liveness
+	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
+	avoidCopiesUntil time.Duration
+}
+
+func (h *host) getAddress() *gangpb.HostAddress { return h.record.GetDescription().GetAddress() }
+func (h *host) isDown() bool                    { return h.record.GetDown() }
+func (h *host) isDraining() bool                { return h.record.GetDrain() != statepb.Drain_DRAIN_NONE }
+
+// isLive reports whether the host is known to work. A host that is neither live nor down is suspect.
+func (h *host) isLive() bool {
+	return !h.isDown() && h.session != 0 && !h.liveness.isSilent
+}
+
+func (h *host) isSuspect() bool     { return !h.isDown() && !h.isLive() }
+func (h *host) isSchedulable() bool { return h.isLive() && !h.isDraining() }
+
+func (h *host) listJobs() []*job {
+	return slices.SortedFunc(maps.Values(h.jobs), func(a, b *job) int {
+		return cmp.Compare(a.record.GetSequence(), b.record.GetSequence())
+	})
+}
+
+func (c *Core) addHost(record *statepb.HostRecord) *host {
+	added := &host{name: record.GetDescription().GetName(), record: record, jobs: map[string]*job{}}
+	index, _ := slices.BinarySearchFunc(c.hosts, added, func(a, b *host) int { return cmp.Compare(a.name, b.name) })
+	c.hosts = slices.Insert(c.hosts, index, added)
+	c.hostsByName[added.name] = added
+	return added
+}
+
+func (c *Core) findHost(name string) (*host, error) {
+	if found := c.hostsByName[name]; found != nil {
+		return found, nil
+	}
+	return nil, status.Errorf(codes.NotFound, "host %q does not exist", name)
+}
+
+// updateHost stores a copy of the host's record that update has modified.
+func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*gangpb.Event) {
+	h.record = proto.CloneOf(h.record)
+	update(h.record)
+	c.record(&statepb.Change{Host: h.record}, events...)
+	c.requestReconcile()
+}
+
+// failHost declares the host down. Its jobs are stored first, so that no stored state has a job on
+// a host that is down.
+func (c *Core) failHost(h *host, cause string) {
+	c.cancelCall(&h.liveness.ping)
+	reason := fmt.Sprintf("host %s failed: %s", h.name, cause)
+	for _, j := range h.listJobs() {
+		if j.runsOn(h.name) {
+			c.interruptJob(j, reason, nil)
+		} else {
+			j.Migration = nil
+			c.saveJob(j)
+		}
+	}
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Down = true },
+		&gangpb.Event{Type: gangpb.EventHostFailed, Host: h.name, Message: reason})
+}
+
+// RemoveHost implements gangpb.ClusterServer.RemoveHost.
+func (c *Core) RemoveHost(name string) error {
+	h, err := c.findHost(name)
+	if err != nil {
+		return err
+	}
+	if !h.isDown() {
+		return status.Errorf(codes.FailedPrecondition, "host %s is not down: drain it and stop its agent first", name)
+	}
+	c.forgetCopiesOn(name)
+	c.hosts = slices.DeleteFunc(c.hosts, func(other *host) bool { return other == h })
+	delete(c.hostsByName, name)
+	c.record(&statepb.Change{RemovedHost: name})
+	return nil
+}
+
+// buildCluster returns the hosts that include selects, as the scheduler sees them.
+func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
+	hosts := make([]scheduler.Host, 0, len(c.hosts))
+	for _, h := range c.hosts {
+		if !include(h) {
+			continue
+		}
+		description := h.record.GetDescription()
+		hosts = append(hosts, scheduler.Host{
+			Name:     h.name,
+			Rack:     description.GetRack(),
+			CPUClass: description.GetCpuClass(),
+			Capacity: scheduler.Resources{
+				CPUs:                  int64(description.GetReservedCpuCount()),
+				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
+				StorageBytesPerSecond: int64(description.GetStorageBytesPerSecond()),
+			},
+			Used:           h.used,
+			Noise:          h.load.GetNoise(),
+			BatchJobCount:  h.batchJobCount,
+			ReplicaCount:   h.replicaCount,
+			StoreFreeBytes: h.load.GetStoreFreeBytes(),
+		})
+	}
+	return scheduler.NewCluster(hosts)
+}
+
+// getRack returns "" for an unknown host.
+func (c *Core) getRack(name string) string {
+	if h := c.hostsByName[name]; h != nil {
+		return h.record.GetDescription().GetRack()
+	}
+	return ""
+}
+
+// collectAddresses returns the addresses of those names that are hosts.
+func (c *Core) collectAddresses(nameLists ...[]string) map[string]*gangpb.HostAddress {
+	addresses := map[string]*gangpb.HostAddress{}
+	for _, name := range slices.Concat(nameLists...) {
+		if h := c.hostsByName[name]; h != nil {
+			addresses[name] = h.getAddress()
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,107 @@
+package leader
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// imageName is a rank, or one of the negative constants.
+type imageName int
+
+const (
+	directoryImage imageName = -1
+	logsImage      imageName = -2
+)
+
+func (n imageName) String() string {
+	switch n {
+	case directoryImage:
+		return "the job directory"
+	case logsImage:
+		return "the logs"
+	default:
+		return fmt.Sprintf("the image of rank %d", int(n))
+	}
+}
+
+// iterateImages yields every image of checkpoint, which may be nil.
+func iterateImages(checkpoint *gangpb.Checkpoint) iter.Seq2[imageName, *gangpb.SavedImage] {
+	return func(yield func(imageName, *gangpb.SavedImage) bool) {
+		if image := checkpoint.GetDirectory(); image != nil && !yield(directoryImage, image) {
+			return
+		}
+		if image := checkpoint.GetLogs(); image != nil && !yield(logsImage, image) {
+			return
+		}
+		for rank, image := range checkpoint.GetRanks() {
+			if !yield(imageName(rank), image) {
+				return
+			}
+		}
+	}
+}
+
+// findImage returns nil if checkpoint has no such image.
+func findImage(checkpoint *gangpb.Checkpoint, name imageName) *gangpb.SavedImage {
+	switch {
+	case name == directoryImage:
+		return checkpoint.GetDirectory()
+	case name == logsImage:
+		return checkpoint.GetLogs()
+	case int(name) < len(checkpoint.GetRanks()):
+		return checkpoint.GetRanks()[name]
+	default:
+		return nil
+	}
+}
+
+func listHolderHosts(image *gangpb.SavedImage) []string {
+	hosts := make([]string, len(image.GetHolders()))
+	for index, holder := range image.GetHolders() {
+		hosts[index] = holder.GetHost()
+	}
+	return hosts
+}
+
+// removeHolder drops the host from the holders of the job's images that matches selects.
+func (c *Core) removeHolder(j *job, name string, matches func(*gangpb.SavedImage) bool) {
+	isChanged := false
+	for _, image := range iterateImages(j.GetCheckpoint()) {
+		if index := slices.Index(listHolderHosts(image), name); index >= 0 && matches(image) {
+			image.Holders = slices.Delete(image.Holders, index, index+1)
+			isChanged = true
+		}
+	}
+	if isChanged {
+		c.saveJob(j)
+	}
+}
+
+// forgetCopiesOn records that the host's disk is gone.
+func (c *Core) forgetCopiesOn(name string) {
+	for _, j := range c.jobs {
+		c.removeHolder(j, name, func(*gangpb.SavedImage) bool { return true })
+	}
+}
+
+// ReportDamagedCopy implements gangpb.ControlServer.ReportDamagedCopy for the agent on host caller.
+func (c *Core) ReportDamagedCopy(caller string, request *gangpb.ReportDamagedCopyRequest) error {
+	j := c.jobsByID[request.GetJobId()]
+	if j == nil {
+		return nil
+	}
+	if caller != request.GetHost() && caller != j.GetCoordinator() {
+		return status.Errorf(codes.PermissionDenied, "host %s cannot report a copy of job %s on host %s", caller, j.GetId(), request.GetHost())
+	}
+	c.removeHolder(j, request.GetHost(), func(image *gangpb.SavedImage) bool {
+		return bytes.Equal(image.GetReference(), request.GetReference())
+	})
+	return nil
+}

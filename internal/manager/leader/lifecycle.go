@@ -1,0 +1,230 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const (
+	// coalescingDelay lets simultaneous failures arrive before the next incarnation is placed.
+	coalescingDelay = 40 * time.Millisecond
+	// MaxFailureCount is the number of restarts in a row, with no commit between them, that a job gets.
+	MaxFailureCount = 12
+	maxRestartDelay = 5 * time.Second
+	// stopTimeout is the time that a coordinator has to act on a stop request.
+	stopTimeout = 30 * time.Second
+	// uploadTimeout is the time that a client has to send a job's input.
+	uploadTimeout = 6 * time.Hour
+
+	maxRecentCoordinators = 4
+	maxReasonLength       = 2048
+
+	exitCodeFailure   = 1
+	exitCodeRefused   = 3
+	exitCodeTimeLimit = 124 // as with timeout(1)
+	exitCodeCanceled  = 143 // 128 + SIGTERM
+)
+
+// startJob places the job's next incarnation, with one entry of hosts for each rank.
+func (c *Core) startJob(j *job, hosts []string) {
+	event := &gangpb.Event{Type: gangpb.EventJobStarted, Message: fmt.Sprintf("job %s started", j.GetId())}
+	switch checkpointID := j.GetCheckpoint().GetId(); {
+	case j.GetState() == stateRecovering:
+		event.Type = gangpb.EventJobRestarted
+		event.Message = fmt.Sprintf("job %s restarted from checkpoint %d: %s", j.GetId(), checkpointID, j.GetReason())
+	case j.GetIncarnation() > 0:
+		event.Type = gangpb.EventJobResumed
+		event.Message = fmt.Sprintf("job %s resumed from checkpoint %d", j.GetId(), checkpointID)
+		j.State = stateStarting
+	case j.isBatch():
+		j.State = stateRunning
+	default:
+		j.State = stateStarting
+	}
+	j.Incarnation++
+	j.Coordinator = selectCoordinator(j, hosts)
+	j.NetworkSecret = c.generateBytes(32)
+	j.StartTime = cmp.Or(j.GetStartTime(), timestamppb.New(c.now))
+	for _, name := range hosts {
+		j.Ranks = append(j.Ranks, &gangpb.RankPlacement{Host: name})
+	}
+	j.record.CpuClass = c.hostsByName[hosts[0]].record.GetDescription().GetCpuClass()
+	j.record.PreviousHosts, j.record.SuspectHosts = nil, nil
+	j.record.LastMigrationOperation, j.record.CommittedMigrationOperation = 0, 0
+	recent := append(j.record.GetRecentCoordinators(), j.GetCoordinator())
+	j.record.RecentCoordinators = recent[max(len(recent)-maxRecentCoordinators, 0):]
+	j.waitReason, j.overtakeCount = "", 0
+	event.Host = j.GetCoordinator()
+	event.Numbers = map[string]float64{"incarnation": float64(j.GetIncarnation()), "checkpoint": float64(j.GetCheckpoint().GetId())}
+	c.saveJob(j, event)
+}
+
+// selectCoordinator prefers a host that holds the job directory, which the coordinator serves.
+func selectCoordinator(j *job, hosts []string) string {
+	for _, name := range listHolderHosts(j.GetCheckpoint().GetDirectory()) {
+		if slices.Contains(hosts, name) {
+			return name
+		}
+	}
+	return hosts[0]
+}
+
+// releaseJob ends the placed incarnation, if any, and puts the job in state. The caller saves it.
+func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
+	if j.isPlaced() && !j.isBatch() {
+		j.record.PreviousHosts = listRankHosts(j.Job)
+		j.Ranks, j.Coordinator = nil, ""
+	}
+	j.State, j.Reason = state, truncateText(reason, maxReasonLength)
+	j.Migration, j.NetworkSecret = nil, nil
+	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
+	c.setReplicas(j, nil)
+	c.cancelCall(&j.drainCall)
+}
+
+// interruptJob ends the placed incarnation after a failure.
+func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
+	switch {
+	case j.GetStopRequest() != nil:
+		c.endJob(j, j.GetStopRequest())
+	case j.isBatch():
+		c.failJob(j, reason)
+	case j.record.GetFailureCount() >= MaxFailureCount:
+		c.failJob(j, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
+	default:
+		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
+		j.record.FailureCount++
+		j.record.SuspectHosts = suspectHosts
+		c.releaseJob(j, stateRecovering, reason)
+		c.saveJob(j)
+	}
+}
+
+func computeRestartDelay(failureCount uint32) time.Duration {
+	return min(coalescingDelay<<failureCount, maxRestartDelay)
+}
+
+func (c *Core) failJob(j *job, reason string) {
+	c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason})
+}
+
+// endJob puts the job in its final state, in one transaction with earlierEvents. Its directory and
+// logs stay, and its ranks' images are no longer needed.
+func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
+	c.releaseJob(j, result.GetState(), result.GetReason())
+	j.ExitCode, j.EndTime = result.GetExitCode(), timestamppb.New(c.now)
+	j.record.PreviousHosts = nil
+	if j.GetCheckpoint() != nil {
+		j.Checkpoint.Ranks = nil
+	}
+	c.saveJob(j, append(earlierEvents, &gangpb.Event{
+		Type:    gangpb.EventJobEnded,
+		Message: joinClauses(": ", fmt.Sprintf("job %s %s", j.GetId(), j.GetState().FormatName()), j.GetReason()),
+		Numbers: map[string]float64{"exit_code": float64(j.GetExitCode())},
+		Labels:  map[string]string{"state": j.GetState().FormatName()},
+	})...)
+}
+
+// stopJob ends the job with result: through its coordinator, which can save the output, if it has one.
+func (c *Core) stopJob(j *job, result *gangpb.JobResult) {
+	switch {
+	case !j.isPlaced():
+		c.endJob(j, result)
+	case j.GetStopRequest() == nil:
+		j.StopRequest, j.stopRequestedAt = result, c.uptime
+		c.saveJob(j)
+	}
+}
+
+func (c *Core) enforceDeadlines() {
+	for _, j := range c.jobs {
+		remaining, isLimited := c.getRemainingTime(j)
+		switch {
+		case j.GetState() == stateUploading && c.hasReached(j.waitingSince+uploadTimeout):
+			c.failJob(j, fmt.Sprintf("the input was not uploaded within %v", uploadTimeout))
+		case !j.isPlaced():
+		case j.GetStopRequest() != nil:
+			if c.hasReached(j.stopRequestedAt + stopTimeout) {
+				c.endJob(j, j.GetStopRequest())
+			}
+		case isLimited && j.GetState() == stateRunning && c.hasReached(c.uptime+remaining):
+			reason := fmt.Sprintf("the job exceeded its time limit of %v", j.GetSpec().GetTimeLimit().AsDuration())
+			c.stopJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeTimeLimit, Reason: reason})
+		}
+	}
+}
+
+// ReportStarted implements gangpb.ControlServer.ReportStarted for the agent on host caller.
+func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	if len(request.GetPids()) != len(j.GetRanks()) {
+		return status.Errorf(codes.Aborted, "job %s: %d process IDs, expected %d", j.GetId(), len(request.GetPids()), len(j.GetRanks()))
+	}
+	if j.GetState() == stateRunning && !j.isBatch() {
+		return nil
+	}
+	var events []*gangpb.Event
+	if j.GetState() == stateRecovering {
+		events = append(events, &gangpb.Event{
+			Type:    gangpb.EventJobRecovered,
+			Message: fmt.Sprintf("job %s runs again as incarnation %d", j.GetId(), j.GetIncarnation()),
+			Numbers: map[string]float64{"incarnation": float64(j.GetIncarnation())},
+		})
+	}
+	for rank, pid := range request.GetPids() {
+		j.Ranks[rank].Pid = pid
+	}
+	j.State, j.Reason = stateRunning, ""
+	c.saveJob(j, events...)
+	return nil
+}
+
+// RequestRestart implements gangpb.ControlServer.RequestRestart for the agent on host caller.
+func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	suspectHosts := slices.DeleteFunc(slices.Clone(request.GetSuspectHosts()), func(name string) bool { return c.hostsByName[name] == nil })
+	slices.Sort(suspectHosts)
+	c.interruptJob(j, request.GetReason(), slices.Compact(suspectHosts))
+	return nil
+}
+
+// EndJob implements gangpb.ControlServer.EndJob for the agent on host caller.
+func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
+	if j := c.jobsByID[request.GetJob().GetJobId()]; j != nil && j.GetState().IsFinal() && j.GetIncarnation() == request.GetJob().GetIncarnation() {
+		return nil
+	}
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	if !request.GetResult().GetState().IsFinal() {
+		return status.Errorf(codes.Aborted, "end job %s: state %s is not final", j.GetId(), request.GetResult().GetState().FormatName())
+	}
+	c.endJob(j, request.GetResult())
+	return nil
+}
+
+// truncateText returns at most maxLength bytes of text, as valid UTF-8.
+func truncateText(text string, maxLength int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxLength)], "")
+}
+
+// joinClauses joins the clauses that are not empty.
+func joinClauses(separator string, clauses ...string) string {
+	return strings.Join(slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" }), separator)
+}

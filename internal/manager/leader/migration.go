@@ -1,0 +1,119 @@
+package leader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/scheduler"
+)
+
+// ReserveMigration implements gangpb.ControlServer.ReserveMigration for the agent on host caller.
+func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationRequest) (*gangpb.ReserveMigrationResponse, error) {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	migration := request.GetMigration()
+	if j.GetMigration() == nil || j.GetMigration().GetOperation() != migration.GetOperation() {
+		if migration.GetOperation() <= j.record.GetLastMigrationOperation() {
+			return nil, status.Errorf(codes.Aborted, "migration %d of job %s has ended or was replaced", migration.GetOperation(), j.GetId())
+		}
+		destination, err := c.selectDestination(j, migration.GetRanks(), migration.GetDestination(), request.GetAvoidHosts())
+		if err != nil {
+			return nil, status.Errorf(codes.Aborted, "migrate ranks %v of job %s: %v", migration.GetRanks(), j.GetId(), err)
+		}
+		j.Migration = &gangpb.Migration{Operation: migration.GetOperation(), Ranks: slices.Clone(migration.GetRanks()), Destination: destination}
+		j.record.LastMigrationOperation = migration.GetOperation()
+		c.saveJob(j)
+	}
+	destination := j.GetMigration().GetDestination()
+	return &gangpb.ReserveMigrationResponse{Destination: destination, Address: c.hostsByName[destination].getAddress()}, nil
+}
+
+// selectDestination returns a host that has room for the ranks once the job's current reservation is
+// released. If requested is not "", it is the only candidate.
+func (c *Core) selectDestination(j *job, ranks []uint32, requested string, avoidHosts []string) (string, error) {
+	if j.isBatch() || len(ranks) == 0 {
+		return "", errors.New("there is no MPI rank to move")
+	}
+	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass()}
+	for index, rank := range ranks {
+		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
+			return "", fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
+		}
+		request.ExcludedHosts = append(request.ExcludedHosts, j.GetRanks()[rank].GetHost())
+		request.Holders = append(request.Holders, listHolderHosts(findImage(j.GetCheckpoint(), imageName(rank)))...)
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	if reserved := j.GetMigration(); reserved != nil {
+		cluster.Release(slices.Repeat([]string{reserved.GetDestination()}, len(reserved.GetRanks())), request.Demand)
+	}
+	if requested != "" {
+		return requested, c.checkDestination(cluster, request, requested)
+	}
+	request.ExcludedHosts = append(request.ExcludedHosts, avoidHosts...)
+	if destination := cluster.SelectDestination(request); destination != nil {
+		return destination.Name, nil
+	}
+	return "", fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks))
+}
+
+func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string) error {
+	switch destination := cluster.FindHost(name); {
+	case c.hostsByName[name] == nil:
+		return fmt.Errorf("host %q does not exist", name)
+	case slices.Contains(request.ExcludedHosts, name):
+		return fmt.Errorf("the rank runs on host %s already", name)
+	case destination == nil:
+		return fmt.Errorf("host %s is not ready", name)
+	case destination.CPUClass != request.CPUClass:
+		return fmt.Errorf("host %s has CPU class %q, expected %q", name, destination.CPUClass, request.CPUClass)
+	case destination.CountFreeSlots(request.Demand) < request.RankCount:
+		return fmt.Errorf("host %s has %d free slots, expected at least %d", name, destination.CountFreeSlots(request.Demand), request.RankCount)
+	}
+	return nil
+}
+
+// FinishMigration implements gangpb.ControlServer.FinishMigration for the agent on host caller.
+// It returns ABORTED if the opposite outcome stands.
+func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	operation, migration := request.GetOperation(), j.GetMigration()
+	isReserved := migration != nil && migration.GetOperation() == operation
+	isCommitted := operation != 0 && operation == j.record.GetCommittedMigrationOperation()
+	switch {
+	case isCommitted && request.GetCommit():
+	case isCommitted:
+		return status.Errorf(codes.Aborted, "abort migration %d of job %s: it has committed", operation, j.GetId())
+	case !request.GetCommit():
+		c.abortMigration(j, operation)
+	case !isReserved:
+		return status.Errorf(codes.Aborted, "commit migration %d of job %s: it was aborted or replaced, or its destination failed", operation, j.GetId())
+	case len(request.GetPids()) != len(migration.GetRanks()):
+		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), len(migration.GetRanks()))
+	default:
+		for index, rank := range migration.GetRanks() {
+			j.Ranks[rank] = &gangpb.RankPlacement{Host: migration.GetDestination(), Pid: request.GetPids()[index]}
+		}
+		j.Migration, j.record.CommittedMigrationOperation = nil, operation
+		c.saveJob(j)
+	}
+	return nil
+}
+
+// abortMigration releases the reservations up to operation, and refuses those that arrive late.
+func (c *Core) abortMigration(j *job, operation uint64) {
+	last := j.record.GetLastMigrationOperation()
+	if operation > last || operation == last && j.GetMigration() != nil {
+		j.Migration, j.record.LastMigrationOperation = nil, operation
+		c.saveJob(j)
+	}
+}

@@ -1,0 +1,64 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/state/statepb"
+)
+
+const (
+	// FinishedJobRetention is how long a finished job and its output are kept.
+	FinishedJobRetention = 7 * 24 * time.Hour
+	// MaxFinishedJobs bounds the finished jobs of each kind, so that batch jobs do not displace the
+	// output of MPI jobs.
+	MaxFinishedJobs = 1000
+)
+
+// RemoveJob implements gangpb.ClusterServer.RemoveJob.
+func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
+	j, err := c.findOwnJob(caller, reference)
+	if err != nil {
+		return err
+	}
+	if !j.GetState().IsFinal() {
+		return newStateError("remove", j)
+	}
+	c.removeJob(j)
+	return nil
+}
+
+func (c *Core) removeJob(j *job) {
+	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
+	delete(c.jobsByID, j.GetId())
+	c.markStoringHostsStale(j.GetId())
+	c.record(&statepb.Change{RemovedJob: j.GetId()})
+	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
+}
+
+func (c *Core) expireRecords() {
+	c.expireJobs(gangpb.JobKind_JOB_KIND_MPI)
+	c.expireJobs(gangpb.JobKind_JOB_KIND_BATCH)
+	c.expireJoinTokens()
+}
+
+// expireJobs removes finished jobs, those that ended first before the others. A job must also have
+// been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
+// deletes no output.
+func (c *Core) expireJobs(kind gangpb.JobKind) {
+	var finished []*job
+	for _, j := range c.jobs {
+		if j.GetState().IsFinal() && j.GetSpec().GetKind() == kind {
+			finished = append(finished, j)
+		}
+	}
+	slices.SortStableFunc(finished, func(a, b *job) int { return a.GetEndTime().AsTime().Compare(b.GetEndTime().AsTime()) })
+	for index, j := range finished {
+		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
+		if isOld || len(finished)-index > MaxFinishedJobs {
+			c.removeJob(j)
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/scheduler"
+)
+
+const (
+	// requiredCopyCount is the number of hosts that must hold each image (P1).
+	requiredCopyCount = 2
+	// recoveryHoldTimeout is how long a job that cannot recover keeps queued jobs off its slots.
+	recoveryHoldTimeout = 10 * time.Minute
+)
+
+// scheduleJobs starts what can start: recovering jobs first, and then the queue.
+func (c *Core) scheduleJobs() {
+	var recovering, queued, batch []*job
+	for _, j := range c.jobs {
+		switch {
+		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
+		case j.isBatch():
+			batch = append(batch, j)
+		case c.failIfLost(j):
+		case j.GetState() == stateRecovering:
+			recovering = append(recovering, j)
+		case j.GetState() == stateQueued:
+			queued = append(queued, j)
+		}
+	}
+	if len(recovering)+len(queued)+len(batch) == 0 {
+		return
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	firstBlocked := c.recoverJobs(cluster, recovering)
+	c.admitJobs(cluster, queued, firstBlocked)
+	c.startBatchJobs(cluster, batch)
+}
+
+// recoverJobs places the jobs that can restart, and leaves the previous slots of the others reserved
+// in cluster. It returns the first job that the queue must wait for, or nil.
+func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocked *job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	// unheld lacks the holds that keep one job's lost ranks off the slots of another job's survivors.
+	unheld := cluster.Clone()
+	listHeldSlots := func(j *job) []string {
+		if c.uptime-j.waitingSince >= recoveryHoldTimeout {
+			return nil
+		}
+		return j.record.GetPreviousHosts()
+	}
+	for _, j := range jobs {
+		cluster.Reserve(listHeldSlots(j), j.getDemand())
+	}
+	for _, j := range jobs {
+		if !c.hasReached(j.startAt) {
+			firstBlocked = cmp.Or(firstBlocked, j)
+			continue
+		}
+		if index := slices.IndexFunc(j.record.GetPreviousHosts(), c.isAwaited); index >= 0 {
+			c.setWaitReason(j, fmt.Sprintf("waiting to hear from host %s", j.record.GetPreviousHosts()[index]))
+			firstBlocked = cmp.Or(firstBlocked, j)
+			continue
+		}
+		if obstacle := c.findObstacle(cluster, j); obstacle != "" {
+			c.setWaitReason(j, obstacle)
+			continue
+		}
+		request := c.buildRequest(j)
+		cluster.Release(listHeldSlots(j), request.Demand)
+		hosts, err := cluster.Place(request)
+		if err != nil {
+			hosts, err = unheld.Place(request)
+		}
+		if err != nil {
+			c.setWaitReason(j, err.Error())
+			cluster.Reserve(listHeldSlots(j), request.Demand)
+			if _, err := cluster.CloneEmpty().Place(request); err == nil {
+				firstBlocked = cmp.Or(firstBlocked, j)
+			}
+			continue
+		}
+		cluster.Reserve(hosts, request.Demand)
+		unheld.Reserve(hosts, request.Demand)
+		c.startJob(j, hosts)
+	}
+	return firstBlocked
+}
+
+func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
+	var queue []*scheduler.QueuedJob
+	for _, j := range jobs {
+		obstacle := c.findObstacle(cluster, j)
+		if recovering != nil {
+			obstacle = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
+		}
+		if obstacle != "" {
+			c.keepQueued(j, obstacle)
+			continue
+		}
+		timeLimit, _ := c.getRemainingTime(j)
+		queue = append(queue, &scheduler.QueuedJob{
+			ID:            j.GetId(),
+			Request:       c.buildRequest(j),
+			Priority:      j.GetSpec().GetPriority(),
+			TimeLimit:     timeLimit,
+			WaitTime:      c.uptime - j.waitingSince,
+			OvertakeCount: j.overtakeCount,
+		})
+	}
+	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs()) {
+		j := c.jobsByID[admission.Job.ID]
+		j.overtakeCount = admission.Job.OvertakeCount
+		if admission.Hosts != nil {
+			c.startJob(j, admission.Hosts)
+		} else {
+			c.keepQueued(j, admission.Reason)
+		}
+	}
+}
+
+func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	// Free room only shrinks during a pass.
+	isFull := map[string]bool{}
+	for _, j := range jobs {
+		name := j.GetSpec().GetHost()
+		if !isFull[name] {
+			if target := cluster.SelectBatchHost(name); target != nil {
+				target.BatchJobCount++
+				c.startJob(j, []string{target.Name})
+				continue
+			}
+		}
+		isFull[name] = true
+		c.keepQueued(j, explainBatchShortage(name))
+	}
+}
+
+func explainBatchShortage(name string) string {
+	if name == "" {
+		return fmt.Sprintf("no host is ready with fewer than %d batch jobs", scheduler.MaxBatchJobsPerHost)
+	}
+	return fmt.Sprintf("host %s is not ready, or runs %d batch jobs", name, scheduler.MaxBatchJobsPerHost)
+}
+
+// keepQueued records why the job cannot start now, or refuses it if it must not wait.
+func (c *Core) keepQueued(j *job, reason string) {
+	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsSettling() {
+		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeRefused, Reason: "the job cannot start now: " + reason})
+		return
+	}
+	c.setWaitReason(j, reason)
+}
+
+// findObstacle returns what, other than a lack of slots, keeps the job from starting, or "".
+func (c *Core) findObstacle(cluster *scheduler.Cluster, j *job) string {
+	for name, image := range iterateImages(j.GetCheckpoint()) {
+		if holders := listHolderHosts(image); !slices.ContainsFunc(holders, c.isHostLive) {
+			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name, j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
+		}
+	}
+	return checkHostCount(cluster)
+}
+
+func checkHostCount(cluster *scheduler.Cluster) string {
+	if cluster.CountHosts() < requiredCopyCount {
+		return fmt.Sprintf("checkpoints need %d hosts; available hosts: %d", requiredCopyCount, cluster.CountHosts())
+	}
+	return ""
+}
+
+func (c *Core) isHostLive(name string) bool {
+	h := c.hostsByName[name]
+	return h != nil && h.isLive()
+}
+
+// failIfLost fails a job that holds no hosts if some image has no copy left, and reports if it did.
+func (c *Core) failIfLost(j *job) bool {
+	for name, image := range iterateImages(j.GetCheckpoint()) {
+		if len(image.GetHolders()) == 0 {
+			c.failJob(j, fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId()))
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) buildRequest(j *job) scheduler.Request {
+	request := scheduler.Request{
+		RankCount:     j.GetSpec().CountRanks(),
+		Demand:        j.getDemand(),
+		PreviousHosts: j.record.GetPreviousHosts(),
+		AvoidHosts:    j.record.GetSuspectHosts(),
+		KeepSpare:     j.GetState() == stateQueued,
+	}
+	// Successive restarts try first to do without a different suspect.
+	if count := uint64(len(request.AvoidHosts)); count > 1 {
+		first := j.GetIncarnation() % count
+		request.AvoidHosts = slices.Concat(request.AvoidHosts[first:], request.AvoidHosts[:first])
+	}
+	for _, image := range j.GetCheckpoint().GetRanks() {
+		request.Holders = append(request.Holders, listHolderHosts(image))
+	}
+	if len(request.Holders) > 0 {
+		request.CPUClass = proto.String(j.record.GetCpuClass())
+	}
+	return request
+}
+
+func (c *Core) listTimeLimitedJobs() []scheduler.RunningJob {
+	var running []scheduler.RunningJob
+	for _, j := range c.jobs {
+		if remaining, isLimited := c.getRemainingTime(j); isLimited && j.isPlaced() && !j.isBatch() {
+			running = append(running, scheduler.RunningJob{Hosts: listRankHosts(j.Job), Demand: j.getDemand(), RemainingTime: remaining})
+		}
+	}
+	return running
+}

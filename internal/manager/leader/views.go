@@ -1,0 +1,127 @@
+package leader
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/state/statepb"
+)
+
+// GetJob implements gangpb.ClusterServer.GetJob.
+func (c *Core) GetJob(caller pki.Identity, reference string) (*gangpb.Job, error) {
+	j, err := c.findJob(caller, reference)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildView(caller, j), nil
+}
+
+// ListJobs implements gangpb.ClusterServer.ListJobs. Jobs are in order of creation.
+func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
+	var views []*gangpb.Job
+	for _, j := range c.jobs {
+		if activeOnly && j.GetState().IsFinal() {
+			continue
+		}
+		view := buildBaseView(j)
+		hideSecrets(view)
+		if view.GetCheckpoint() != nil {
+			view.Checkpoint = copyShallow(view.GetCheckpoint())
+			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs = nil, nil, nil
+		}
+		views = append(views, view)
+	}
+	return views
+}
+
+// buildView returns the job as caller may see it.
+func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
+	view := c.buildFullView(j)
+	switch h := c.hostsByName[caller.Name]; {
+	case caller.Role == pki.RoleAgent && h != nil && h.jobs[j.GetId()] != nil:
+	case mayControl(caller, j):
+		view.NetworkSecret = nil
+	default:
+		hideSecrets(view)
+	}
+	return view
+}
+
+func (c *Core) buildFullView(j *job) *gangpb.Job {
+	view := buildBaseView(j)
+	names := append(listRankHosts(view), view.GetCoordinator(), view.GetMigration().GetDestination())
+	for _, image := range iterateImages(view.GetCheckpoint()) {
+		names = append(names, listHolderHosts(image)...)
+	}
+	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
+	return view
+}
+
+func buildBaseView(j *job) *gangpb.Job {
+	view := copyShallow(j.saved.GetJob())
+	view.Progress = j.progress
+	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
+	if directory := view.GetCheckpoint().GetDirectory(); view.GetState().IsFinal() && directory != nil && len(directory.GetHolders()) == 0 {
+		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")
+	}
+	return view
+}
+
+func hideSecrets(view *gangpb.Job) {
+	view.NetworkSecret = nil
+	view.Spec = copyShallow(view.GetSpec())
+	view.Spec.Environment = nil
+}
+
+// copyShallow returns a message that shares the values of message's fields.
+func copyShallow[M proto.Message](message M) M {
+	result := message.ProtoReflect().New()
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		result.Set(field, value)
+		return true
+	})
+	return result.Interface().(M)
+}
+
+// ListHosts implements gangpb.ClusterServer.ListHosts. Hosts are in order of name.
+func (c *Core) ListHosts() []*gangpb.Host {
+	views := make([]*gangpb.Host, len(c.hosts))
+	for index, h := range c.hosts {
+		views[index] = h.buildView()
+	}
+	return views
+}
+
+// GetHost returns one entry of ListHosts.
+func (c *Core) GetHost(name string) (*gangpb.Host, error) {
+	h, err := c.findHost(name)
+	if err != nil {
+		return nil, err
+	}
+	return h.buildView(), nil
+}
+
+// buildView shows a host that has not reported in this term as down, since its description may be
+// that of an earlier agent process.
+func (h *host) buildView() *gangpb.Host {
+	view := &gangpb.Host{
+		Description:             h.record.GetDescription(),
+		Load:                    h.load,
+		ReservedCpusUsed:        uint32(h.used.CPUs),
+		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes),
+		BatchJobCount:           uint32(h.batchJobCount),
+	}
+	switch {
+	case h.isDown() || !h.liveness.isConfirmed:
+		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
+	case h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS:
+		view.State = gangpb.HostState_HOST_STATE_DRAINING
+	case h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE:
+		view.State = gangpb.HostState_HOST_STATE_DRAINED
+	default:
+		view.State = gangpb.HostState_HOST_STATE_READY
+	}
+	return view
+}

@@ -1,0 +1,90 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/manager/leader"
+	"github.com/gang-cluster/gang/internal/pki"
+)
+
+const defaultUserLifetime = 365 * 24 * time.Hour
+
+// membershipService implements the calls of gangpb.MembershipServer that need a certificate.
+type membershipService struct {
+	gangpb.UnimplementedMembershipServer
+	manager *manager
+}
+
+// joinService implements only Join, because its callers are not authenticated.
+type joinService struct {
+	gangpb.UnimplementedMembershipServer
+	manager *manager
+}
+
+func (s *joinService) Join(ctx context.Context, request *gangpb.JoinRequest) (*gangpb.IssuedCertificate, error) {
+	d := s.manager.driver.Load()
+	if d == nil {
+		return nil, errNotLeader
+	}
+	if err := d.execute(ctx, func(core *leader.Core) error { return core.AuthorizeJoin(request) }); err != nil {
+		return nil, err
+	}
+	return s.manager.issueCertificate(request.GetSigningRequest(), pki.Identity{Role: pki.RoleAgent, Name: request.GetHost()}, pki.NodeLifetime)
+}
+
+func (s *membershipService) CreateJoinToken(ctx context.Context, request *gangpb.CreateJoinTokenRequest) (*gangpb.CreateJoinTokenResponse, error) {
+	response, err := query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.CreateJoinTokenResponse, error) {
+		return core.CreateJoinToken(request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.AuthorityFingerprint = s.manager.config.Credentials.GetAuthorityFingerprint()
+	return response, nil
+}
+
+func (s *membershipService) IssueUserCertificate(_ context.Context, request *gangpb.IssueUserCertificateRequest) (*gangpb.IssuedCertificate, error) {
+	if err := leader.ValidateName("name", request.GetName()); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	lifetime := cmp.Or(request.GetLifetime().AsDuration(), defaultUserLifetime)
+	if lifetime < 0 || lifetime > pki.NodeLifetime {
+		return nil, status.Errorf(codes.InvalidArgument, "lifetime is %v, expected 0s to %v", lifetime, pki.NodeLifetime)
+	}
+	identity := pki.Identity{Role: pki.RoleUser, Name: request.GetName(), UID: request.GetUid(), GID: request.GetGid()}
+	if request.GetAdmin() {
+		identity.Role = pki.RoleAdmin
+	}
+	return s.manager.issueCertificate(request.GetSigningRequest(), identity, lifetime)
+}
+
+func (s *membershipService) RenewCertificate(ctx context.Context, request *gangpb.RenewCertificateRequest) (*gangpb.IssuedCertificate, error) {
+	caller, err := pki.GetPeerIdentity(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	lifetime := pki.NodeLifetime
+	if caller.Role == pki.RoleAdmin {
+		lifetime = defaultUserLifetime
+	}
+	return s.manager.issueCertificate(request.GetSigningRequest(), caller, lifetime)
+}
+
+func (m *manager) issueCertificate(signingRequest []byte, identity pki.Identity, lifetime time.Duration) (*gangpb.IssuedCertificate, error) {
+	authority := m.config.Authority
+	if authority == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "manager %s does not have the key of the certificate authority", m.config.Name)
+	}
+	certificate, err := authority.SignRequest(signingRequest, identity, lifetime)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	m.config.Logger.Info("issued a certificate", "role", identity.Role, "name", identity.Name, "lifetime", lifetime)
+	return &gangpb.IssuedCertificate{Certificate: certificate, AuthorityCertificate: authority.GetCertificateDER()}, nil
+}

@@ -1,0 +1,123 @@
+package manager
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/manager/leader"
+)
+
+// directiveInterval is the longest time between two directives of a session.
+const directiveInterval = 500 * time.Millisecond
+
+// sessionTable routes directives to the goroutines that send them.
+type sessionTable struct {
+	mu sync.Mutex
+	// Each channel holds the newest directive that has not been sent.
+	mailboxes map[leader.SessionID]chan *gangpb.HostDirective
+}
+
+func (t *sessionTable) add(id leader.SessionID, mailbox chan *gangpb.HostDirective) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.mailboxes == nil {
+		t.mailboxes = map[leader.SessionID]chan *gangpb.HostDirective{}
+	}
+	t.mailboxes[id] = mailbox
+}
+
+func (t *sessionTable) remove(id leader.SessionID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.mailboxes, id)
+}
+
+// deliver never blocks: a directive replaces one that a slow agent has not taken.
+func (t *sessionTable) deliver(directive leader.Directive) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	mailbox, found := t.mailboxes[directive.Session]
+	if !found {
+		return
+	}
+	select {
+	case <-mailbox:
+	default:
+	}
+	mailbox <- directive.Message
+}
+
+// Connect implements gangpb.ControlServer.
+func (s *controlService) Connect(stream gangpb.Control_ConnectServer) error {
+	r, err := s.manager.beginRequest(stream.Context())
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	// id is written and read only by the goroutine that owns the core.
+	var id leader.SessionID
+	defer r.post(func(core *leader.Core) {
+		r.sessions.remove(id)
+		if id != 0 {
+			core.Disconnect(r.caller.Name, id)
+		}
+	})
+	mailbox := make(chan *gangpb.HostDirective, 1)
+	err = r.execute(r.ctx, func(core *leader.Core) (err error) {
+		if id, err = core.Connect(r.caller.Name, first); err == nil {
+			r.sessions.add(id, mailbox)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(r.ctx)
+	defer end(nil)
+	go func() {
+		for {
+			report, err := stream.Recv()
+			if err != nil {
+				end(status.Errorf(codes.Canceled, "receive report: %v", err))
+				return
+			}
+			r.post(func(core *leader.Core) {
+				if err := core.Report(r.caller.Name, id, report); err != nil {
+					end(err)
+				}
+			})
+		}
+	}()
+	return r.sendDirectives(ctx, stream, mailbox)
+}
+
+func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_ConnectServer, mailbox <-chan *gangpb.HostDirective) error {
+	unchanged := &gangpb.HostDirective{Unchanged: true}
+	// The timer starts after the first directive, which must be a complete one.
+	timer := time.NewTimer(math.MaxInt64)
+	defer timer.Stop()
+	for {
+		directive := unchanged
+		select {
+		case directive = <-mailbox:
+		case <-timer.C:
+		case <-d.ctx.Done():
+			return errNotLeader
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := stream.Send(directive); err != nil {
+			return err
+		}
+		timer.Reset(directiveInterval)
+	}
+}

@@ -1,0 +1,165 @@
+// Package scheduler decides where ranks and copies of images go, which waiting job starts next, and
+// when each job takes its cut.
+//
+// It performs no I/O and reads no clock, and equal inputs give equal results.
+//
+// Invariants:
+//   - A placement has all ranks of a job or none, all within one CPU class.
+//   - A placement never takes a host's use of any resource above its capacity.
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// noiseThreshold is the share of lost CPU time above which a host counts as noisy.
+	noiseThreshold = 0.05
+	// hostsPerSpareHost keeps 5% of the hosts free for recovery and migration.
+	hostsPerSpareHost = 20
+)
+
+// Resources are amounts of what the reserved zone provides.
+type Resources struct {
+	CPUs        int64
+	MemoryBytes int64
+	// StorageBytesPerSecond is checkpoint bandwidth. A capacity of 0 is unknown and not checked.
+	StorageBytesPerSecond int64
+}
+
+// ComputeRankDemand returns what one rank needs. The interval spans one cut and the next cut's
+// commit, so storage must take two full images in that time.
+func ComputeRankDemand(cpuCount uint32, memoryBytes uint64, interval time.Duration) Resources {
+	return Resources{
+		CPUs:                  int64(cpuCount),
+		MemoryBytes:           int64(memoryBytes),
+		StorageBytesPerSecond: int64(math.Ceil(2 * float64(memoryBytes) / interval.Seconds())),
+	}
+}
+
+// Add returns r plus count times other. The count may be negative.
+func (r Resources) Add(other Resources, count int) Resources {
+	r.CPUs += other.CPUs * int64(count)
+	r.MemoryBytes += other.MemoryBytes * int64(count)
+	r.StorageBytesPerSecond += other.StorageBytesPerSecond * int64(count)
+	return r
+}
+
+// Host is a host that can take new work.
+type Host struct {
+	Name     string
+	Rack     string
+	CPUClass string
+	Capacity Resources
+	Used     Resources
+	// Noise is the share of reserved CPU time lost to other work.
+	Noise         float64
+	BatchJobCount int
+	// ReplicaCount is the number of second copies that running jobs send to this host.
+	ReplicaCount int
+	// StoreFreeBytes is 0 when unknown.
+	StoreFreeBytes uint64
+}
+
+// CountFreeSlots returns how many more ranks with this demand fit on the host.
+func (h *Host) CountFreeSlots(demand Resources) int {
+	free := h.Capacity.Add(h.Used, -1)
+	count := min(free.CPUs/demand.CPUs, free.MemoryBytes/demand.MemoryBytes)
+	if h.Capacity.StorageBytesPerSecond > 0 {
+		count = min(count, free.StorageBytesPerSecond/demand.StorageBytesPerSecond)
+	}
+	return int(max(count, 0))
+}
+
+func (h *Host) countTotalSlots(demand Resources) int {
+	return (&Host{Capacity: h.Capacity}).CountFreeSlots(demand)
+}
+
+func (h *Host) isNoisy() bool {
+	return h.Noise > noiseThreshold
+}
+
+// Cluster is a working copy of the hosts, on which the caller tries out reservations.
+type Cluster struct {
+	hosts       []Host
+	indexByName map[string]int
+}
+
+// NewCluster takes ownership of hosts. Their order breaks ties.
+func NewCluster(hosts []Host) *Cluster {
+	cluster := &Cluster{hosts: hosts, indexByName: make(map[string]int, len(hosts))}
+	for index := range hosts {
+		cluster.indexByName[hosts[index].Name] = index
+	}
+	return cluster
+}
+
+// Clone returns a copy with independent reservations.
+func (c *Cluster) Clone() *Cluster {
+	return &Cluster{hosts: append([]Host(nil), c.hosts...), indexByName: c.indexByName}
+}
+
+// CloneEmpty returns a copy without reservations.
+func (c *Cluster) CloneEmpty() *Cluster {
+	empty := c.Clone()
+	for index := range empty.hosts {
+		empty.hosts[index].Used = Resources{}
+	}
+	return empty
+}
+
+// CountHosts returns the number of hosts.
+func (c *Cluster) CountHosts() int {
+	return len(c.hosts)
+}
+
+// FindHost returns the host with this name, or nil.
+func (c *Cluster) FindHost(name string) *Host {
+	index, found := c.indexByName[name]
+	if !found {
+		return nil
+	}
+	return &c.hosts[index]
+}
+
+// Reserve charges demand once for each entry of hosts. It skips names that the cluster lacks.
+func (c *Cluster) Reserve(hosts []string, demand Resources) {
+	c.charge(hosts, demand, 1)
+}
+
+// Release undoes Reserve.
+func (c *Cluster) Release(hosts []string, demand Resources) {
+	c.charge(hosts, demand, -1)
+}
+
+func (c *Cluster) charge(hosts []string, demand Resources, count int) {
+	for _, name := range hosts {
+		if host := c.FindHost(name); host != nil {
+			host.Used = host.Used.Add(demand, count)
+		}
+	}
+}
+
+// selectBest returns the eligible host that compare orders first, or nil.
+func (c *Cluster) selectBest(isEligible func(*Host) bool, compare func(a, b *Host) int) *Host {
+	var best *Host
+	for index := range c.hosts {
+		if host := &c.hosts[index]; isEligible(host) && (best == nil || compare(host, best) < 0) {
+			best = host
+		}
+	}
+	return best
+}
+
+// preferTrue orders true before false.
+func preferTrue(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Request describes the ranks to place.
+type Request struct {
+	RankCount int
+	// Demand is for one rank. All its fields are positive.
+	Demand Resources
+	// CPUClass, if not nil, is the only class that can resume the job's checkpoint.
+	CPUClass *string
+	// PreviousHosts, indexed by rank, is where the ranks ran last. It may be empty.
+	PreviousHosts []string
+	// Holders, indexed by rank, lists the hosts that hold each rank's image. It may be empty.
+	Holders [][]string
+	// AvoidHosts are used only if the job does not fit without them.
+	AvoidHosts []string
+	// KeepSpare leaves the spare slots free, unless nothing else runs in the CPU class.
+	KeepSpare bool
+}
+
+// candidate is a host with room for at least one rank.
+type candidate struct {
+	*Host
+	freeSlots int
+}
+
+// class summarizes the hosts of one CPU class for one request.
+type class struct {
+	name       string
+	hostCount  int
+	totalSlots int
+	freeSlots  int
+	spareSlots int
+	isInUse    bool
+	candidates []candidate
+}
+
+func (c *class) countUsableSlots() int {
+	return max(c.freeSlots-c.spareSlots, 0)
+}
+
+// Place returns a host for each rank, or an error that says why there is no room. It reserves
+// nothing.
+func (c *Cluster) Place(request Request) ([]string, error) {
+	var best *class
+	for _, excluded := range listExclusions(request.AvoidHosts) {
+		best = c.selectClass(request, excluded)
+		if best.countUsableSlots() >= request.RankCount {
+			return assignRanks(request, best.candidates), nil
+		}
+	}
+	return nil, c.explainShortage(request, best)
+}
+
+// listExclusions returns the sets of hosts to do without, best first and the empty set last. If two
+// hosts cannot reach each other, leaving out either one is enough.
+func listExclusions(avoidHosts []string) [][]string {
+	const maxSingleExclusions = 8
+	var exclusions [][]string
+	if len(avoidHosts) > 1 {
+		exclusions = append(exclusions, avoidHosts)
+	}
+	for index := range min(len(avoidHosts), maxSingleExclusions) {
+		exclusions = append(exclusions, avoidHosts[index:index+1])
+	}
+	return append(exclusions, nil)
+}
+
+// selectClass returns the permitted class with the most usable slots, which leaves the job the most
+// room for recovery.
+func (c *Cluster) selectClass(request Request, excluded []string) *class {
+	var classes []*class
+	for index := range c.hosts {
+		host := &c.hosts[index]
+		if !request.permitsClass(host.CPUClass) || slices.Contains(excluded, host.Name) {
+			continue
+		}
+		classIndex := slices.IndexFunc(classes, func(other *class) bool { return other.name == host.CPUClass })
+		if classIndex < 0 {
+			classIndex = len(classes)
+			classes = append(classes, &class{name: host.CPUClass})
+		}
+		classes[classIndex].addHost(host, request.Demand)
+	}
+	if len(classes) == 0 {
+		return &class{}
+	}
+	for _, class := range classes {
+		if request.KeepSpare && class.isInUse {
+			class.spareSlots = class.hostCount / hostsPerSpareHost * class.totalSlots / class.hostCount
+		}
+	}
+	return slices.MaxFunc(classes, func(a, b *class) int { return cmp.Compare(a.countUsableSlots(), b.countUsableSlots()) })
+}
+
+func (r *Request) permitsClass(name string) bool {
+	return r.CPUClass == nil || *r.CPUClass == name
+}
+
+func (c *class) addHost(host *Host, demand Resources) {
+	c.hostCount++
+	c.totalSlots += host.countTotalSlots(demand)
+	c.isInUse = c.isInUse || host.Used.CPUs > 0
+	if freeSlots := host.CountFreeSlots(demand); freeSlots > 0 {
+		c.freeSlots += freeSlots
+		c.candidates = append(c.candidates, candidate{host, freeSlots})
+	}
+}
+
+// assignRanks keeps ranks on their previous hosts, then puts others where their image is, and packs
+// the rest. The candidates must have enough slots.
+func assignRanks(request Request, candidates []candidate) []string {
+	byName := make(map[string]*candidate, len(candidates))
+	for index := range candidates {
+		byName[candidates[index].Name] = &candidates[index]
+	}
+	placement := make([]string, request.RankCount)
+	remaining := request.RankCount
+	tryAssign := func(rank int, name string) {
+		if host := byName[name]; placement[rank] == "" && host != nil && host.freeSlots > 0 {
+			placement[rank] = name
+			host.freeSlots--
+			remaining--
+		}
+	}
+	for rank, name := range request.PreviousHosts {
+		tryAssign(rank, name)
+	}
+	for rank, holders := range request.Holders {
+		for _, name := range holders {
+			tryAssign(rank, name)
+		}
+	}
+	slots := packSlots(candidates, remaining)
+	for rank := range placement {
+		if placement[rank] == "" {
+			placement[rank], slots = slots[0], slots[1:]
+		}
+	}
+	return placement
+}
+
+// packSlots returns the host of each of slotCount slots. It uses quiet hosts first, as few hosts as
+// possible, and among equal choices few racks.
+func packSlots(candidates []candidate, slotCount int) []string {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(host candidate) bool { return host.freeSlots == 0 })
+	rackSlots := map[string]int{}
+	for _, host := range candidates {
+		rackSlots[host.Rack] += host.freeSlots
+	}
+	// The fullest rack that takes the whole job is first, and then the emptiest racks.
+	compareRacks := func(a, b string) int {
+		if rackSlots[a] >= slotCount && rackSlots[b] >= slotCount {
+			return cmp.Or(cmp.Compare(rackSlots[a], rackSlots[b]), cmp.Compare(a, b))
+		}
+		return cmp.Or(cmp.Compare(rackSlots[b], rackSlots[a]), cmp.Compare(a, b))
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(preferTrue(!a.isNoisy(), !b.isNoisy()), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
+	})
+	slots := make([]string, 0, slotCount)
+	for index := 0; len(slots) < slotCount; index++ {
+		host, remaining := candidates[index], slotCount-len(slots)
+		if host.freeSlots > remaining {
+			host = findTightestFit(candidates[index:], remaining)
+		}
+		for range min(host.freeSlots, remaining) {
+			slots = append(slots, host.Name)
+		}
+	}
+	return slots
+}
+
+// findTightestFit keeps empty hosts empty: it returns the fullest host that takes slotCount ranks
+// and is as good as the first candidate in rack and noise.
+func findTightestFit(candidates []candidate, slotCount int) candidate {
+	best := candidates[0]
+	for _, host := range candidates[1:] {
+		if host.freeSlots >= slotCount && host.freeSlots < best.freeSlots && host.Rack == best.Rack && host.isNoisy() == best.isNoisy() {
+			best = host
+		}
+	}
+	return best
+}

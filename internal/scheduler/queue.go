@@ -1,0 +1,123 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Jobs may overtake the first blocked job until it has reached either limit. After that, only jobs
+// whose time limit ends before it can start may do so.
+const (
+	MaxOvertakeCount = 8
+	MaxOvertakeTime  = 5 * time.Minute
+)
+
+// QueuedJob is a job that waits for admission.
+type QueuedJob struct {
+	ID       string
+	Request  Request
+	Priority int32
+	// TimeLimit is the remaining running time, or 0 without a limit.
+	TimeLimit time.Duration
+	WaitTime  time.Duration
+	// OvertakeCount is the number of jobs that have overtaken this one. Admit raises it.
+	OvertakeCount int
+}
+
+// RunningJob is a job that has a time limit and holds slots.
+type RunningJob struct {
+	Hosts         []string
+	Demand        Resources
+	RemainingTime time.Duration
+}
+
+// Admission is the decision on one queued job: a host for each rank, or why it waits.
+type Admission struct {
+	Job    *QueuedJob
+	Hosts  []string
+	Reason string
+}
+
+// Admit decides on each job of queue, which is in order of submission, and reserves the slots of
+// those that start. The result is in order of priority.
+func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob) []Admission {
+	queue = slices.Clone(queue)
+	slices.SortStableFunc(queue, func(a, b *QueuedJob) int { return cmp.Compare(b.Priority, a.Priority) })
+	pass := admissionPass{cluster: c, running: running, shortages: map[shape]string{}}
+	admissions := make([]Admission, len(queue))
+	for index, job := range queue {
+		admissions[index] = pass.decide(job)
+	}
+	return admissions
+}
+
+// shape is the part of a request that decides whether it fits.
+type shape struct {
+	rankCount int
+	demand    Resources
+	hasClass  bool
+	cpuClass  string
+}
+
+func (r *Request) getShape() shape {
+	result := shape{rankCount: r.RankCount, demand: r.Demand}
+	if r.CPUClass != nil {
+		result.hasClass, result.cpuClass = true, *r.CPUClass
+	}
+	return result
+}
+
+type admissionPass struct {
+	cluster *Cluster
+	running []RunningJob
+	// shortages holds the shapes that did not fit. Free room only shrinks during a pass.
+	shortages map[shape]string
+	// blocked is the first job that waits for running jobs to end.
+	blocked *QueuedJob
+	// backfillWindow is the time until blocked can start, or 0 if that is unknown.
+	backfillWindow time.Duration
+}
+
+func (p *admissionPass) decide(job *QueuedJob) Admission {
+	if reason, found := p.shortages[job.Request.getShape()]; found {
+		return Admission{Job: job, Reason: reason}
+	}
+	delaysBlocked := p.blocked != nil && (job.TimeLimit == 0 || job.TimeLimit > p.backfillWindow)
+	if delaysBlocked && (p.blocked.OvertakeCount >= MaxOvertakeCount || p.blocked.WaitTime >= MaxOvertakeTime) {
+		return Admission{Job: job, Reason: fmt.Sprintf("free slots are kept for job %s, which is ahead in the queue", p.blocked.ID)}
+	}
+	hosts, err := p.cluster.Place(job.Request)
+	if err != nil {
+		p.shortages[job.Request.getShape()] = err.Error()
+		p.noteBlocked(job)
+		return Admission{Job: job, Reason: err.Error()}
+	}
+	if delaysBlocked {
+		p.blocked.OvertakeCount++
+	}
+	p.cluster.Reserve(hosts, job.Request.Demand)
+	return Admission{Job: job, Hosts: hosts}
+}
+
+// noteBlocked protects job from starvation, unless an earlier job has that protection or job waits
+// for hosts to return, in which case keeping slots free would not help it.
+func (p *admissionPass) noteBlocked(job *QueuedJob) {
+	if p.blocked != nil {
+		return
+	}
+	if _, err := p.cluster.CloneEmpty().Place(job.Request); err != nil {
+		return
+	}
+	p.blocked = job
+	future := p.cluster.Clone()
+	byEnd := func(a, b RunningJob) int { return cmp.Compare(a.RemainingTime, b.RemainingTime) }
+	for _, ending := range slices.SortedStableFunc(slices.Values(p.running), byEnd) {
+		future.Release(ending.Hosts, ending.Demand)
+		if _, err := future.Place(job.Request); err == nil {
+			p.backfillWindow = ending.RemainingTime
+			return
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxBatchJobsPerHost bounds the batch jobs that run on one host at a time.
+const MaxBatchJobsPerHost = 64
+
+// MigrationRequest describes ranks that move together.
+type MigrationRequest struct {
+	RankCount     int
+	Demand        Resources
+	CPUClass      string
+	ExcludedHosts []string
+	// Holders have copies of the ranks' images, so a move to them transfers less.
+	Holders []string
+}
+
+// SelectDestination returns the quietest host with room for all the ranks, or nil.
+func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
+	isEligible := func(host *Host) bool {
+		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
+			!slices.Contains(request.ExcludedHosts, host.Name)
+	}
+	return c.selectBest(isEligible, func(a, b *Host) int {
+		return cmp.Or(
+			cmp.Compare(max(a.Noise, noiseThreshold), max(b.Noise, noiseThreshold)),
+			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
+			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
+			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
+		)
+	})
+}
+
+// SelectBatchHost returns the least loaded host that takes another batch job, or nil. A name other
+// than "" permits only that host.
+func (c *Cluster) SelectBatchHost(name string) *Host {
+	isEligible := func(host *Host) bool {
+		return host.BatchJobCount < MaxBatchJobsPerHost && (name == "" || host.Name == name)
+	}
+	return c.selectBest(isEligible, func(a, b *Host) int {
+		return cmp.Or(cmp.Compare(a.BatchJobCount, b.BatchJobCount), cmp.Compare(a.Used.CPUs, b.Used.CPUs))
+	})
+}
+
+// ReplicaRequest describes an image that needs another copy.
+type ReplicaRequest struct {
+	// SourceRack is the rack of the first copy.
+	SourceRack string
+	SizeBytes  uint64
+	// ExcludedHosts are never selected.
+	ExcludedHosts []string
+	// AvoidHosts are selected only if there is no other host.
+	AvoidHosts []string
+	// PreferredHosts have most of the image's blocks already, best first.
+	PreferredHosts []string
+}
+
+// SelectReplica returns the host for the copy and raises its ReplicaCount, or returns nil. It keeps
+// a preferred host so that transfers stay incremental. Otherwise it spreads copies over hosts in
+// other racks, first over those with free CPUs, where a lost rank can restart from the local copy.
+func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
+	host := c.findPreferredReplica(request)
+	if host == nil {
+		hasSpace := func(host *Host) bool { return host.StoreFreeBytes == 0 || host.StoreFreeBytes > request.SizeBytes }
+		isEligible := func(host *Host) bool { return !slices.Contains(request.ExcludedHosts, host.Name) }
+		host = c.selectBest(isEligible, func(a, b *Host) int {
+			return cmp.Or(
+				preferTrue(!slices.Contains(request.AvoidHosts, a.Name), !slices.Contains(request.AvoidHosts, b.Name)),
+				preferTrue(hasSpace(a), hasSpace(b)),
+				preferTrue(a.Rack != request.SourceRack, b.Rack != request.SourceRack),
+				cmp.Compare(a.ReplicaCount, b.ReplicaCount),
+				cmp.Compare(b.Capacity.CPUs-b.Used.CPUs, a.Capacity.CPUs-a.Used.CPUs),
+			)
+		})
+	}
+	if host != nil {
+		host.ReplicaCount++
+	}
+	return host
+}
+
+func (c *Cluster) findPreferredReplica(request ReplicaRequest) *Host {
+	var best *Host
+	for _, name := range request.PreferredHosts {
+		host := c.FindHost(name)
+		if host == nil || slices.Contains(request.ExcludedHosts, name) || slices.Contains(request.AvoidHosts, name) {
+			continue
+		}
+		if host.Rack != request.SourceRack {
+			return host
+		}
+		best = cmp.Or(best, host)
+	}
+	return best
+}

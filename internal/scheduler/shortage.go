@@ -1,0 +1,46 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+)
+
+// explainShortage names what keeps the request from fitting in best, its most promising class.
+func (c *Cluster) explainShortage(request Request, best *class) error {
+	var cpuHostCount, memoryHostCount, storageHostCount, otherClassHostCount int
+	for index := range c.hosts {
+		host := &c.hosts[index]
+		// What remains once the host is filled with this job's ranks shows which resource ran out.
+		free := host.Capacity.Add(host.Used, -1).Add(request.Demand, -host.CountFreeSlots(request.Demand))
+		switch {
+		case best.hostCount == 0 || host.CPUClass != best.name:
+			otherClassHostCount++
+		case free.CPUs < request.Demand.CPUs:
+			cpuHostCount++
+		case free.MemoryBytes < request.Demand.MemoryBytes:
+			memoryHostCount++
+		default:
+			storageHostCount++
+		}
+	}
+	clauses := []string{fmt.Sprintf("placeable ranks: %d of %d", best.countUsableSlots(), request.RankCount)}
+	for _, cause := range []struct {
+		format string
+		count  int
+		noun   string
+	}{
+		{"reserved CPUs exhausted on %s", cpuHostCount, "host"},
+		{"reserved memory exhausted on %s", memoryHostCount, "host"},
+		{"storage cannot sustain the checkpoint interval on %s", storageHostCount, "host"},
+		{"another CPU class on %s", otherClassHostCount, "host"},
+		{"%s kept spare for recovery", min(best.spareSlots, best.freeSlots), "slot"},
+	} {
+		if cause.count > 0 {
+			clauses = append(clauses, fmt.Sprintf(cause.format, english.Plural(cause.count, cause.noun, "")))
+		}
+	}
+	return errors.New(strings.Join(clauses, "; "))
+}

@@ -1,0 +1,102 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+)
+
+const (
+	bootstrapRetryDelay = 25 * time.Millisecond
+	// rejoinTimeout is how long a member with data waits for the others to replace it.
+	rejoinTimeout       = 4 * time.Second
+	waitingReportPeriod = 10 * time.Second
+)
+
+// startWithPeers brings up a member of a cluster of several managers:
+//
+//   - If the others have a quorum by themselves, it discards its data and rejoins as a learner with
+//     a new ID. Its disk may be empty or old, and an old disk cannot be told from a current one, so
+//     it catches up before it votes in every case.
+//   - Otherwise, a member with data starts from it, as after a power loss.
+//   - A member without data founds the cluster only if every other manager says that it has never
+//     been part of a working one. Until then it waits.
+func (e *embedded) startWithPeers(ctx context.Context) (err error) {
+	if e.peers, err = listenForPeers(e.config); err != nil {
+		return err
+	}
+	startTime, reportTime := time.Now(), time.Now()
+	for {
+		err := e.tryStart(ctx, time.Since(startTime) < rejoinTimeout)
+		if err == nil {
+			return e.peers.markReady()
+		}
+		e.stopMember()
+		if !errors.Is(err, errRetry) {
+			return err
+		}
+		if time.Since(reportTime) > waitingReportPeriod {
+			reportTime = time.Now()
+			e.config.Logger.Warn("waiting for the other managers", "peers", e.config.Peers, "error", err)
+		}
+		if err := sleep(ctx, bootstrapRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// errRetry marks a failure that depends on the other managers.
+var errRetry = errors.New("not started yet")
+
+func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
+	byPhase := e.peers.queryPhases(ctx)
+	hasData := hasMemberData(e.config.Directory)
+	quorum := len(e.config.Peers)/2 + 1
+	if ready := byPhase[phaseReady]; len(ready) >= quorum || len(ready) > 0 && !hasData {
+		members, err := e.peers.requestRejoin(ctx, ready)
+		if err == nil {
+			return e.startAsLearner(ctx, members)
+		}
+		if !hasData || mayAwaitRejoin {
+			return fmt.Errorf("%w: %w", errRetry, err)
+		}
+	}
+	if !hasData && len(byPhase[phaseNew]) < len(e.config.Peers)-1 {
+		return fmt.Errorf("%w: this manager has no data, and needs a quorum of the others, or all of them to found a cluster", errRetry)
+	}
+	err := e.start(ctx, embed.ClusterStateFlagNew, e.config.Peers)
+	if errors.Is(err, ErrStopped) {
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return err
+}
+
+func (e *embedded) startAsLearner(ctx context.Context, members map[string]string) error {
+	e.config.Logger.Info("rejoining the other managers as a learner")
+	if err := e.peers.markFormed(); err != nil {
+		return err
+	}
+	// The rename is atomic, so that a crash never leaves part of the old member to start from.
+	member, discarded := filepath.Join(e.config.Directory, "member"), filepath.Join(e.config.Directory, "discarded")
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(member, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := e.start(ctx, embed.ClusterStateFlagExisting, members); err != nil {
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return os.RemoveAll(discarded)
+}
+
+func hasMemberData(directory string) bool {
+	return wal.Exist(filepath.Join(directory, "member", "wal"))
+}
