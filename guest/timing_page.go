@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -16,13 +17,14 @@ import (
 )
 
 const (
-	pageBytes     = 4096
-	callSiteCount = 64
+	pageBytes      = 4096
+	gapBucketCount = 64
+	maxGapBucket   = 35 // up to about 25 s
 	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. Waking from a
 	// block adds about 50 µs, which is at most 2.5% of a wait this long.
 	dedicatedSpin = 2 * time.Millisecond
-	// siteWeightDecay is applied at every sample, so that start-up code is soon forgotten.
-	siteWeightDecay = 0.98
+	// gapWeightDecay is applied at every sample, so that start-up code is soon forgotten.
+	gapWeightDecay = 0.95
 )
 
 // pageLayout mirrors struct timing_page in src/library.h.
@@ -32,7 +34,7 @@ type pageLayout struct {
 	InsideMPI       stopwatch
 	Blocked         stopwatch
 	CallCount       uint64
-	Sites           [callSiteCount]struct{ CallCount, PrecedingTicks uint64 }
+	GapCounts       [gapBucketCount]uint64
 }
 
 // stopwatch mirrors the type of that name in src/library.h.
@@ -61,11 +63,11 @@ type TimingPage struct {
 	file          *os.File
 	dedicatedCPUs bool
 
-	mu          sync.Mutex
-	previous    pageReading
-	totals      *stragglerpb.RankSample // nil while the guest publishes nothing
-	process     *processReader          // nil exactly when totals is nil
-	siteWeights [callSiteCount]float64
+	mu         sync.Mutex
+	previous   pageReading
+	totals     *stragglerpb.RankSample // nil while the guest publishes nothing
+	process    *processReader          // nil exactly when totals is nil
+	gapWeights [gapBucketCount]float64
 }
 
 // CreateTimingPage creates a new page at hostPath, replacing any file there. Every user can write
@@ -135,7 +137,7 @@ func (p *TimingPage) startEpoch(hostPID int, reading pageReading) {
 	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, DedicatedCpus: p.dedicatedCPUs}
 	p.process = openProcessReader(findGuestProcess(hostPID, reading.page.GuestPID))
 	p.process.addUsage(p.totals, reading.time)
-	p.siteWeights = [callSiteCount]float64{}
+	p.gapWeights = [gapBucketCount]float64{}
 }
 
 func (p *TimingPage) endEpoch() {
@@ -158,17 +160,28 @@ func (p *TimingPage) addPageDifference(current pageReading) {
 	p.totals.MpiNanoseconds += inside
 	p.totals.BlockedNanoseconds += min(inside, getNanoseconds(previous.page.Blocked, current.page.Blocked))
 	p.totals.CallCount += limitDifference(previous.page.CallCount, current.page.CallCount, elapsed)
+	p.totals.StepCount += p.countSteps(&previous.page, &current.page, elapsed)
+}
 
+// countSteps estimates the steps between two pages. A step is a gap between MPI calls whose length
+// is at least about that of the gaps in which the rank spends most time.
+func (p *TimingPage) countSteps(before, after *pageLayout, limit int64) (stepCount int64) {
+	var counts [gapBucketCount]int64
 	heaviest := 0
-	for index, site := range current.page.Sites {
-		// The computation before a call is published at once, and can span many samples.
-		ticks := limitDifference(previous.page.Sites[index].PrecedingTicks, site.PrecedingTicks, 100*elapsedTicks)
-		p.siteWeights[index] = p.siteWeights[index]*siteWeightDecay + float64(ticks)
-		if p.siteWeights[index] > p.siteWeights[heaviest] {
-			heaviest = index
+	for bucket := range counts {
+		counts[bucket] = limitDifference(before.GapCounts[bucket], after.GapCounts[bucket], limit)
+		// A gap this long spans a restore on a machine with another time stamp counter.
+		if bucket <= maxGapBucket {
+			p.gapWeights[bucket] = p.gapWeights[bucket]*gapWeightDecay + math.Ldexp(float64(counts[bucket]), bucket)
+		}
+		if p.gapWeights[bucket] > p.gapWeights[heaviest] {
+			heaviest = bucket
 		}
 	}
-	p.totals.StepCount += limitDifference(previous.page.Sites[heaviest].CallCount, current.page.Sites[heaviest].CallCount, elapsed)
+	for _, count := range counts[max(heaviest-1, 0):] {
+		stepCount += count
+	}
+	return stepCount
 }
 
 // limitDifference returns after-before, modulo 2^64, limited to the range from 0 to limit.

@@ -13,12 +13,6 @@ struct mpi_function {
   char name[];
 };
 
-// The caller's stack, from the return address upwards.
-struct caller_frame {
-  uintptr_t return_address;
-  long arguments[6];
-};
-
 // Every intercepted function takes at most 12 integers or pointers. Passing more is harmless.
 typedef int mpi_entry_point(long, long, long, long, long, long, long, long, long, long, long, long);
 
@@ -54,18 +48,11 @@ static void stop_timing(void) {
   timing_page->pid = 0;
 }
 
-// The stack depth tells apart call sites that reach MPI through the same Fortran binding.
-static unsigned hash_call_site(const struct caller_frame *frame) {
-  return (frame->return_address ^ (uintptr_t)frame << 16) * 0x9e3779b97f4a7c15 >> (64 - CALL_SITE_BITS);
-}
-
-static void record_entry(long kind, const struct caller_frame *frame) {
+static void record_entry(long kind) {
   uint64_t now = read_ticks();
   timing_page->inside_mpi = totals.inside_mpi = start_stopwatch(totals.inside_mpi, now);
   if (kind != CALL_TESTING) {
-    unsigned site = hash_call_site(frame);
-    timing_page->sites[site].call_count++;
-    timing_page->sites[site].preceding_ticks += now - totals.last_exit_ticks;
+    timing_page->gap_counts[63 - __builtin_clzll((now - totals.last_exit_ticks) | 1)]++;
     totals.call_count++;
   }
 }
@@ -77,7 +64,7 @@ static void record_exit(void) {
   timing_page->pid = totals.pid;
 }
 
-static void enter_mpi(long kind, const struct caller_frame *frame) {
+static void enter_mpi(long kind) {
   if (!this_thread.has_called_mpi) {
     this_thread.has_called_mpi = true;
     mpi_thread_count++;
@@ -88,7 +75,7 @@ static void enter_mpi(long kind, const struct caller_frame *frame) {
   if (kind != CALL_TESTING) this_thread.empty_poll_count = 0;
   this_thread.may_block = kind != CALL_TESTING && kind != CALL_STARTING;
   this_thread.is_inside_mpi = true;
-  if (this_thread.is_timed) record_entry(kind, frame);
+  if (this_thread.is_timed) record_entry(kind);
 }
 
 static void leave_mpi(long kind) {
@@ -100,14 +87,13 @@ static void leave_mpi(long kind) {
   }
 }
 
-// Called by every trampoline, with the caller's six register arguments.
+// Called by every trampoline, with the caller's six register arguments and its stack arguments.
 int intercept_call(long a, long b, long c, long d, long e, long f, struct mpi_function *function,
-                   const struct caller_frame *frame) {
+                   const long *rest) {
   mpi_entry_point *call = resolve_symbol(&function->address, function->name);
   // MPI calls itself, for example in MPI-IO and through profiling tools.
   bool is_outermost = !this_thread.is_inside_mpi;
-  if (is_outermost) enter_mpi(function->kind, frame);
-  const long *rest = frame->arguments;
+  if (is_outermost) enter_mpi(function->kind);
   int result = call(a, b, c, d, e, f, rest[0], rest[1], rest[2], rest[3], rest[4], rest[5]);
   if (is_outermost) leave_mpi(function->kind);
   return result;

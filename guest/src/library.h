@@ -22,8 +22,6 @@
 // current ticks.
 typedef uint64_t stopwatch;
 
-enum { CALL_SITE_BITS = 6 };
-
 // Mirrored by pageLayout in ../timing_page.go.
 struct timing_page {
   uint64_t spin_nanoseconds;  // Written by the agent. Zero means that the CPUs are shared.
@@ -31,10 +29,8 @@ struct timing_page {
   stopwatch inside_mpi;
   stopwatch blocked;
   uint64_t call_count;
-  struct {
-    uint64_t call_count;
-    uint64_t preceding_ticks;  // Time outside MPI just before those calls.
-  } sites[1 << CALL_SITE_BITS];
+  // A histogram of the gaps between MPI calls. Element i counts gaps of 2^i to 2^(i+1)-1 ticks.
+  uint64_t gap_counts[64];
 };
 
 struct thread_state {

@@ -5,10 +5,10 @@
 #include "call_kinds.h"
 
         .text
-// Calls intercept_call with the register arguments unchanged, then %r11 and the caller's frame.
+// Calls intercept_call with the register arguments unchanged, then %r11 and the stack arguments.
 dispatch_call:
         .cfi_startproc
-        mov     %rsp, %rax
+        lea     8(%rsp), %rax
         sub     $24, %rsp
         .cfi_adjust_cfa_offset 24
         mov     %r11, (%rsp)

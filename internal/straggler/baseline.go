@@ -35,7 +35,7 @@ func (j jobWindow) getBaselines() (baselines [1 + partCount]baseline) {
 			isSingleHost: len(j.byHost) == 1,
 		}
 		if b.isSingleHost {
-			b.workRatio = min(b.workRatio, 1)
+			b.workRatio, b.latency = min(b.workRatio, 1), 0
 		}
 		baselines[part] = b
 	}
@@ -97,7 +97,7 @@ func (r rankWindow) estimateCPULoss(rates usage, b baseline) float64 {
 // signal of its host explains that.
 func (r rankWindow) estimateWorkLoss(rates usage, b baseline) loss {
 	ratio := rates.getWorkRatio(r.quiet) / b.workRatio
-	cause := rates.explainSlowWork(r.quiet)
+	cause := rates.explainSlowWork(r.quiet, b.latency)
 	if cause == "" && r.cause != CauseCPU && rates[commodityThrottled] > 0 {
 		// A throttle removes the signal. Whether it also removes the slowdown is the test.
 		cause = r.cause

@@ -16,8 +16,8 @@ const (
 	// The rises in host signals that can explain slower computation.
 	minCommodityRise    = 0.3 // CPUs
 	minIOStallRise      = 0.2 // share of time
-	minLatencyRatio     = 1.3 // to the host's own history
-	minPeerLatencyRatio = 1.6 // to other hosts, whose memory may be faster by nature
+	minLatencyRatio     = 1.3 // to the host's own history and to other hosts
+	minPeerLatencyRatio = 1.6 // to other hosts alone, whose memory may be faster by nature
 )
 
 // Cause is what slows a rank.
@@ -86,11 +86,12 @@ func (u usage) isOutputPhase(quiet usage) bool {
 }
 
 // explainSlowWork returns the host signal that has risen since quiet, or "" if none has.
-func (u usage) explainSlowWork(quiet usage) Cause {
+// peerLatency is the memory latency of the job's other hosts, or 0.
+func (u usage) explainSlowWork(quiet usage, peerLatency float64) Cause {
 	switch {
 	case u.isOutputPhase(quiet):
 		return ""
-	case quiet[latencyIntegral] > 0 && u[latencyIntegral] >= minLatencyRatio*quiet[latencyIntegral]:
+	case quiet[latencyIntegral] > 0 && u[latencyIntegral] >= minLatencyRatio*max(quiet[latencyIntegral], peerLatency):
 		return CauseMemory
 	case u[ioStall]-quiet[ioStall] >= minIOStallRise && u.getSleep()-quiet.getSleep() >= minStallShare:
 		return CauseIO

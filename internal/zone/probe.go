@@ -32,22 +32,25 @@ type memoryProbe struct {
 	lines    []cacheLine
 	position uint32
 	time     time.Time
-	latency  float64
-	isClosed bool
+	// latencies is the last results, newest first. Their minimum counts, because single results are
+	// often three times too high.
+	latencies [3]float64
+	isClosed  bool
 }
 
-// getLatency returns nanoseconds for each load, or 0 if the probe cannot run. It costs about 50 µs.
+// getLatency returns nanoseconds for each load, or 0 until the probe has run three times.
 func (p *memoryProbe) getLatency(now time.Time) float64 {
 	if now.Sub(p.time) < probeInterval || p.isClosed || p.lines == nil && !p.allocate() {
-		return p.latency
+		return slices.Min(p.latencies[:])
 	}
 	var durations [probeRunCount]time.Duration
 	for index := range durations {
 		durations[index] = p.timeRun()
 	}
 	slices.Sort(durations[:])
-	p.time, p.latency = now, float64(durations[probeRunCount/2])/probeRunLoads
-	return p.latency
+	copy(p.latencies[1:], p.latencies[:])
+	p.time, p.latencies[0] = now, float64(durations[probeRunCount/2])/probeRunLoads
+	return slices.Min(p.latencies[:])
 }
 
 func (p *memoryProbe) timeRun() time.Duration {
@@ -71,6 +74,7 @@ func (p *memoryProbe) allocate() bool {
 	if err != nil {
 		return false
 	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without huge pages, the result includes page walks.
 	p.memory, p.lines = memory, unsafe.Slice((*cacheLine)(unsafe.Pointer(&memory[0])), probeBytes/cacheLineBytes)
 	order := rand.Perm(len(p.lines))
 	for index, line := range order {

@@ -40,7 +40,7 @@ type RankSample struct {
 	RunDelayNanoseconds int64 `protobuf:"varint,7,opt,name=run_delay_nanoseconds,json=runDelayNanoseconds,proto3" json:"run_delay_nanoseconds,omitempty"`
 	// Completed MPI calls, without those that only test for completion.
 	CallCount int64 `protobuf:"varint,8,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	// Completed calls at the call site that follows the most computation: an estimate of steps.
+	// Long periods of computation between two MPI calls: an estimate of steps.
 	StepCount int64 `protobuf:"varint,9,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
 	// Bytes passed to read and write system calls.
 	FileBytes int64 `protobuf:"varint,10,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
