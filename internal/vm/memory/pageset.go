@@ -108,7 +108,7 @@ func (s pageSet) split(alignment uint64) iter.Seq[sparse.Extent] {
 }
 
 // batchAlignment is where batches may cut an extent. It keeps the blocks of a store whole.
-const batchAlignment = 256 << 10
+const batchAlignment = 64 << 10
 
 // splitIntoBatches returns subsets of at most blockSize bytes each.
 func (s pageSet) splitIntoBatches() []pageSet {
