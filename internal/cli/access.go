@@ -93,7 +93,7 @@ func (a *application) newIssueCommand() *cobra.Command {
 func (a *application) newRenewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "renew",
-		Short:   "Replace the key and certificate in your client configuration before they expire",
+		Short:   "Replace an administrator's own key and certificate before they expire",
 		Example: "  gang credentials renew",
 		Args:    expectArguments(),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {

@@ -75,7 +75,7 @@ func parseDocument(contents []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, err
+			return nil, explainSyntaxError(err, contents)
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("line %d: second YAML document, expected one", document.Line)
@@ -83,6 +83,17 @@ func parseDocument(contents []byte) (*yaml.Node, error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// explainSyntaxError names the invisible characters that the YAML parser's messages do not.
+func explainSyntaxError(err error, contents []byte) error {
+	switch {
+	case bytes.Contains(contents, []byte("\n\t")):
+		return fmt.Errorf("%w (a line is indented with a tab; YAML needs spaces)", err)
+	case bytes.ContainsRune(contents, '\u00a0'):
+		return fmt.Errorf("%w (the file has a no-break space, U+00A0; YAML needs plain spaces)", err)
+	}
+	return err
 }
 
 func isNull(node *yaml.Node) bool {

@@ -4,7 +4,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,10 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	lockFileName    = "node.lock"
-	descriptorLimit = 1 << 20
-)
+const descriptorLimit = 1 << 20
 
 // Process holds the settings that managers and agents share.
 type Process struct {
@@ -53,6 +49,9 @@ func (p Process) run(ctx context.Context, serve func(onReady func()) error) erro
 	p.Logger.Info("starting", "version", p.Version, "pid", os.Getpid(), "data_directory", p.DataDirectory)
 	err = serve(func() {
 		p.Logger.Info("ready")
+		if err := lockByte(lock, readyOffset); err != nil {
+			p.Logger.Warn("cannot publish readiness", "path", lock.Name(), "error", err)
+		}
 		p.notifySystemd(systemd.SdNotifyReady)
 	})
 	if ctx.Err() != nil {
@@ -81,43 +80,4 @@ func raiseDescriptorLimit() error {
 		return fmt.Errorf("raise descriptor limit to %d: %w", limit.Max, err)
 	}
 	return nil
-}
-
-// LockDirectory creates directory and makes this process its only user, until the file is closed
-// or the process dies. It uses a POSIX record lock, which children do not inherit and whose
-// holder the kernel names.
-func LockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create data directory: %w", err)
-	}
-	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("lock data directory: %w", err)
-	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		file.Close()
-		if pid, isLocked, _ := FindLockHolder(directory); isLocked {
-			return nil, fmt.Errorf("data directory %s is in use by process %d", directory, pid)
-		}
-		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
-	}
-	return file, nil
-}
-
-// FindLockHolder returns the other process that called LockDirectory. Its pid is 0 if it is in a
-// PID namespace that the caller cannot see.
-func FindLockHolder(directory string) (pid int, isLocked bool, err error) {
-	file, err := os.Open(filepath.Join(directory, lockFileName))
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, false, nil
-	}
-	if err != nil {
-		return 0, false, err
-	}
-	defer file.Close()
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil {
-		return 0, false, fmt.Errorf("test lock %s: %w", file.Name(), err)
-	}
-	return int(lock.Pid), lock.Type != unix.F_UNLCK, nil
 }

@@ -17,8 +17,10 @@ import (
 
 const (
 	// A node that has not exited this long after SIGTERM gets SIGKILL, which loses nothing saved.
-	terminateTimeout = 3 * time.Second
-	killTimeout      = 30 * time.Second
+	// A leader that has lost its quorum cannot resign, and a manager leaves nothing to clean up.
+	agentTerminateTimeout   = 3 * time.Second
+	managerTerminateTimeout = 500 * time.Millisecond
+	killTimeout             = 30 * time.Second
 )
 
 // ErrNoCluster means that a directory is not the data directory of a local cluster.
@@ -57,14 +59,18 @@ func (c cluster) stopNodes(isSelected func(node) bool) error {
 		return group.Wait()
 	}
 	return errors.Join(
-		stopAll(c.listManagers(), node.stop),
+		stopAll(c.listManagers(), stopManager),
 		stopAll(c.listHosts(), stopHost),
-		stopAll([]node{c.getNamespaceNode()}, node.stop),
+		stopAll([]node{c.getNamespaceNode()}, func(n node) error { return n.stop(agentTerminateTimeout) }),
 	)
 }
 
+func stopManager(manager node) error {
+	return manager.stop(managerTerminateTimeout)
+}
+
 func stopHost(host node) error {
-	if err := host.stop(); err != nil {
+	if err := host.stop(agentTerminateTimeout); err != nil {
 		return err
 	}
 	if err := agent.RemoveLeftovers(host.directory); err != nil {
@@ -74,7 +80,7 @@ func stopHost(host node) error {
 }
 
 // stop returns when the node's process has exited.
-func (n node) stop() error {
+func (n node) stop(terminateTimeout time.Duration) error {
 	pidfd, err := n.openProcess()
 	if err != nil || pidfd < 0 {
 		return err

@@ -166,8 +166,14 @@ func readTail(path string) []byte {
 	return bytes.TrimSpace(tail)
 }
 
-// checkReadiness returns nil if the leader knows the current process of every host.
+// checkReadiness returns nil if all managers have started, and the leader knows the current
+// process of every host.
 func (s *starter) checkReadiness(ctx context.Context, leader gangpb.ClusterClient, credentials *pki.Credentials) error {
+	for _, manager := range s.listManagers() {
+		if !daemon.IsReady(manager.directory) {
+			return fmt.Errorf("%s has not finished starting; see %s", manager.name, manager.getLogPath())
+		}
+	}
 	listCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	response, err := leader.ListHosts(listCtx, &emptypb.Empty{})

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
@@ -30,8 +30,7 @@ func ListChecks() []Check {
 	checks := []Check{
 		{"FUSE", true, checkFUSE},
 		{"sandbox", true, func() error { return errors.Join(sandbox.CheckSupport()...) }},
-		{"seccomp notification", true, func() error { return checkKernel(5, 19, "SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV") }},
-		{"dirty page tracking", false, func() error { return checkKernel(6, 7, "PAGEMAP_SCAN") }},
+		{"dirty page tracking", false, memory.CheckDirtyTracking},
 		{"descriptor limit", false, checkDescriptorLimit},
 	}
 	if !IsPrivileged() {
@@ -67,22 +66,6 @@ func checkFUSE() error {
 func checkNsenter() error {
 	if _, err := exec.LookPath("nsenter"); err != nil {
 		return fmt.Errorf("an unprivileged cluster needs nsenter from util-linux: %w", err)
-	}
-	return nil
-}
-
-func checkKernel(major, minor int, feature string) error {
-	var name unix.Utsname
-	if err := unix.Uname(&name); err != nil {
-		return err
-	}
-	release := unix.ByteSliceToString(name.Release[:])
-	version := make([]int, 2)
-	if _, err := fmt.Sscanf(release, "%d.%d", &version[0], &version[1]); err != nil {
-		return fmt.Errorf("parse kernel release %q: %w", release, err)
-	}
-	if slices.Compare(version, []int{major, minor}) < 0 {
-		return fmt.Errorf("%s needs Linux %d.%d, and this is %s", feature, major, minor, release)
 	}
 	return nil
 }
