@@ -114,10 +114,11 @@ func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte) 
 	}
 }
 
-// sendAvailable returns the bytes that did not fit.
+// sendAvailable returns the bytes that did not fit. Without MSG_EOR, TCP would let the next writer
+// append to the last segment however full the buffer is, which adds up to 64 KiB at every move.
 func sendAvailable(descriptor int, data []byte) ([]byte, error) {
 	for len(data) > 0 {
-		count, err := unix.SendmsgN(descriptor, data, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		count, err := unix.SendmsgN(descriptor, data, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_EOR)
 		if errors.Is(err, unix.EAGAIN) {
 			break
 		}

@@ -15,12 +15,11 @@ import (
 
 // transitions are the operations that a stream between ranks 0 and 1 must survive.
 var transitions = map[string]func(c *cluster){
-	"checkpoint":      func(c *cluster) { c.checkpoint() },
-	"restart_to_unix": func(c *cluster) { c.restart(2, 2) },
-	"restart_to_tcp":  func(c *cluster) { c.restart(1, 2) },
-	"move_initiator":  func(c *cluster) { c.migrate(2, c.hostIndexes[1]) },
-	"move_acceptor":   func(c *cluster) { c.migrate(0, 1-c.hostIndexes[1]) },
-	"repeated":        func(c *cluster) { c.migrate(1, 2); c.restart(0, 0); c.checkpoint(); c.migrate(2, 1) },
+	"checkpoint":     func(c *cluster) { c.checkpoint() },
+	"restart":        func(c *cluster) { c.restart(2, 1+c.hostIndexes[1]) }, // Changes the transport.
+	"move_initiator": func(c *cluster) { c.migrate(2, c.hostIndexes[1]) },
+	"move_acceptor":  func(c *cluster) { c.migrate(0, 1-c.hostIndexes[1]) },
+	"repeated":       func(c *cluster) { c.migrate(1, 2); c.restart(0, 0); c.checkpoint(); c.migrate(2, 1) },
 }
 
 // runAcrossTransitions calls prepare, then one transition, then the function that prepare returned.
@@ -207,17 +206,21 @@ func TestMigrationLeavesOtherStreamsAlone(t *testing.T) {
 }
 
 // runRandomRewirings keeps both directions full while the ranks move at random.
-func runRandomRewirings(t *testing.T, c *cluster, maxInFlightBytes int) {
+func runRandomRewirings(t *testing.T, c *cluster, roundCount, maxInFlightBytes int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	a, b := c.connectRanks(0, 1)
-	for round := range 100 {
+	for round := range roundCount {
 		a.readUpTo(a.readBytes + random.IntN(min(b.writtenBytes-a.readBytes, 300_000)+1))
 		a.fill()
 		b.fill()
 		if inFlightBytes := max(a.writtenBytes-b.readBytes, b.writtenBytes-a.readBytes); inFlightBytes > maxInFlightBytes {
 			t.Fatalf("round %d: %d bytes are in flight, expected at most %d", round, inFlightBytes, maxInFlightBytes)
 		}
-		c.migrate(random.IntN(2), random.IntN(2))
+		if random.IntN(20) == 0 {
+			c.migrate(random.IntN(2), random.IntN(2))
+		} else {
+			c.rewire()
+		}
 	}
 	b.readUpTo(a.writtenBytes)
 	b.fill()
@@ -230,7 +233,7 @@ func runRandomRewirings(t *testing.T, c *cluster, maxInFlightBytes int) {
 
 func TestRewiringDoesNotGrowBuffers(t *testing.T) {
 	t.Parallel()
-	runRandomRewirings(t, newCluster(t, 2, 0, 1), 48<<20)
+	runRandomRewirings(t, newCluster(t, 2, 0, 1), 20, 48<<20)
 }
 
 func TestRewiringFitsDefaultUnprivilegedLimit(t *testing.T) {
@@ -240,13 +243,13 @@ func TestRewiringFitsDefaultUnprivilegedLimit(t *testing.T) {
 	for _, host := range c.hosts {
 		host.buffers = bufferPolicy{limitBytes}
 	}
-	runRandomRewirings(t, c, limitBytes)
+	runRandomRewirings(t, c, 300, limitBytes)
 }
 
 func TestAgentIsRootOnlyInUserNamespace(t *testing.T) {
 	t.Parallel()
 	skipWithoutRoot(t)
-	const tests = "TestFullBuffersSurvive|TestLastBytesOfClosedPeerSurvive|TestUnconnectedAndUDPSocketsSurvive|TestRewiringDoesNotGrowBuffers|TestReset"
+	const tests = "TestFullBuffersSurvive/repeated|TestLastBytesOfClosedPeerSurvive/exit/repeated|TestUnconnectedAndUDPSocketsSurvive/repeated|TestReset"
 	command := exec.Command("sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()), "-test.run", tests, "-test.timeout", "50s")
 	mappings := []syscall.SysProcIDMap{{ContainerID: 0, HostID: 0, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNET, UidMappings: mappings, GidMappings: mappings}

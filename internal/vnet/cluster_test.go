@@ -196,6 +196,15 @@ func (g *guest) destroy() {
 	g.endpoint.Close()
 }
 
+// rewire replaces every stream as a move does, but keeps the guests.
+func (c *cluster) rewire() {
+	c.t.Helper()
+	_, err := c.capture(Scope{})
+	checkNoError(c.t, err)
+	c.commitPlacement(c.hostIndexes)
+	c.reconnect()
+}
+
 // restart takes a checkpoint and continues from it in new guests on the given hosts.
 func (c *cluster) restart(hostIndexes ...int) {
 	c.t.Helper()
@@ -264,11 +273,11 @@ func (e *end) write(limit int) {
 			for i := range data {
 				data[i] = getPatternByte(e.writtenBytes + i)
 			}
-			rest := must(sendAvailable(descriptor, data))
-			e.writtenBytes, limit = e.writtenBytes+len(data)-len(rest), limit-len(data)
-			if len(rest) > 0 {
+			count, err := unix.SendmsgN(descriptor, data, nil, nil, unix.MSG_DONTWAIT)
+			if errors.Is(err, unix.EAGAIN) {
 				return
 			}
+			e.writtenBytes, limit = e.writtenBytes+must(count, err), limit-count
 		}
 	})
 }

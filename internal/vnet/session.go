@@ -23,8 +23,9 @@ const (
 	helloTimeout    = 5 * time.Second
 	maxHelloBytes   = 1 << 10
 	// maxFrameBytes exceeds the sum of the largest send and receive buffers in common use.
-	maxFrameBytes    = 1 << 30
-	frameHeaderBytes = 4
+	maxFrameBytes        = 1 << 30
+	frameHeaderBytes     = 4
+	maxPreallocatedBytes = 16 << 20
 )
 
 var errAuthentication = errors.New("message authentication failed")
@@ -121,7 +122,7 @@ func (s *session) runCancelable(ctx context.Context, operation func() error) err
 }
 
 func (s *session) send(message proto.Message) error {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, frameHeaderBytes), message)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, frameHeaderBytes, frameHeaderBytes+proto.Size(message)+sha256.Size), message)
 	if err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (s *session) readFrame(limit int) (body, tag []byte, err error) {
 	return body, tag, err
 }
 
-// readFrame allocates memory only as bytes arrive.
+// readFrame allocates more than maxPreallocatedBytes only as the bytes arrive.
 func readFrame(reader io.Reader, limit int) (body, tag []byte, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
@@ -161,6 +162,7 @@ func readFrame(reader io.Reader, limit int) (body, tag []byte, err error) {
 		return nil, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, limit)
 	}
 	var frame bytes.Buffer
+	frame.Grow(min(length, maxPreallocatedBytes) + sha256.Size + bytes.MinRead)
 	if _, err := io.CopyN(&frame, reader, int64(length+sha256.Size)); err != nil {
 		return nil, nil, err
 	}
