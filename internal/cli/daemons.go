@@ -108,7 +108,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	flags.StringVar(&agent.Rack, "rack", "", "failure domain; copies of a checkpoint go to different racks")
 	flags.Var(&agent.CPUs, "cpus", "CPUs of this host, such as 0-15 (default: all that the agent may run on)")
 	flags.Var(&agent.ReservedCPUCount, "reserved-cpus", "CPUs of the reserved zone (default: three quarters)")
-	flags.Var(&agent.ReservedMemory, "reserved-memory", "memory of the reserved zone, staging memory included (default: three quarters)")
+	flags.Var(&agent.ReservedMemory, "reserved-memory", "memory for ranks (default: half of the machine's)")
 	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
 	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
 	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
@@ -129,6 +129,6 @@ func (a *application) newAgentCommand() *cobra.Command {
 }
 
 func addAgentStorageFlags(flags *pflag.FlagSet, stagingMemory, storageBandwidth *config.Size) {
-	flags.Var(stagingMemory, "staging-memory", "part of the reserved memory that holds changed pages during a checkpoint (default: automatic)")
+	flags.Var(stagingMemory, "staging-memory", "further memory that holds changed pages during a checkpoint (default: half of --reserved-memory)")
 	flags.Var(storageBandwidth, "storage-bandwidth", "bytes per second that a host's disk and link sustain for checkpoints (default: automatic)")
 }

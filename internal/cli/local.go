@@ -58,7 +58,7 @@ func (a *application) newUpCommand() *cobra.Command {
 	flags.Var(&options.ManagerCount, "managers", "number of managers: 1, 3 or 5 (default 1)")
 	flags.Var(&options.HostCPUCount, "host-cpus", "CPUs of each host, which may exceed the machine's (default: an equal share, or 6 shared)")
 	flags.Var(&options.ReservedCPUCount, "reserved-cpus", "CPUs of each host's reserved zone (default: three quarters, or 4 shared)")
-	flags.Var(&options.ReservedMemory, "reserved-memory", "memory of each host's reserved zone (default: at least 768 MiB per reserved CPU)")
+	flags.Var(&options.ReservedMemory, "reserved-memory", "memory for the ranks of each host (default: at least 1 GiB per reserved CPU)")
 	addAgentStorageFlags(flags, &options.StagingMemory, &options.StorageBandwidth)
 	flags.BoolVar(&settings.UsesNamespace, "user-namespace", false, "run a new cluster in a user and network namespace (always, without root)")
 	return command

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/agent"
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/zone"
 )
 
 const (
@@ -73,7 +74,7 @@ func stopHost(host node) error {
 	if err := host.stop(agentTerminateTimeout); err != nil {
 		return err
 	}
-	if err := agent.RemoveLeftovers(host.directory); err != nil {
+	if err := zone.RemoveLeftovers(agent.GetZoneDirectory(host.directory)); err != nil {
 		return fmt.Errorf("clean up after %s: %w", host.name, err)
 	}
 	return nil

@@ -32,8 +32,8 @@ const (
 	minExclusiveCPUCount   = 4
 	sharedCPUCount         = 6
 	sharedReservedCPUCount = 4
-	// minMemoryPerCPU holds a rank of the default size and its share of staging memory.
-	minMemoryPerCPU = 768 << 20
+	// minMemoryPerCPU holds two ranks of the default size, so that CPUs are the limit even on a small machine.
+	minMemoryPerCPU = 1 << 30
 
 	// Ports lie below Linux's ephemeral range, so no outgoing connection takes one while its node is down.
 	minPort, maxPort   = 10000, 32768

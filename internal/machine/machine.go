@@ -37,10 +37,10 @@ func GetDefaultReservedCPUCount(cpuCount int) int {
 	return max(1, cpuCount-max(1, cpuCount/4))
 }
 
-// GetDefaultReservedMemory returns the reserved zone's share of a host's memory: three quarters,
-// in whole MiB.
+// GetDefaultReservedMemory returns the ranks' share of a host's memory: half, in whole MiB.
+// Staging memory takes half as much again by default, which leaves a quarter for other work.
 func GetDefaultReservedMemory(memoryBytes uint64) uint64 {
-	return (memoryBytes / 4 * 3) &^ (1<<20 - 1)
+	return (memoryBytes / 2) &^ (1<<20 - 1)
 }
 
 // IsPrivileged reports whether this process has the capabilities that an agent needs.
