@@ -62,9 +62,11 @@ func (c *Core) drainHosts() {
 	}
 }
 
-// holdsNeededCopy reports whether the host holds an image that lacks its copies elsewhere.
+// holdsNeededCopy reports whether the host holds an image that lacks its copies elsewhere, or is
+// about to receive one.
 func (c *Core) holdsNeededCopy(h *host) bool {
-	return c.holdsImage(h, c.needsRepair)
+	isPlanned := func(j *job) bool { return slices.Contains(j.listPlannedReplicas(), h.name) }
+	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.needsRepair)
 }
 
 func (c *Core) holdsImage(h *host, matches func(*gangpb.SavedImage) bool) bool {
@@ -81,39 +83,61 @@ func (c *Core) holdsImage(h *host, matches func(*gangpb.SavedImage) bool) bool {
 
 // evacuateJob starts the job's next step away from draining hosts, if it needs one.
 func (c *Core) evacuateJob(j *job) {
-	coordinator := c.hostsByName[j.GetCoordinator()]
-	source := coordinator
-	for _, placement := range j.GetRanks() {
-		if !source.isDraining() {
-			source = c.hostsByName[placement.GetHost()]
-		}
-	}
-	if !source.isDraining() {
-		c.setWaitReason(j, "")
-		return
-	}
-	var request proto.Message
-	var err error
-	if source == coordinator {
-		request, err = c.planHandover(j)
-	} else {
-		request, err = c.planEvacuation(j, source.name)
-	}
+	source, request, err := c.planDrainStep(j)
 	wait := func(err error) {
-		c.setWaitReason(j, fmt.Sprintf("the drain of host %s waits: %s", source.name, status.Convert(err).Message()))
+		c.setWaitReason(j, fmt.Sprintf("the drain of host %s waits: %s", source, status.Convert(err).Message()))
 		j.drainAt = c.uptime + drainRetryDelay
 	}
 	if err != nil {
 		wait(err)
 		return
 	}
-	j.drainCall = c.startCall(coordinator, request, drainCallTimeout, func(result CallResult) {
+	c.setWaitReason(j, "")
+	if source == "" {
+		return
+	}
+	j.drainCall = c.startCall(c.hostsByName[j.GetCoordinator()], request, drainCallTimeout, func(result CallResult) {
 		j.drainCall = 0
 		if result.Err != nil {
 			wait(result.Err)
 		}
 		c.requestReconcile()
 	})
+}
+
+// planDrainStep returns a draining host that the job uses, or "", and the request to its coordinator
+// that ends or reduces that use.
+func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
+	if source = c.findDrainingHost([]string{j.GetCoordinator()}); source != "" {
+		request, err = c.planHandover(j)
+	} else if source = c.findDrainingHost(listRankHosts(j.Job)); source != "" {
+		request, err = c.planEvacuation(j, source)
+	} else if source = c.findDrainingHost(j.listPlannedReplicas()); source != "" {
+		// The coordinator asks for a new plan for this cut, and drops the one from before the drain.
+		request = &gangpb.CheckpointRequest{Job: j.buildFence()}
+		j.drainAt = c.uptime + drainRetryDelay
+		if reason := checkHostCount(c.buildCluster((*host).isSchedulable)); reason != "" {
+			err = errors.New(reason)
+		}
+	}
+	return source, request, err
+}
+
+func (c *Core) findDrainingHost(names []string) string {
+	for _, name := range names {
+		if h := c.hostsByName[name]; h != nil && h.isDraining() {
+			return name
+		}
+	}
+	return ""
+}
+
+// listPlannedReplicas returns the hosts to which a cut that has not committed may send copies.
+func (j *job) listPlannedReplicas() []string {
+	if j.cut == nil {
+		return nil
+	}
+	return j.replicas
 }
 
 // planHandover returns the request that restarts the job from a fresh cut, if the job fits without

@@ -50,10 +50,10 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 
 // selectReplicas returns the second holder for each entry of sources.
 func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, error) {
-	// A suspect host keeps its copies, so that a short pause or a failover costs no full transfer.
+	// A host that is only between sessions stays a holder, so that a failover costs no full transfer.
 	cluster := c.buildCluster(func(h *host) bool { return !h.isDown() })
-	isUnwelcome := func(h *host) bool { return !h.isDown() && (h.isDraining() || h.liveness.isSilent) }
-	avoidHosts = slices.Concat(avoidHosts, c.listHostNames(isUnwelcome))
+	isAvoided := func(h *host) bool { return !h.isDown() && (h.isDraining() || h.liveness.isSilent) }
+	avoidHosts = slices.Concat(avoidHosts, c.listHostNames(isAvoided))
 	for _, name := range j.replicas {
 		if previous := cluster.FindHost(name); previous != nil {
 			previous.ReplicaCount--
