@@ -10,6 +10,7 @@ const (
 	// collectionInterval is the period in which expired leases and failed sweeps are revisited.
 	collectionInterval  = 30 * time.Second
 	streamLeaseDuration = 2 * time.Minute
+	diskFullDuration    = time.Minute
 )
 
 // streamLeases protects the blocks that writers on other hosts have streamed, until their images
@@ -58,14 +59,20 @@ func (s *Store) collect() {
 	}
 }
 
-// collectAggressively makes every lineage due for a sweep, however little it would free.
-func (s *Store) collectAggressively() {
+// noteDiskFull makes every lineage due for a sweep, however little it would free, and likewise
+// every lineage that gets garbage within diskFullDuration.
+func (s *Store) noteDiskFull() {
+	s.diskFullTime.Store(new(time.Now()))
 	for _, l := range s.listLineages() {
 		l.mu.Lock()
-		l.sweptBytes = 0
 		l.noteGarbageLocked()
 		l.mu.Unlock()
 	}
+}
+
+func (s *Store) wasDiskFullRecently() bool {
+	diskFullTime := s.diskFullTime.Load()
+	return diskFullTime != nil && time.Since(*diskFullTime) < diskFullDuration
 }
 
 // collect sweeps the lineage if a third of its disk use may be garbage. A sweep reads all nodes, so
@@ -74,7 +81,7 @@ func (l *lineage) collect() {
 	l.sweepMu.Lock()
 	defer l.sweepMu.Unlock()
 	liveBytes, hasGarbage := l.takeGarbageEstimate()
-	if !hasGarbage || l.measureDiskUse() < liveBytes+liveBytes/2 {
+	if !hasGarbage || (!l.store.wasDiskFullRecently() && l.measureDiskUse() < liveBytes+liveBytes/2) {
 		return
 	}
 	sweep := newSweep(l)

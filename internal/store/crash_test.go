@@ -36,7 +36,12 @@ func recordCrashes(disk *vfstest.FS, seed uint64) *crashRecorder {
 		}
 		recorder.mu.Lock()
 		defer recorder.mu.Unlock()
-		for _, probability := range []float64{0, 0.5, 0.95} {
+		probabilities := []float64{0, 0.8}
+		if operation == vfstest.SyncDirectory {
+			// Few entries are unsynced, so these clones cover most of their combinations.
+			probabilities = append(probabilities, slices.Repeat([]float64{0.5}, 4)...)
+		}
+		for _, probability := range probabilities {
 			state := recorder.promises
 			state.disk = disk.CloneAfterCrash(random, probability)
 			state.label = fmt.Sprintf("%s %s, survival probability %v", operation, path, probability)
@@ -96,8 +101,7 @@ func runCheckpoints(t *testing.T, seed uint64, hosts []*testHost, recorders []*c
 			recorders[index].promise(func(s *crashState) { s.held = []version{current} })
 			checkNoError(t, host.Release(testJob, generation))
 			recorders[index].promise(func(s *crashState) { s.floor = generation })
-			host.collectAggressively()
-			host.collect()
+			host.sweep()
 		}
 	}
 	return versions
@@ -126,9 +130,7 @@ func checkCrashState(t *testing.T, state crashState, versions []version) {
 		}
 	}
 	host.collect()
-	if len(host.damaged) > 0 {
-		t.Fatal("a recorded pin refers to a missing block")
-	}
+	host.checkNoDamageFound(t) // No recorded pin refers to a missing block.
 	host = host.cutPower(t)
 	host.collect()
 	for _, v := range held {

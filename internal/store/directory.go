@@ -11,7 +11,13 @@ import (
 	"github.com/gang-cluster/gang/internal/store/vfs"
 )
 
-const maxRecordSize = 64 << 20
+const (
+	identityFileName   = "identity"
+	identityMagic      = "GANGsid\x01"
+	jobsDirectoryName  = "jobs"
+	trashDirectoryName = "trash"
+	maxRecordSize      = 64 << 20
+)
 
 var errDamagedRecord = errors.New("record is damaged")
 

@@ -112,6 +112,16 @@ func TestPinNoticesARemovedSegment(t *testing.T) {
 	replica.cutPower(t).checkHeld(t, newer)
 }
 
+func TestPinRecreatesARemovedJobDirectory(t *testing.T) {
+	_, replica, v := startPair(t, mebibyte)
+	checkNoError(t, replica.disk.RemoveAll(replica.getPath(jobsDirectoryName, testJob)))
+	checkNoError(t, replica.disk.SyncDirectory(replica.getPath(jobsDirectoryName)))
+	replicate(t, v.Image, replica, 1)
+	replica = replica.cutPower(t)
+	replica.collect()
+	replica.checkHeld(t, v)
+}
+
 func TestSweepKeepsBlocksBelowADamagedNode(t *testing.T) {
 	primary, replica, v := startPair(t, mebibyte)
 	primary.corrupt(t, v.Image, span{70, 0})

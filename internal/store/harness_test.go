@@ -120,10 +120,29 @@ func (h *testHost) open(t testing.TB, reference Reference, sources ...string) *I
 	return image
 }
 
+// sweep frees all garbage, however little there is.
+func (h *testHost) sweep() {
+	h.noteDiskFull()
+	h.collect()
+}
+
 func (h *testHost) getUsedBytes() uint64 {
 	h.collect()
 	usedBytes, _ := h.GetUsage()
 	return usedBytes
+}
+
+// checkNoDamageFound does not depend on OnDamage, which runs asynchronously.
+func (h *testHost) checkNoDamageFound(t testing.TB) {
+	t.Helper()
+	for _, l := range h.listLineages() {
+		l.mu.Lock()
+		damageCount := l.damageCount
+		l.mu.Unlock()
+		if damageCount > 0 {
+			t.Fatalf("damage was found %d times, expected none", damageCount)
+		}
+	}
 }
 
 func (h *testHost) waitForDamage(t testing.TB) Reference {

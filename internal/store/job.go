@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,9 +43,10 @@ type job struct {
 	directory string
 
 	// saveMu serializes writes of the pin record.
-	saveMu             sync.Mutex
-	savedVersion       uint64
-	isDirectoryDurable bool
+	saveMu       sync.Mutex
+	savedVersion uint64
+	// isDirectoryDurable is set once the directory's entry is synced.
+	isDirectoryDurable atomic.Bool
 
 	// mu also guards the job's lineages.
 	mu       sync.Mutex
@@ -207,14 +209,14 @@ func (j *job) saveRecord() error {
 	if err := j.checkOpen(); err != nil || j.savedVersion >= requiredVersion {
 		return err
 	}
-	if !j.isDirectoryDurable {
+	if !j.isDirectoryDurable.Load() {
 		if err := j.store.fs.MakeDirectory(j.directory); err != nil {
 			return classifyWriteError(err)
 		}
 		if err := j.store.fs.SyncDirectory(filepath.Dir(j.directory)); err != nil {
 			return err
 		}
-		j.isDirectoryDurable = true
+		j.isDirectoryDurable.Store(true)
 	}
 	record, version := j.buildRecord()
 	data, err := proto.Marshal(record)

@@ -137,12 +137,6 @@ func (l *lineage) noteGarbageLocked() {
 	l.store.wakeCollector()
 }
 
-func (l *lineage) getDamageCount() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.damageCount
-}
-
 // markComplete records that r is complete, unless damage was found since damageCount was read.
 func (l *lineage) markComplete(r *root, damageCount uint64) bool {
 	l.mu.Lock()
@@ -226,6 +220,9 @@ func (l *lineage) reportDamageLocked(cause error, damagedRoots []*root) {
 		return
 	}
 	l.store.logger.Error("local copy is damaged", "job", l.job.id, "lineage", fmt.Sprintf("%016x", l.id), "error", cause)
+	// The fault may have removed the job's directory and pin record too.
+	l.job.version++
+	l.job.isDirectoryDurable.Store(false)
 	l.damageCount++
 	clear(l.present)
 	for _, r := range l.roots {

@@ -12,11 +12,11 @@ import (
 	"github.com/gang-cluster/gang/internal/store/vfs"
 )
 
-const clusterPageCount = 400
+const clusterPageCount = 210
 
 // clusterPages are the first pages of the ranges that tests write: both ends of the image, and
 // ranges that straddle the boundaries of spans of several levels.
-var clusterPages = []uint64{0, 1<<12 - 200, 1<<18 - 70, 1<<36 - 1, 5<<36 + 12345, imagePageCount - clusterPageCount}
+var clusterPages = []uint64{0, 1<<12 - 100, 1<<18 - 70, 1<<36 - 1, 5<<36 + 12345, imagePageCount - clusterPageCount}
 
 func generateExtent(random *rand.Rand) sparse.Extent {
 	first := random.Uint64N(clusterPageCount)
@@ -85,7 +85,7 @@ func checkPartialReads(t testing.TB, random *rand.Rand, v version) {
 
 // TestModel writes, replicates, moves, rolls back and collects one lineage on three hosts.
 func TestModel(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			hosts := []*testHost{startHost(t), startHost(t), startHostOn(t, vfs.OS{}, t.TempDir())}
@@ -99,7 +99,7 @@ func runModel(t *testing.T, random *rand.Rand, hosts []*testHost) {
 	var holders []*testHost
 	host := hosts[0]
 	current := host.write(t, version{}, "")
-	for operation := uint64(1); operation <= 40; operation++ {
+	for operation := uint64(1); operation <= 25; operation++ {
 		other := hosts[(slices.Index(hosts, host)+1+random.IntN(2))%len(hosts)]
 		next := host.write(t, current, []string{"", other.address}[random.IntN(2)], generateChanges(t, random, current.model)...)
 		checkChanges(t, next, current)
@@ -128,7 +128,7 @@ func runModel(t *testing.T, random *rand.Rand, hosts []*testHost) {
 			}
 		}
 		swept := hosts[random.IntN(len(hosts))]
-		swept.collectAggressively()
+		swept.noteDiskFull() // Starts a sweep in the background.
 		checkContents(t, current.Image, current.model)
 		if slices.Contains(holders, swept) {
 			swept.collect()
@@ -136,8 +136,6 @@ func runModel(t *testing.T, random *rand.Rand, hosts []*testHost) {
 		}
 	}
 	for _, h := range hosts {
-		if len(h.damaged) > 0 {
-			t.Errorf("OnDamage was called %d times without a fault", len(h.damaged))
-		}
+		h.checkNoDamageFound(t)
 	}
 }

@@ -84,7 +84,7 @@ func (l *lineage) readRun(files segmentFiles, run pageRun, data []byte) (pageCou
 	}
 	if err == nil {
 		files[run.segmentID] = file
-		length, err = file.ReadAt(data, run.getOffset())
+		length, err = readUnlessHole(file, data, run.getOffset())
 	}
 	if isDataMissing(err) {
 		err = nil
@@ -92,11 +92,20 @@ func (l *lineage) readRun(files segmentFiles, run pageRun, data []byte) (pageCou
 	return length / pageSize, err
 }
 
+// readUnlessHole reads nothing from a range that is entirely a hole. Filling the page cache with
+// zeros and hashing them would slow a fetch down by a quarter (journal/store-replication.md).
+func readUnlessHole(file vfs.File, data []byte, offset int64) (length int, err error) {
+	if start, err := file.SeekData(offset); err != nil || start >= offset+int64(len(data)) {
+		return 0, err
+	}
+	return file.ReadAt(data, offset)
+}
+
 // writeSegments stores data at runs, without a sync. It blocks while too much data is dirty.
 func (l *lineage) writeSegments(runs []pageRun, data []byte) error {
 	if err := classifyWriteError(l.writeRuns(runs, data)); err != nil {
 		if errors.Is(err, ErrDiskFull) {
-			l.store.collectAggressively()
+			l.store.noteDiskFull()
 		}
 		return err
 	}

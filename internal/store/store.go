@@ -13,15 +13,10 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/store/vfs"
-)
-
-const (
-	identityFileName   = "identity"
-	identityMagic      = "GANGsid\x01"
-	jobsDirectoryName  = "jobs"
-	trashDirectoryName = "trash"
 )
 
 var jobIDPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
@@ -59,6 +54,8 @@ type Store struct {
 	writeSlots       taskSlots
 	readSlots        taskSlots
 	collectionWakeup chan struct{}
+	// diskFullTime is the time of the latest write that found the disk full, or nil.
+	diskFullTime atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	id   string // Empty while the directory cannot be loaded.

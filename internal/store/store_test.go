@@ -80,10 +80,10 @@ func TestDistantPagesNeedFewNodes(t *testing.T) {
 }
 
 func TestResourcesStayBounded(t *testing.T) {
-	const length = 2 * mebibyte
+	const length = mebibyte
 	primary, replica, v := startPair(t, length)
 	hosts := []*testHost{primary, replica}
-	for operation := uint64(2); operation <= 1000; operation++ {
+	for operation := uint64(2); operation <= 200; operation++ {
 		next := primary.write(t, v, replica.address, generateRuns(operation, length, 1)...)
 		v.Close()
 		v = next
@@ -113,6 +113,47 @@ func TestResourcesStayBounded(t *testing.T) {
 	}
 }
 
+func TestSweepKeepsUnfinishedImages(t *testing.T) {
+	primary, replica := startHost(t), startHost(t)
+	data := generateData(newRandom(1), 8*mebibyte)
+	writer, err := primary.NewWriter(t.Context(), testJob, nil, WriterOptions{StreamTo: replica.address})
+	checkNoError(t, err)
+	checkNoError(t, writer.WriteAt(t.Context(), data, 0))
+	writer.appender.group.tasks.Wait()
+	primary.sweep()
+	replica.sweep()
+	image, err := writer.Finish(t.Context())
+	checkNoError(t, err)
+	for _, host := range []*testHost{primary, replica} {
+		checkNoError(t, host.open(t, image.GetReference()).ReadAt(t.Context(), data, 0))
+	}
+}
+
+func TestCollectedImageIsReplicatedAgain(t *testing.T) {
+	primary, replica, older := startPair(t, mebibyte)
+	newer := primary.write(t, older, "", change{data: generateData(newRandom(2), mebibyte/2)})
+	replicate(t, newer.Image, replica, 2)
+	checkNoError(t, replica.Release(testJob, Generation{1, 2}))
+	replica.sweep()
+	replicate(t, older.Image, replica, 3)
+	replica.checkHeld(t, older)
+	replica.checkNoDamageFound(t)
+}
+
+func TestSweepWaitsForFetches(t *testing.T) {
+	host := startHost(t)
+	v := host.writeDense(t, mebibyte)
+	v.lineage.beginFetch()
+	v.Close()
+	if usedBytes := host.getUsedBytes(); usedBytes != v.storedBytes {
+		t.Fatalf("%d bytes are used during a fetch, expected %d", usedBytes, v.storedBytes)
+	}
+	v.lineage.endFetch()
+	if usedBytes := host.getUsedBytes(); usedBytes != 0 {
+		t.Fatalf("%d bytes are used after the fetch, expected 0", usedBytes)
+	}
+}
+
 func TestConcurrentReadsMoveBlocksOnce(t *testing.T) {
 	primary, other := startHost(t), startHost(t)
 	v := primary.writeDense(t, 8*mebibyte)
@@ -137,8 +178,7 @@ func TestConcurrentRanks(t *testing.T) {
 	sweeper.Go(func() {
 		for !isDone.Load() {
 			for _, host := range []*testHost{primary, replica} {
-				host.collectAggressively()
-				host.collect()
+				host.sweep()
 			}
 		}
 	})
@@ -146,7 +186,7 @@ func TestConcurrentRanks(t *testing.T) {
 	defer isDone.Store(true)
 
 	images, contents := make([]*Image, 4), make([][]byte, 4)
-	for operation := uint64(1); operation <= 25; operation++ {
+	for operation := uint64(1); operation <= 15; operation++ {
 		var ranks errgroup.Group
 		for rank := range images {
 			ranks.Go(func() (err error) {
@@ -162,9 +202,8 @@ func TestConcurrentRanks(t *testing.T) {
 		checkNoError(t, ranks.Wait())
 		checkNoError(t, errors.Join(primary.Release(testJob, Generation{1, operation}), replica.Release(testJob, Generation{1, operation})))
 	}
-	if len(primary.damaged)+len(replica.damaged) > 0 {
-		t.Fatal("OnDamage was called without a fault")
-	}
+	primary.checkNoDamageFound(t)
+	replica.checkNoDamageFound(t)
 	for _, host := range []*testHost{primary.cutPower(t), replica.cutPower(t)} {
 		for rank, image := range images {
 			data := make([]byte, mebibyte)

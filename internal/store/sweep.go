@@ -123,10 +123,14 @@ func (s *sweep) removeSegmentLocked(segmentID uint64) (isRemoved bool, err error
 
 func (s *sweep) punchHoles(file vfs.File, segmentID, page uint64) error {
 	for page < s.endPages[segmentID] {
-		start, end, err := file.FindData(int64(page * pageSize))
+		start, err := file.SeekData(int64(page * pageSize))
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
+			return err
+		}
+		end, err := file.SeekHole(start)
+		if err != nil {
 			return err
 		}
 		endPage := min(uint64(end+pageSize-1)/pageSize, s.endPages[segmentID])

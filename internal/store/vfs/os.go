@@ -104,15 +104,15 @@ func (f osFile) PunchHole(offset, length int64) error {
 	return wrapError("punch hole in", f.Name(), unix.Fallocate(f.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length))
 }
 
-func (f osFile) FindData(offset int64) (start, end int64, err error) {
-	if start, err = f.Seek(offset, unix.SEEK_DATA); err == nil {
-		end, err = f.Seek(start, unix.SEEK_HOLE)
-	}
+func (f osFile) SeekData(offset int64) (int64, error) {
+	start, err := f.Seek(offset, unix.SEEK_DATA)
 	if errors.Is(err, unix.ENXIO) {
-		return 0, 0, io.EOF
+		return 0, io.EOF
 	}
-	return start, end, err
+	return start, err
 }
+
+func (f osFile) SeekHole(offset int64) (int64, error) { return f.Seek(offset, unix.SEEK_HOLE) }
 
 func wrapError(operation, path string, err error) error {
 	if err == nil {

@@ -43,6 +43,8 @@ type File interface {
 	DropCache() error
 	// PunchHole frees a range, which then reads as zeros.
 	PunchHole(offset, length int64) error
-	// FindData returns the first allocated range at or after offset, or io.EOF.
-	FindData(offset int64) (start, end int64, err error)
+	// SeekData returns the first allocated offset at or after offset, or io.EOF.
+	SeekData(offset int64) (int64, error)
+	// SeekHole returns the end of the allocated range that contains offset.
+	SeekHole(offset int64) (int64, error)
 }

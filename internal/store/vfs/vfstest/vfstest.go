@@ -347,18 +347,25 @@ func (f *file) PunchHole(offset, length int64) error {
 	})
 }
 
-func (f *file) FindData(offset int64) (start, end int64, err error) {
-	err = f.fs.run("", f.path, func() error {
-		index := offset / blockSize
-		for ; f.inode.blocks[index] == nil; index++ {
-			if index*blockSize >= f.inode.size {
-				return io.EOF
-			}
-		}
-		for start = max(offset, index*blockSize); f.inode.blocks[index] != nil; index++ {
-			end = min((index+1)*blockSize, f.inode.size)
-		}
-		return nil
-	})
-	return start, end, err
+func (f *file) SeekData(offset int64) (int64, error) {
+	start, size := f.seek(offset, true)
+	if start >= size {
+		return 0, io.EOF
+	}
+	return start, nil
+}
+
+func (f *file) SeekHole(offset int64) (int64, error) {
+	end, size := f.seek(offset, false)
+	return min(end, size), nil
+}
+
+// seek returns the first offset from offset on whose block is allocated or not, as given, and the file's size.
+func (f *file) seek(offset int64, isAllocated bool) (found, size int64) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	for offset < f.inode.size && (f.inode.blocks[offset/blockSize] != nil) != isAllocated {
+		offset += blockSize - offset%blockSize
+	}
+	return offset, f.inode.size
 }
