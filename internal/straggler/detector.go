@@ -34,9 +34,11 @@ type finding struct {
 	// loses because of it. The difference is time that the rank would have spent waiting.
 	lostShare, stallShare float64
 	rates                 usage
+	// isConfirmed: every evaluation for a third of a window has had this finding.
+	isConfirmed bool
 }
 
-func (f finding) isStraggler() bool { return f.stallShare >= minStallShare }
+func (f finding) isStraggler() bool { return f.isConfirmed && f.stallShare >= minStallShare }
 
 // rankHistory is what the detector knows about one rank since it came to its host.
 type rankHistory struct {
@@ -48,8 +50,9 @@ type rankHistory struct {
 	// quietTime is set.
 	quiet     usage
 	quietTime time.Time
-	// cause is that of the previous evaluation's finding, if any.
-	cause Cause
+	// cause is that of the previous evaluation's finding, if any. The findings began at findingTime.
+	cause       Cause
+	findingTime time.Time
 }
 
 type hostHistory struct {
@@ -113,11 +116,18 @@ func (d *detector) notePause(start, end time.Time) {
 
 // acceptAsQuiet makes the current behavior of the host's ranks their baseline.
 func (d *detector) acceptAsQuiet(host string) {
+	for _, rank := range d.listRanks(host) {
+		d.ranks[rank].quietTime, d.ranks[rank].cause = time.Time{}, ""
+	}
+}
+
+func (d *detector) listRanks(host string) (ranks []int) {
 	for index := range d.ranks {
-		if rank := &d.ranks[index]; rank.host == host {
-			rank.quietTime, rank.cause = time.Time{}, ""
+		if d.ranks[index].host == host {
+			ranks = append(ranks, index)
 		}
 	}
+	return ranks
 }
 
 // getStepSeconds returns the median rank's step time over the last seconds, or 0 if it is unknown.
@@ -155,21 +165,37 @@ func (d *detector) evaluate(now time.Time) []finding {
 		// A rank that sleeps outside MPI, such as an idle writer, does not set the pace.
 		quietPace = max(quietPace, min(rates.getBusy(), rates[onCPU]+rates[runDelay]+rates[steal])-losses[whole].share)
 
-		rank.cause = ""
-		if isPersistent(losses) {
-			rank.cause = losses[newestPart].cause
-			findings = append(findings, finding{rank: rank.rank, host: rank.host, cause: rank.cause, lostShare: losses[whole].share, rates: rates})
+		rank.updateHistory(now, losses, seconds)
+		if rank.cause != "" {
+			findings = append(findings, finding{
+				rank: rank.rank, host: rank.host, cause: rank.cause, lostShare: losses[whole].share, rates: rates,
+				isConfirmed: now.Sub(rank.findingTime).Seconds() >= 0.9*seconds/partCount,
+			})
 		}
-		if max(losses[whole].share, losses[newestPart].share) < minPartShare {
-			rank.quiet = rank.quiet.addScaled(rates.addScaled(rank.quiet, -1), 1-math.Exp(-now.Sub(rank.quietTime).Seconds()/(2*seconds)))
-		}
-		rank.quietTime = now
 	}
 	for index := range findings {
 		f := &findings[index]
 		f.stallShare = max(0, min(f.lostShare, f.rates.getBusy()-quietPace))
 	}
 	return findings
+}
+
+func (r rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, windowSeconds float64) {
+	if r.cause == "" {
+		r.findingTime = now
+	}
+	r.cause = ""
+	if isPersistent(losses) {
+		r.cause = losses[newestPart].cause
+	}
+	// A rank without progress may be in a pause that is not reported yet.
+	if max(losses[whole].share, losses[newestPart].share) < minPartShare && r.window[newestPart][callCount] > 0 {
+		weight := 1 - math.Exp(-now.Sub(r.quietTime).Seconds()/(2*windowSeconds))
+		r.quiet = r.quiet.addScaled(r.window[whole].addScaled(r.quiet, -1), weight)
+		// Commodity work that did no harm for a whole window cannot explain a later slowdown.
+		r.quiet[commodityCPU] = max(r.quiet[commodityCPU], min(r.window[oldestPart][commodityCPU], r.window[newestPart][commodityCPU]))
+	}
+	r.quietTime = now
 }
 
 func isPersistent(losses [1 + partCount]loss) bool {

@@ -10,7 +10,9 @@ const (
 	episodeTimeout = 1500 * time.Millisecond
 	// What was learned about a host is forgotten after this long without a straggler.
 	hostMemory = 5 * time.Minute
-	maxBackoff = 10 * time.Minute
+	// Noise that returns this soon after a throttle has returned with the commodity zone.
+	recurrenceTime = 6 * time.Second
+	maxBackoff     = 10 * time.Minute
 )
 
 // episode is one period in which a host's ranks stall the job.
@@ -27,7 +29,11 @@ type episode struct {
 	refusal string
 }
 
-func (e *episode) listRanks() []int {
+// listAffectedRanks returns the ranks that an episode disturbs. Memory and disks serve a whole host.
+func (m *Mitigator) listAffectedRanks(e *episode) []int {
+	if e.worst.cause != CauseCPU {
+		return m.detector.listRanks(e.worst.host)
+	}
 	ranks := make([]int, len(e.findings))
 	for index, f := range e.findings {
 		ranks[index] = f.rank
@@ -45,12 +51,19 @@ type hostState struct {
 	throttle        *Action
 	throttleTime    time.Time
 	throttleBackoff backoff
-	// curedCount throttles have worked, and took curedTime from the commodity zone.
+	// curedCount throttles in a row have worked, and took curedTime from the commodity zone. The
+	// last of them ended at curedEnd.
+	curedEnd   time.Time
 	curedCount int
 	curedTime  time.Duration
 
 	moveBackoff     backoff
 	failedMoveCount int // consecutive, other than for lack of a destination
+}
+
+// hasStraggler reports whether the evaluation at now found a straggler on the host.
+func (h *hostState) hasStraggler(now time.Time) bool {
+	return h.episode != nil && h.stragglerTime.Equal(now)
 }
 
 // backoff is a delay that doubles with each failure.
@@ -83,7 +96,7 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 			host = &hostState{name: f.host}
 			m.hosts[f.host] = host
 		}
-		if !host.stragglerTime.Equal(now) {
+		if !host.hasStraggler(now) {
 			m.extendEpisode(now, interval, host, byHost[f.host])
 		}
 		if !slices.Contains(host.episode.namedRanks, f.rank) {
@@ -106,6 +119,9 @@ func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *h
 		// The evidence covers a whole window.
 		interval = toDuration(m.detector.getWindowSeconds())
 		host.episode = &episode{start: now}
+		if now.Sub(host.curedEnd) > recurrenceTime {
+			host.curedCount, host.curedTime = 0, 0
+		}
 	}
 	e := host.episode
 	e.findings, e.worst = findings, findings[0]

@@ -13,6 +13,9 @@ const (
 	// contention must exceed the baseline by this factor.
 	minSharedContentionRatio = 1.3
 
+	// minOutputBytesPerSecond is above the rate of a log.
+	minOutputBytesPerSecond = 64 << 10
+
 	// The rises in host signals that can explain slower computation.
 	minCommodityRise    = 0.3 // CPUs
 	minIOStallRise      = 0.2 // share of time
@@ -79,10 +82,14 @@ func (u usage) getWorkRatio(quiet usage) float64 {
 	return u.getWork() / u[callCount] / (quiet.getWork() / quiet[callCount])
 }
 
-// isOutputPhase reports whether the rank moves far more file data than it did in quiet.
+// isOutputPhase reports whether more file data, per unit of progress, accounts for the rank's work.
+// Under I/O noise, the same bytes take longer.
 func (u usage) isOutputPhase(quiet usage) bool {
-	const slackBytesPerSecond = 256 << 10
-	return u[fileBytes] > 2*quiet[fileBytes]+slackBytesPerSecond
+	if u[callCount] <= 0 || quiet[callCount] <= 0 {
+		return false
+	}
+	quietBytes := quiet[fileBytes] / quiet[callCount] * u[callCount]
+	return u[fileBytes] > quietBytes*(1+u.getWorkRatio(quiet))/2+minOutputBytesPerSecond
 }
 
 // explainSlowWork returns the host signal that has risen since quiet, or "" if none has.

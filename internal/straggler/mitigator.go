@@ -6,7 +6,7 @@
 //   - At most one Migrate or Restart action awaits its outcome.
 //   - An action that moves ranks is issued only after the noise has cost as much as that action is
 //     predicted to. This is the ski-rental rule: it loses at most twice the least possible time.
-//   - No rank moves on CauseCommodity unless a throttle has confirmed that cause.
+//   - No rank moves on CauseCommodity unless two throttles have confirmed that cause.
 package straggler
 
 import (
@@ -93,7 +93,7 @@ func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, [
 	for _, name := range slices.Sorted(maps.Keys(m.hosts)) {
 		host := m.hosts[name]
 		m.assessThrottle(now, host)
-		if m.config.Enabled && host.episode != nil && host.stragglerTime.Equal(now) {
+		if m.config.Enabled && host.hasStraggler(now) {
 			actions = append(actions, m.chooseActions(now, host, workAtRisk)...)
 		}
 	}

@@ -16,13 +16,15 @@ const (
 	maxThrottleDoublings  = 4
 	// minCommodityCPUs is the least activity that a throttle can remove.
 	minCommodityCPUs = 0.01
+	// Ranks leave a commodity zone only after this many throttles worked, because one can be chance.
+	minCuredThrottles = 2
 	// analyticsWeight is the job time that a second of a throttled commodity zone is worth.
 	analyticsWeight = 0.05
 	// settleTime is how long a remedy takes to reach the host and show in its samples.
 	settleTime = 400 * time.Millisecond
 
 	// Ranks move only this long after they were named, so that a short burst ends by itself.
-	minEpisodeAge = 1200 * time.Millisecond
+	minEpisodeAge = time.Second
 	// A host with a straggler this recently is not a destination.
 	avoidanceTime = 15 * time.Second
 	// A restart replaces migration after this many consecutive failures.
@@ -60,7 +62,7 @@ func (m *Mitigator) chooseActions(now time.Time, host *hostState, workAtRisk tim
 		return m.chooseMove(now, host, e.stall, workAtRisk)
 	}
 	actions := []Action{m.startThrottle(now, host)}
-	if host.curedCount > 0 {
+	if host.curedCount >= minCuredThrottles {
 		// The noise came back with the commodity zone. Moving away lets that zone keep running.
 		rent := toDuration(analyticsWeight * host.curedTime.Seconds())
 		actions = append(actions, m.chooseMove(now, host, e.stall+rent, workAtRisk)...)
@@ -76,7 +78,7 @@ func (m *Mitigator) canThrottle(now time.Time, host *hostState) bool {
 
 func (m *Mitigator) startThrottle(now time.Time, host *hostState) Action {
 	e := host.episode
-	action := Action{Kind: Throttle, Host: host.name, Ranks: e.listRanks(), Duration: firstThrottleDuration << min(host.curedCount, maxThrottleDoublings)}
+	action := Action{Kind: Throttle, Host: host.name, Ranks: m.listAffectedRanks(e), Duration: firstThrottleDuration << min(host.curedCount, maxThrottleDoublings)}
 	action.Reason = fmt.Sprintf("throttled the commodity zone of %s for %s, because %s", host.name, action.Duration, e.worst.describe())
 	host.throttle, host.throttleTime = &action, now
 	m.reportThrottle(now, action, e.worst)
@@ -94,9 +96,10 @@ func (m *Mitigator) assessThrottle(now time.Time, host *hostState) {
 	}
 	action := *host.throttle
 	host.throttle = nil
-	if !host.stragglerTime.Equal(now) {
+	if !host.hasStraggler(now) {
 		host.curedCount++
 		host.curedTime += action.Duration
+		host.curedEnd = host.throttleTime.Add(action.Duration)
 		host.episode, host.throttleBackoff = nil, backoff{}
 		m.reportAssessment(now, action, resultEffective, "throttling "+host.name+" restored the step time", nil)
 		return
@@ -117,7 +120,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 	if m.move != nil || host.moveBackoff.isActive(now) {
 		return nil
 	}
-	action := Action{Kind: Migrate, Host: host.name, Ranks: e.listRanks(), AvoidHosts: m.listNoisyHosts(now, avoidanceTime)}
+	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listNoisyHosts(now, avoidanceTime)}
 	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), e.worst.lostShare)
 	if refusal := m.findRefusal(now, e); refusal != "" {
 		m.reportRefusal(now, e, action, refusal)

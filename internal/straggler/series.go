@@ -132,6 +132,7 @@ type window [1 + partCount]usage
 const (
 	whole      = 0
 	partCount  = 3
+	oldestPart = 1
 	newestPart = partCount
 )
 

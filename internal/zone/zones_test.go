@@ -1,0 +1,343 @@
+package zone
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+
+	"github.com/gang-cluster/gang/internal/proctree"
+)
+
+const busyLoop = "while :; do :; done"
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func getAffinity(t testing.TB, pid int) (cpus []int) {
+	t.Helper()
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(pid, &set); err != nil {
+		t.Fatal(err)
+	}
+	for cpu := range maxCPUCount {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// newConfig returns a host with one reserved CPU and, if there is a second, one commodity CPU.
+func newConfig(t testing.TB) Config {
+	cpus := getAffinity(t, 0)
+	return Config{
+		Name: "test", CPUs: cpus[max(0, len(cpus)-2):], ReservedCPUCount: 1, ReservedMemoryBytes: 256 << 20,
+		StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func mustOpen(t testing.TB, config Config, hierarchies []hierarchy) *Zones {
+	t.Helper()
+	z, err := openZones(config, hierarchies, "/nonexistent")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(z.Close)
+	return z
+}
+
+// forEachBackend runs test with the system's cgroups, with v2 without controllers, and with none.
+func forEachBackend(t *testing.T, test func(t *testing.T, hierarchies []hierarchy)) {
+	t.Run("system", func(t *testing.T) { test(t, findHierarchies()) })
+	t.Run("no cgroups", func(t *testing.T) { test(t, nil) })
+	t.Run("v2 without controllers", func(t *testing.T) {
+		for _, h := range parseHierarchies(readSetting("/proc/self/cgroup"), readSetting("/proc/self/mountinfo")) {
+			if h.isUnified {
+				h.controllers = []controller{controllerAccounting}
+				test(t, []hierarchy{h})
+				return
+			}
+		}
+		t.Skip("cgroup v2 is not mounted")
+	})
+}
+
+func requireIsolation(t *testing.T, z *Zones, name string) {
+	t.Helper()
+	for _, isolation := range z.ListIsolation() {
+		if isolation.Name == name && !isolation.InForce {
+			t.Skipf("%s is not in force: %s", name, isolation.Detail)
+		}
+	}
+}
+
+// startScript starts a shell that runs script once attach has returned.
+func startScript(t *testing.T, script string, attach func(pid int) error) *exec.Cmd {
+	t.Helper()
+	command := exec.Command("sh", "-c", "read line; "+script)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	stdin, err := command.StdinPipe()
+	if err = errors.Join(err, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if command.ProcessState == nil {
+			_ = unix.Kill(-command.Process.Pid, unix.SIGKILL)
+			_ = command.Wait()
+		}
+	})
+	if err := errors.Join(attach(command.Process.Pid), stdin.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return command
+}
+
+func getProcessState(pid int) string {
+	text := readSetting(fmt.Sprintf("/proc/%d/stat", pid))
+	state, _, _ := strings.Cut(strings.TrimSpace(text[strings.LastIndexByte(text, ')')+1:]), " ")
+	return state
+}
+
+func TestReservedZoneIsNeverOvercommitted(t *testing.T) {
+	config := newConfig(t)
+	config.CPUs, config.ReservedCPUCount, config.ReservedMemoryBytes = []int{0, 1, 2, 3, 4, 5, 6}, 6, 1000
+	z := mustOpen(t, config, nil)
+	rapid.Check(t, func(t *rapid.T) {
+		var slots []*Slot
+		defer func() {
+			for _, slot := range slots {
+				slot.Release()
+			}
+		}()
+		var cpus []int
+		var bytes uint64
+		t.Repeat(map[string]func(*rapid.T){
+			"reserve": func(t *rapid.T) {
+				cpuCount, size := rapid.IntRange(1, 4).Draw(t, "CPUs"), rapid.Uint64Range(1, 600).Draw(t, "bytes")
+				slot, err := z.Reserve(cpuCount, size)
+				if fits := len(cpus)+cpuCount <= 6 && bytes+size <= 1000; fits != (err == nil) || !fits && !errors.Is(err, ErrExhausted) {
+					t.Fatalf("error is %v with CPUs %v and %d bytes in use", err, cpus, bytes)
+				}
+				if err == nil {
+					slots = append(slots, slot)
+				}
+			},
+			"release twice": func(t *rapid.T) {
+				if len(slots) > 0 {
+					index := rapid.IntRange(0, len(slots)-1).Draw(t, "slot")
+					slots[index].Release()
+					slots[index].Release()
+					slots = slices.Delete(slots, index, index+1)
+				}
+			},
+			"": func(t *rapid.T) {
+				cpus, bytes = nil, 0
+				for _, slot := range slots {
+					cpus, bytes = append(cpus, slot.GetCPUs()...), bytes+slot.memoryBytes
+				}
+				load := z.GetLoad()
+				if len(toSet(cpus)) != len(cpus) || slices.Contains(cpus, 6) || int(load.ReservedCpusUsed) != len(cpus) || load.ReservedMemoryBytesUsed != bytes {
+					t.Fatalf("slots have CPUs %v and %d bytes, and the load is %v", cpus, bytes, load)
+				}
+			},
+		})
+	})
+}
+
+func TestProcessesRunOnTheirZonesCPUs(t *testing.T) {
+	forEachBackend(t, func(t *testing.T, hierarchies []hierarchy) {
+		config := newConfig(t)
+		z := mustOpen(t, config, hierarchies)
+		slot, slotErr := z.Reserve(1, 64<<20)
+		batch, batchErr := z.NewBatchGroup("job/1")
+		if err := errors.Join(slotErr, batchErr); err != nil {
+			t.Fatal(err)
+		}
+		rank := startScript(t, "exec sleep 60", slot.Attach).Process.Pid
+		if cpus := getAffinity(t, rank); !slices.Equal(cpus, config.CPUs[:1]) || !slot.IsDedicated() {
+			t.Errorf("the rank has CPUs %v, expected dedicated %v", cpus, config.CPUs[:1])
+		}
+		worker := startScript(t, "sh -c '"+busyLoop+"'; :", batch.Attach).Process.Pid
+		if cpus := getAffinity(t, worker); !slices.Equal(cpus, z.GetHousekeepingCPUs()) {
+			t.Errorf("the batch job has CPUs %v, expected %v", cpus, z.GetHousekeepingCPUs())
+		}
+		if attributes, err := unix.SchedGetAttr(worker, 0); err != nil || attributes.Policy != unix.SCHED_IDLE {
+			t.Errorf("the batch job has attributes %v and error %v, expected SCHED_IDLE", attributes, err)
+		}
+		waitUntil(t, "the child's CPU time is counted", func() bool {
+			return batch.GetCPUTime() >= 10*time.Millisecond && z.GetSignals().CommodityNanoseconds > 0
+		})
+	})
+}
+
+func TestThrottleCutsAndRestoresTheCommodityZone(t *testing.T) {
+	forEachBackend(t, func(t *testing.T, hierarchies []hierarchy) {
+		t.Parallel()
+		z := mustOpen(t, newConfig(t), hierarchies)
+		if z.Throttle(time.Hour) || z.GetLoad().CommodityShare != 1 {
+			t.Fatal("an empty commodity zone was throttled")
+		}
+		batch, err := z.NewBatchGroup("1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		pid := startScript(t, "exec sleep 60", batch.Attach).Process.Pid
+		isLimited := func() bool {
+			if !z.throttle.hasQuota {
+				return getProcessState(pid) == "T"
+			}
+			quota, _ := z.cgroups.commodity.read(controllerCPU, "cpu.cfs_quota_us", "cpu.max")
+			return quota != "-1" && !strings.HasPrefix(quota, "max")
+		}
+		if !z.Throttle(time.Second) {
+			t.Fatal("Throttle found no work")
+		}
+		waitUntil(t, "the zone is cut", func() bool { return isLimited() && z.GetSignals().CommodityThrottled })
+		waitUntil(t, "the zone has part of its capacity", func() bool { return z.GetLoad().CommodityShare > 0 })
+		waitUntil(t, "the zone has all its capacity", func() bool { return z.GetLoad().CommodityShare == 1 })
+		limits, _ := z.cgroups.commodity.read(controllerIO, "blkio.throttle.write_bps_device", "io.max")
+		if isLimited() || limits != "" {
+			t.Errorf("after the throttle, the CPU is limited: %t, and the I/O limits are %q", isLimited(), limits)
+		}
+	})
+}
+
+func TestShareRisesInSteps(t *testing.T) {
+	for sinceCut, expected := range map[time.Duration]float64{-1: 0, 0: 0.2, rampStepDuration: 0.4, rampStepCount * rampStepDuration: 1, time.Hour: 1} {
+		if share := getShareAt(sinceCut); share != expected {
+			t.Errorf("share %s after the cut is %v, expected %v", sinceCut, share, expected)
+		}
+	}
+}
+
+func TestMemoryLimitKillsTheRank(t *testing.T) {
+	z := mustOpen(t, newConfig(t), findHierarchies())
+	requireIsolation(t, z, "memory-limit")
+	slot, err := z.Reserve(1, 32<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if slot.WasOOMKilled() {
+		t.Error("a new slot reports an OOM kill")
+	}
+	err = startScript(t, "exec dd if=/dev/zero of=/dev/null bs=128M count=1", slot.Attach).Wait()
+	slot.Release()
+	if err == nil || !slot.WasOOMKilled() {
+		t.Errorf("exit error is %v and WasOOMKilled is %t, expected an OOM kill", err, slot.WasOOMKilled())
+	}
+}
+
+func TestOpenRemovesLeftoversAndSparesOtherSchedulers(t *testing.T) {
+	forEachBackend(t, func(t *testing.T, hierarchies []hierarchy) {
+		config := newConfig(t)
+		killed := mustOpen(t, config, hierarchies)
+		requireIsolation(t, killed, "cgroups")
+		neighbor := mustOpen(t, newConfig(t), hierarchies) // The same name in another cluster.
+		slot, slotErr := killed.Reserve(1, 64<<20)
+		neighborSlot, neighborErr := neighbor.Reserve(1, 64<<20)
+		if err := errors.Join(slotErr, neighborErr); err != nil {
+			t.Fatal(err)
+		}
+		stale := startScript(t, "exec sleep 60", slot.Attach)
+		neighborPID := startScript(t, "exec sleep 60", neighborSlot.Attach).Process.Pid
+		externalPID := startScript(t, "exec sleep 60", func(pid int) (err error) {
+			for path := range strings.Lines(readSetting(filepath.Join(config.StateDirectory, JoinFileName))) {
+				err = errors.Join(err, writeSetting(strings.TrimSpace(path), strconv.Itoa(pid)))
+			}
+			return err
+		}).Process.Pid
+		if members := killed.listCommodityProcesses(); !slices.Equal(members, []int{externalPID}) {
+			t.Errorf("the commodity zone has processes %v, expected %d", members, externalPID)
+		}
+		signalProcesses([]int{externalPID}, unix.SIGSTOP) // As by a throttle.
+
+		successor := mustOpen(t, config, hierarchies)
+		if err := stale.Wait(); err == nil {
+			t.Error("the stale rank was not killed")
+		}
+		waitUntil(t, "the other processes sleep", func() bool { return getProcessState(externalPID) == "S" && getProcessState(neighborPID) == "S" })
+		directories := readRecordedDirectories(config.StateDirectory)
+		successor.Close()
+		for _, directory := range directories {
+			if _, err := os.Stat(directory); err == nil {
+				t.Errorf("%s exists after Close", directory)
+			}
+		}
+	})
+}
+
+func TestPinnedNoiseShowsOnAHostWithoutRanks(t *testing.T) {
+	config := newConfig(t)
+	z := mustOpen(t, config, findHierarchies())
+	startScript(t, busyLoop, func(pid int) error { return setAffinity(pid, config.CPUs[:1]) })
+	waitUntil(t, "the noise is above 0.5", func() bool { return z.GetLoad().Noise > 0.5 })
+}
+
+func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
+	config := newConfig(t)
+	config.CPUs, config.ReservedCPUCount = []int{0, 1, 2, 3}, 3
+	z := mustOpen(t, config, nil)
+	busy, _ := z.allocateSlot(1, 1, nil)
+	monitor := loadMonitor{zones: z}
+	for second := range time.Duration(10) {
+		// CPU 0 runs the slot, CPU 1 runs a neighbor, and CPU 2 is idle.
+		monitor.addReadingLocked(loadReading{
+			time: time.Unix(int64(second), 0), cpus: map[int]cpuTimes{0: {}, 1: {}, 2: {idle: second * time.Second}},
+			slots: map[*Slot]time.Duration{busy: second * time.Second},
+		})
+	}
+	if noise := monitor.noiseByCPU; noise[0] != 0 || noise[1] < 0.99 || noise[2] != 0 {
+		t.Errorf("noise by CPU is %v, expected it on CPU 1 only", noise)
+	}
+	if slot, err := z.allocateSlot(1, 1, monitor.noiseByCPU); err != nil || slot.cpus[0] != 2 {
+		t.Errorf("the new slot is %v with error %v, expected CPU 2", slot, err)
+	}
+}
+
+func TestIsolationWithoutCgroupsNamesTheFallbacks(t *testing.T) {
+	z := mustOpen(t, newConfig(t), nil)
+	for _, isolation := range z.ListIsolation() {
+		if isolation.Name != "exclusive-cores" && (isolation.InForce || !strings.Contains(isolation.Detail, "; ")) {
+			t.Errorf("isolation is %v, expected a reason and a fallback", isolation)
+		}
+	}
+}
+
+func TestAttachCoversAllThreads(t *testing.T) {
+	var visited []int
+	expected := proctree.ListThreads(os.Getpid())
+	err := forEachThread(os.Getpid(), func(id int) error {
+		visited = append(visited, id)
+		return nil
+	})
+	if err != nil || len(expected) < 2 || slices.ContainsFunc(expected, func(id int) bool { return !slices.Contains(visited, id) }) {
+		t.Errorf("visited threads %v with error %v, expected %v", visited, err, expected)
+	}
+}
+
+func BenchmarkGetSignals(b *testing.B) {
+	z := mustOpen(b, newConfig(b), findHierarchies())
+	for b.Loop() {
+		z.monitor.previous.time = z.monitor.previous.time.Add(-time.Second)
+		z.monitor.probe.time = time.Time{}
+		z.GetSignals()
+	}
+}
