@@ -22,6 +22,9 @@ type Config struct {
 var mpichSettings = []string{
 	// Ranks share no memory, wherever they run.
 	"MPIR_CVAR_NOLOCAL=1",
+	// OFI connects on demand, and UCX connects all pairs in MPI_Init. A build that has only UCX,
+	// such as Debian's, ignores this setting.
+	"MPIR_CVAR_CH4_NETMOD=ofi",
 	"UCX_TLS=tcp,self",
 	"UCX_NET_DEVICES=eth0",
 	// A rank may be frozen for any length of time.
