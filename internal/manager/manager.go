@@ -41,6 +41,9 @@ const (
 	// followerReadyDelay is how long a manager that has a quorum waits to become the leader before it
 	// reports that it is ready as a follower.
 	followerReadyDelay = 200 * time.Millisecond
+	// flowControlWindowBytes is fixed because gRPC otherwise answers each heartbeat with a ping to
+	// estimate the bandwidth. See journal/manager-scale.md.
+	flowControlWindowBytes = 1 << 20
 )
 
 var errNotLeader = status.Error(codes.Unavailable, "this manager is not the leader")
@@ -92,7 +95,7 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Membership_CreateJoinToken_FullMethodName:      admins,
 		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,
 		gangpb.Membership_RenewCertificate_FullMethodName:     {pki.RoleAdmin, pki.RoleAgent, pki.RoleManager},
-	})
+	}, grpc.StaticStreamWindowSize(flowControlWindowBytes), grpc.StaticConnWindowSize(flowControlWindowBytes))
 	gangpb.RegisterClusterServer(server, &clusterService{manager: m})
 	gangpb.RegisterControlServer(server, &controlService{manager: m})
 	gangpb.RegisterMembershipServer(server, &membershipService{manager: m})

@@ -14,6 +14,7 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"github.com/gang-cluster/gang/internal/pki"
@@ -136,7 +137,7 @@ func (e *embedded) start(ctx context.Context, clusterState string, members map[s
 		return context.Cause(ctx)
 	}
 	// The leader refuses the promotion until the learner has caught up.
-	return e.pollUntil(ctx, func() bool {
+	return pollUntil(ctx, etcd.Server, func() bool {
 		if !etcd.Server.IsLearner() {
 			return true
 		}
@@ -148,10 +149,10 @@ func (e *embedded) start(ctx context.Context, clusterState string, members map[s
 }
 
 // pollUntil waits for a state of the member of which etcd gives no notification.
-func (e *embedded) pollUntil(ctx context.Context, condition func() bool) error {
+func pollUntil(ctx context.Context, server *etcdserver.EtcdServer, condition func() bool) error {
 	for {
 		select {
-		case <-e.etcd.Server.StoppingNotify():
+		case <-server.StoppingNotify():
 			return ErrStopped
 		default:
 		}
@@ -169,11 +170,11 @@ func (e *embedded) getClient() *clientv3.Client { return e.client }
 func (e *embedded) awaitLeadership(ctx context.Context, resign func()) error {
 	server := e.etcd.Server
 	isLeader := func() bool { return server.Leader() == server.MemberID() }
-	if err := e.pollUntil(ctx, isLeader); err != nil {
+	if err := pollUntil(ctx, server, isLeader); err != nil {
 		return err
 	}
 	go func() {
-		_ = e.pollUntil(ctx, func() bool { return !isLeader() })
+		_ = pollUntil(ctx, server, func() bool { return !isLeader() })
 		resign()
 	}()
 	return nil

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/manager/leader"
 )
@@ -20,7 +22,7 @@ type randomRun struct {
 	// views are jobs as coordinators saw them at some time.
 	views []*gangpb.Job
 	// requests can be delivered at any later time, any number of times.
-	requests []func() error
+	requests []func()
 }
 
 func pick[T any](random *rand.Rand, values []T) (value T) {
@@ -33,10 +35,20 @@ func pick[T any](random *rand.Rand, values []T) (value T) {
 
 func (r *randomRun) pickHost() string { return r.names[r.random.IntN(len(r.names))] }
 
-func (r *randomRun) send(request func() error) {
-	r.requests = append(r.requests, request)
-	if r.random.IntN(4) > 0 {
+// send delivers a request of view's incarnation, now or later. Once that incarnation has ended, the
+// request must not change the job.
+func (r *randomRun) send(view *gangpb.Job, request func() error) {
+	deliver := func() {
+		before := r.getJob(view.GetId())
 		_ = request()
+		isStale := before.GetIncarnation() != view.GetIncarnation() || len(before.GetRanks()) == 0
+		if after := r.getJob(view.GetId()); isStale && !proto.Equal(before, after) {
+			r.t.Fatalf("a request of incarnation %d changed %v to %v", view.GetIncarnation(), before, after)
+		}
+	}
+	r.requests = append(r.requests, deliver)
+	if r.random.IntN(4) > 0 {
+		deliver()
 	}
 }
 
@@ -94,24 +106,24 @@ func (r *randomRun) actAsCoordinator() {
 	switch r.random.IntN(12) {
 	case 0:
 		request := &gangpb.RequestRestartRequest{Job: fence, SuspectHosts: []string{r.pickHost()}}
-		r.send(func() error { return r.core.RequestRestart(caller, request) })
+		r.send(job, func() error { return r.core.RequestRestart(caller, request) })
 	case 1:
 		image := pick(r.random, r.getJob(job.GetId()).GetCheckpoint().ListImages())
 		_ = r.core.ReportDamagedCopy(caller, &gangpb.ReportDamagedCopyRequest{JobId: job.GetId(), Reference: image.GetReference(), Host: r.pickHost()})
 	case 2, 3, 4:
 		migration := &gangpb.Migration{Operation: r.generateNumber(), Ranks: []uint32{r.random.Uint32N(2)}}
-		r.send(func() error {
+		r.send(job, func() error {
 			_, err := r.core.ReserveMigration(caller, &gangpb.ReserveMigrationRequest{Job: fence, Migration: migration})
 			return err
 		})
 		finish := &gangpb.FinishMigrationRequest{Job: fence, Operation: migration.GetOperation(), Commit: r.random.IntN(3) > 0, Pids: []int32{1}}
-		r.send(func() error { return r.core.FinishMigration(caller, finish) })
+		r.send(job, func() error { return r.core.FinishMigration(caller, finish) })
 	case 5, 6, 7:
-		r.send(func() error { return r.reportStarted(job) })
+		r.send(job, func() error { return r.reportStarted(job) })
 	default:
 		if request, err := r.buildCommit(job); err == nil {
 			request.Continuation, request.Result = gangpb.Continuation(max(r.random.IntN(12)-8, 0)), succeeded
-			r.send(func() error { return r.core.CommitCheckpoint(caller, request) })
+			r.send(job, func() error { return r.core.CommitCheckpoint(caller, request) })
 		}
 	}
 }
@@ -124,7 +136,7 @@ func (r *randomRun) step() {
 		r.actAsUser()
 	case 3:
 		if request := pick(r.random, r.requests); request != nil {
-			_ = request()
+			request()
 		}
 	case 4:
 		r.completeCopies()
