@@ -27,7 +27,8 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	if err != nil {
 		return err
 	}
-	imported, nodes, err := buildInputTree(input.entries)
+	now := time.Now().UnixNano()
+	imported, nodes, err := buildInputTree(input.entries, now)
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	if err := stream.readEnd(); err != nil {
 		return err
 	}
-	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries}
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now}
 	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
 		return err
 	}
@@ -54,8 +55,7 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 }
 
 // buildInputTree returns the tree of checked entries, and its inodes by path.
-func buildInputTree(entries []*jobfspb.Entry) (*tree, map[string]*inode, error) {
-	now := time.Now().UnixNano()
+func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*inode, error) {
 	t := newTree(entries[0].Mode&^unix.S_IFMT, now)
 	nodes := map[string]*inode{".": t.inodes[rootInode]}
 	var totalBytes uint64

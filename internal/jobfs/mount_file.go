@@ -101,7 +101,9 @@ func (m *Mount) openInode(request fusedev.Request, message []byte) {
 	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Open{Open: open}
-	replyHandle := func(*jobfspb.Response) { fusedev.Reply(request, new(m.addHandle(request, request.NodeId, input.Flags))) }
+	replyHandle := func(*jobfspb.Response) {
+		fusedev.Reply(request, new(m.addHandle(request, request.NodeId, input.Flags)))
+	}
 	if m.connection.openLeased(remote, m.isSuperuser()) {
 		replyHandle(nil)
 	} else {

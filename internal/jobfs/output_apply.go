@@ -44,7 +44,10 @@ type Summary struct {
 // the job removed is removed only if it is still the job's input or earlier output, and a directory
 // only if it is then empty.
 func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
-	a := &applier{stream: newStreamReader(ctx, r), localPaths: map[string]string{".": "."}, finalModes: map[string]fs.FileMode{}}
+	a := &applier{
+		stream:     newStreamReader(ctx, r),
+		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, finalModes: map[string]fs.FileMode{},
+	}
 	if err := a.applyStream(outputDirectory); err != nil {
 		return a.summary, fmt.Errorf("write output directory %s: %w", outputDirectory, err)
 	}
@@ -60,6 +63,8 @@ type applier struct {
 	summary Summary
 	// localPaths maps the job path of each entry written so far to its local path.
 	localPaths map[string]string
+	// isWritten has the values of localPaths as keys.
+	isWritten map[string]bool
 	// finalModes holds the permissions that local directories get at the end. Until then they are writable.
 	finalModes map[string]fs.FileMode
 }
@@ -85,7 +90,7 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	if err := a.applyRemovals(obstacles); err != nil {
 		return err
 	}
-	a.markDirectory(".")
+	a.markPath(".", originExisting)
 	for _, entry := range a.changes.entries[1:] {
 		if err := a.writeEntry(entry); err != nil {
 			return fmt.Errorf("write %q: %w", entry.Path, err)
@@ -135,7 +140,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if err != nil {
 		return err
 	}
-	a.localPaths[string(entry.Path)] = localPath
+	a.localPaths[string(entry.Path)], a.isWritten[localPath] = localPath, true
 	if isDirectory(entry.Mode) {
 		return a.writeDirectory(entry, localPath, existing)
 	}
@@ -156,20 +161,31 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if existing != nil && existing.Mode().Type() == fs.ModeSymlink && isRegular(entry.Mode) {
 		a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
 	}
+	if err := a.root.Rename(temporaryPath, localPath); err != nil {
+		return err
+	}
+	if len(entry.HardLinkTarget) > 0 {
+		a.markPath(localPath, originCreated)
+	}
 	a.summary.WrittenFileCount++
-	return a.root.Rename(temporaryPath, localPath)
+	return nil
 }
 
 func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) error {
+	origin := originCreated
+	var err error
 	if existing == nil {
-		if err := a.root.Mkdir(localPath, ownerPermissions); err != nil {
-			return err
-		}
-		a.finalModes[localPath] = getPermissions(entry.Mode)
-	} else if err := a.makeWritable(localPath, existing); err != nil {
+		err = a.root.Mkdir(localPath, ownerPermissions)
+	} else if err = a.makeWritable(localPath, existing); a.readOrigin(localPath, existing) != originCreated {
+		origin = originExisting
+	}
+	if err != nil {
 		return err
 	}
-	a.markDirectory(localPath)
+	if origin == originCreated {
+		a.finalModes[localPath] = getPermissions(entry.Mode)
+	}
+	a.markPath(localPath, origin)
 	return nil
 }
 
@@ -201,7 +217,7 @@ func (a *applier) writeFile(entry *jobfspb.Entry, temporaryPath, localPath strin
 	if err := a.root.Chtimes(temporaryPath, time.Time{}, time.Unix(0, entry.ModificationTime)); err != nil {
 		return err
 	}
-	a.markOutput(file, localPath)
+	a.writeOrigin(file, localPath, originCreated)
 	a.summary.WrittenBytes += entry.Size
 	return file.Chmod(getPermissions(entry.Mode))
 }
@@ -219,6 +235,9 @@ func (a *applier) applyUpdates() error {
 		}
 		if err := a.root.Chtimes(localPath, time.Time{}, time.Unix(0, update.ModificationTime)); err != nil {
 			return err
+		}
+		if update.ModificationTime != info.ModTime().UnixNano() {
+			a.markPath(localPath, originExisting)
 		}
 		if err := a.root.Chmod(localPath, getPermissions(update.Mode)); err != nil {
 			return err

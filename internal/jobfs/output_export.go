@@ -58,8 +58,9 @@ func readImageFile(ctx context.Context, image sparse.Reader, node *inode, buffer
 
 // changeFinder compares a tree with the input that it began as.
 type changeFinder struct {
-	changes listing
-	files   map[*jobfspb.Entry]*inode
+	importTime int64
+	changes    listing
+	files      map[*jobfspb.Entry]*inode
 	// firstPaths holds the first listed path of each regular file.
 	firstPaths map[*inode]string
 	// removedInputs starts as all inputs, and loses each path that still exists with the same type.
@@ -68,8 +69,9 @@ type changeFinder struct {
 
 func findChanges(current *tree, manifest *jobfspb.InputManifest) *changeFinder {
 	f := &changeFinder{
-		changes: listing{inputID: manifest.Id},
-		files:   map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
+		importTime: manifest.ImportTime,
+		changes:    listing{inputID: manifest.Id},
+		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 	}
 	for _, input := range manifest.Entries {
 		f.removedInputs[string(input.Path)] = input
@@ -98,11 +100,11 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		f.changes.warnings = append(f.changes.warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, maxPathLength))
 	case node.children != nil:
 		f.visitDirectory(entry, node, isInput)
-		if isInput && node.mode != input.Mode {
+		if input != nil && isDirectory(input.Mode) && (!isInput || node.version > 0) {
 			f.addUpdate(input, node)
 		}
 	case isInput && node.version == 0:
-		if isRegular(node.mode) && (node.mode != input.Mode || node.modificationTime != input.ModificationTime) {
+		if isRegular(node.mode) && node.changeTime != f.importTime {
 			f.addUpdate(input, node)
 		}
 	case isSymlink(node.mode):

@@ -7,16 +7,34 @@ import (
 	"os"
 	"path"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
-// originAttribute is the extended attribute that marks what ApplyChanges wrote. A later transfer of
-// the same job uses it to remove files that the job has since deleted or renamed. It covers the path,
-// size and modification time, so it does not match a file that the user edited, moved or copied.
+// originAttributePrefix begins the extended attributes that mark what ApplyChanges wrote. A later transfer of
+// the same job uses them to remove files that the job has since deleted or renamed. A mark covers the
+// path, size and modification time, so it does not match a file that the user edited, moved or copied.
 // On a file system without extended attributes such files stay.
-const originAttribute = "user.gang.origin"
+const originAttributePrefix = "user.gang.origin."
+
+// getOriginAttribute returns a different name for each hard link of a file.
+func getOriginAttribute(localPath string) string {
+	return fmt.Sprintf("%s%016x", originAttributePrefix, xxh3.HashString(localPath))
+}
+
+// origin is the first byte of a mark.
+type origin byte
+
+const (
+	originUnknown origin = 0
+	// originCreated marks what a transfer of this job created, and that has not changed since.
+	originCreated origin = 'c'
+	// originExisting marks a directory of the user that a transfer of this job wrote into, or an
+	// input file whose modification time it changed.
+	originExisting origin = 'e'
+)
 
 // removal is a local path that the job no longer has.
 type removal struct {
@@ -25,41 +43,42 @@ type removal struct {
 	input *jobfspb.Entry
 }
 
-func (a *applier) formatOrigin(localPath string, info fs.FileInfo) string {
+func (a *applier) formatOrigin(info fs.FileInfo) string {
 	if info.IsDir() {
-		return fmt.Sprintf("%s %q", a.changes.inputID, localPath)
+		return a.changes.inputID
 	}
-	return fmt.Sprintf("%s %q %d %d", a.changes.inputID, localPath, info.Size(), info.ModTime().UnixNano())
+	return fmt.Sprintf("%s %d %d", a.changes.inputID, info.Size(), info.ModTime().UnixNano())
 }
 
-func (a *applier) markOutput(file *os.File, localPath string) {
+func (a *applier) writeOrigin(file *os.File, localPath string, kind origin) {
 	if info, err := file.Stat(); err == nil {
-		_ = unix.Fsetxattr(int(file.Fd()), originAttribute, []byte(a.formatOrigin(localPath, info)), 0)
+		_ = unix.Fsetxattr(int(file.Fd()), getOriginAttribute(localPath), append([]byte{byte(kind)}, a.formatOrigin(info)...), 0)
 	}
 }
 
-func (a *applier) markDirectory(localPath string) {
+func (a *applier) markPath(localPath string, kind origin) {
 	if file, err := a.root.Open(localPath); err == nil {
-		a.markOutput(file, localPath)
+		a.writeOrigin(file, localPath, kind)
 		_ = file.Close()
 	}
 }
 
-// isEarlierOutput reports whether localPath is a directory that an earlier transfer of this job wrote
-// into, or a file that it wrote and that has not changed since.
-func (a *applier) isEarlierOutput(localPath string, info fs.FileInfo) bool {
+func (a *applier) readOrigin(localPath string, info fs.FileInfo) origin {
 	if !info.IsDir() && !info.Mode().IsRegular() {
-		return false
+		return originUnknown
 	}
 	file, err := a.root.Open(localPath)
 	if err != nil {
-		return false
+		return originUnknown
 	}
 	defer file.Close()
-	expected := a.formatOrigin(localPath, info)
-	actual := make([]byte, len(expected))
-	length, err := unix.Fgetxattr(int(file.Fd()), originAttribute, actual)
-	return err == nil && string(actual[:length]) == expected
+	expected := a.formatOrigin(info)
+	actual := make([]byte, 1+len(expected))
+	length, err := unix.Fgetxattr(int(file.Fd()), getOriginAttribute(localPath), actual)
+	if err != nil || length != len(actual) || string(actual[1:]) != expected {
+		return originUnknown
+	}
+	return origin(actual[0])
 }
 
 // isUnchangedInput reports whether info describes the input as it was packed.
@@ -71,7 +90,8 @@ func (a *applier) isUnchangedInput(input *jobfspb.Entry, info fs.FileInfo) bool 
 	case isDirectory(input.Mode):
 		return info.IsDir()
 	}
-	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size && info.ModTime().UnixNano() == input.ModificationTime
+	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size &&
+		(info.ModTime().UnixNano() == input.ModificationTime || a.readOrigin(string(input.Path), info) == originExisting)
 }
 
 // statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.
@@ -115,16 +135,16 @@ func (a *applier) planRemovals() (obstacles, others []removal) {
 // the same type.
 func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes map[string]uint32) []removal {
 	info, err := a.root.Lstat(localPath)
-	if err != nil || !a.isEarlierOutput(localPath, info) {
+	if err != nil {
 		return removals
 	}
-	mode, isListed := modes[localPath]
-	if info.IsDir() {
+	kind := a.readOrigin(localPath, info)
+	if info.IsDir() && kind != originUnknown {
 		for _, name := range a.listNames(localPath) {
 			removals = a.findObsoleteOutput(removals, path.Join(localPath, name), modes)
 		}
 	}
-	if isListed && info.IsDir() == isDirectory(mode) {
+	if mode, isListed := modes[localPath]; kind != originCreated || isListed && info.IsDir() == isDirectory(mode) {
 		return removals
 	}
 	return append(removals, removal{localPath: localPath})
@@ -154,12 +174,17 @@ func (a *applier) applyRemoval(candidate removal) error {
 	localPath := candidate.localPath
 	info := a.statWithoutLinks(localPath)
 	switch {
-	case info == nil || localPath == ".":
+	case localPath == "." || a.isWritten[localPath]:
 		return nil
-	case candidate.input == nil && !a.isEarlierOutput(localPath, info):
+	case info == nil:
+		if _, err := os.Lstat(path.Join(a.root.Name(), localPath)); err == nil {
+			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it is below a symbolic link", localPath))
+		}
+		return nil
+	case candidate.input == nil && a.readOrigin(localPath, info) != originCreated:
 		return nil
 	case candidate.input != nil && !a.isUnchangedInput(candidate.input, info):
-		if !a.isEarlierOutput(localPath, info) && !info.IsDir() {
+		if a.readOrigin(localPath, info) != originCreated && !info.IsDir() {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it differs from the job's input", localPath))
 		}
 		return nil

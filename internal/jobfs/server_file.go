@@ -169,6 +169,9 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	}
 	if change.Mode != nil {
 		node.mode = node.mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
+		if node.children != nil {
+			node.version++
+		}
 	}
 	if change.AccessTime != nil {
 		node.accessTime = *change.AccessTime

@@ -26,7 +26,7 @@ type inode struct {
 	number uint64
 	mode   uint32
 	size   uint64
-	// version counts the changes of a regular file's contents.
+	// version counts the changes of a regular file's contents or of a directory's permissions.
 	version                                  uint64
 	accessTime, modificationTime, changeTime int64
 	symlinkTarget                            []byte

@@ -81,7 +81,8 @@ type Attributes struct {
 	AccessTime       int64  `protobuf:"fixed64,5,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
 	ModificationTime int64  `protobuf:"fixed64,6,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
 	ChangeTime       int64  `protobuf:"fixed64,7,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
-	// Increases by one with every change of a regular file's contents. 0 for an unmodified input.
+	// Increases by one with every change of a regular file's contents or a directory's
+	// permissions. 0 for an unmodified input.
 	Version       uint64 `protobuf:"fixed64,8,opt,name=version,proto3" json:"version,omitempty"`
 	SymlinkTarget []byte `protobuf:"bytes,9,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -633,7 +634,9 @@ type InputManifest struct {
 	// Random. Identifies the files that earlier transfers of this job's output wrote.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A directory precedes its contents.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The change time that the import gave to every inode.
+	ImportTime    int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +683,13 @@ func (x *InputManifest) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *InputManifest) GetImportTime() int64 {
+	if x != nil {
+		return x.ImportTime
+	}
+	return 0
 }
 
 var File_internal_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
@@ -743,10 +753,12 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11modification_time\x18\x04 \x01(\x03R\x10modificationTime\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12(\n" +
 	"\x10hard_link_target\x18\x06 \x01(\fR\x0ehardLinkTarget\x122\n" +
-	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\"L\n" +
+	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\"m\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
-	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentriesB5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
+	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
+	"\vimport_time\x18\x03 \x01(\x03R\n" +
+	"importTimeB5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_jobfs_jobfspb_image_proto_rawDescOnce sync.Once
