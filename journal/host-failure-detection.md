@@ -1,0 +1,26 @@
+# Declaring a host down
+
+Declaring a host down rolls its jobs back. A crash should cost no waiting and a pause about 3 s, while a 0.8 s pause, a failover or a
+stalled leader must cost nothing. The verdict affects only liveness, since incarnations fence the rest.
+
+| Evidence | Decision | Reason |
+|---|---|---|
+| The session breaks | Ping at once | Agents also leave a leader that is slow |
+| The ping fails | None by itself | It may have used a connection that was already dead |
+| A new TCP connection is refused, or the ping names another instance | Down | The agent's VMs die with it |
+| No report for 1.5 s | No new work; restarts of jobs that ran there wait for the verdict | A 0.8 s pause makes at most 1.3 s of silence. Waiting merges the failures of a rack into one restart |
+| Neither report nor reply for 3 s | Down | |
+| Replies, but no report for 10 s | Down | It receives no directives |
+
+Three rules keep the leader from blaming hosts for its own trouble:
+
+- Timeouts count the leader's uptime, to which one tick adds at most 250 ms. A leader that is stopped for 5 s declares no host down.
+- While more than half of the hosts are silent, and for 2 s afterwards, only the 10 s limit applies. Without the 2 s, the hosts that
+  return last would be blamed the moment that half are back. A new leader gives all hosts 4 s.
+- Until some agent process from before the term has connected, the cluster may be returning from a power loss. Then missing hosts get
+  10 s even if they refuse connections, and jobs and repairs wait for them. After that a job restarts elsewhere, or waits without limit
+  for a holder of its images.
+
+Measured with `go test -bench SingleManager -benchtime 1x ./internal/manager`, four runs: a crash is visible to clients after 5.9 to
+10.9 ms, and a pause that begins just after a report after 2.99 to 3.01 s. In the failovers of `manager-scale.md`, with 1,200 agents
+that took up to 7.4 s to reconnect, no host was declared down. Other timeouts were not measured.
