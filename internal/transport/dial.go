@@ -42,11 +42,11 @@ func newDialer(config *tls.Config, protocol string) dialFunc {
 }
 
 // newClientConn returns a gRPC connection over dial, which provides the TLS.
-func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) (*grpc.ClientConn, error) {
+func newClientConn(address string, dial dialFunc, connectTimeout time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("parse address %q: %w", address, err)
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithIdleTimeout(idleTimeout),
@@ -56,5 +56,5 @@ func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) 
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-	)
+	)...)
 }
