@@ -30,6 +30,17 @@ was not measured.
 With three managers, `gang down` took 3.07 s, against 0.08 to 0.10 s with one: the followers exited on SIGTERM, and the leader did
 not until SIGKILL came after 3 s. A manager has nothing to clean up, so it now gets 0.5 s.
 
+## Times
+
+Four new hosts, on 4 CPUs of a shared 32-core machine with a load average near 30:
+
+| Managers | `gang up`, in seconds | `gang down`, in seconds |
+|---|---|---|
+| 1 | 0.31, 0.42, 0.42, 0.41, 0.35 | 0.08, 0.09, 0.08, 0.08, 0.07 |
+| 3 | 1.39, 0.88, 0.95 | 0.58, 0.58, 0.59 |
+
+Eight clusters started at once all came up.
+
 ## Without root
 
 Agents need `CAP_NET_ADMIN` for `TCP_REPAIR`, so all nodes share one user and network namespace. Clients could enter it too, but a

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"path/filepath"
@@ -143,6 +144,16 @@ func TestSubmitJobRemovesARefusedJob(t *testing.T) {
 	f.addHost("first", &fakeAgent{uploadInput: func(uploadStream) error { return status.Error(codes.ResourceExhausted, "disk is full") }})
 	_, err := f.client.SubmitJob(newTestContext(t), &gangpb.JobSpec{WorkingDirectory: f.directory}, SubmitOptions{})
 	if status.Code(err) != codes.ResourceExhausted || !f.isRemoved {
+		t.Errorf("error %v, job removed: %t", err, f.isRemoved)
+	}
+}
+
+func TestSubmitJobRemovesAJobCreatedDuringCancellation(t *testing.T) {
+	f := startFakeCluster(t)
+	ctx, cancel := context.WithCancel(newTestContext(t))
+	f.updateJob(func(*gangpb.Job) { f.onCreate = cancel })
+	_, err := f.client.SubmitJob(ctx, &gangpb.JobSpec{WorkingDirectory: f.directory}, SubmitOptions{})
+	if !errors.Is(err, context.Canceled) || !f.isRemoved {
 		t.Errorf("error %v, job removed: %t", err, f.isRemoved)
 	}
 }

@@ -32,10 +32,11 @@ type fakeCluster struct {
 	mu        sync.Mutex
 	job       *gangpb.Job
 	isRemoved bool
+	onCreate  func()
 }
 
 func startFakeCluster(t *testing.T) *fakeCluster {
-	f := &fakeCluster{t: t, authority: pkitest.NewAuthority(t), directory: t.TempDir()}
+	f := &fakeCluster{t: t, authority: pkitest.NewAuthority(t), directory: t.TempDir(), onCreate: func() {}}
 	f.job = &gangpb.Job{Id: "7", Spec: &gangpb.JobSpec{}, Addresses: map[string]*gangpb.HostAddress{}}
 	address := f.startServer(pki.RoleManager, &gangpb.Cluster_ServiceDesc, f)
 	settings := config.NewClient([]string{address}, pkitest.IssueCredentials(t, f.authority, pki.RoleUser, "ada"))
@@ -113,6 +114,7 @@ func (f *fakeCluster) WatchJob(_ *gangpb.JobRequest, stream grpc.ServerStreaming
 }
 
 func (f *fakeCluster) CreateJob(context.Context, *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
+	f.updateJob(func(*gangpb.Job) { f.onCreate() })
 	return &gangpb.CreateJobResponse{Job: f.updateJob(func(*gangpb.Job) {}), UploadHosts: []string{"first", "second"}}, nil
 }
 

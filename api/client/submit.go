@@ -51,7 +51,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		}
 	}
 	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: rand.Text(), DryRun: options.DryRun}
-	response, err := c.CreateJob(ctx, request)
+	response, err := c.createJobWithGracePeriod(ctx, request)
 	if err != nil || options.DryRun {
 		return response.GetJob(), err
 	}
@@ -74,6 +74,18 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		job = current
 	}
 	return job, nil
+}
+
+// createJobWithGracePeriod outlasts ctx by abandonTimeout. The job may exist although the call was
+// canceled, and only the response has the ID with which to remove it.
+func (c *Client) createJobWithGracePeriod(ctx context.Context, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	callCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(abandonTimeout, cancel) })()
+	return c.CreateJob(callCtx, request)
 }
 
 // listPrivatePaths returns the paths on this machine that hold keys or checkpoints.
