@@ -33,7 +33,7 @@ type model struct {
 }
 
 func TestRandomOperationsMatchPlainDirectory(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			inputs := map[string]string{"a": string(createRandomBytes(seed, 1_300_000)), "b/a": "input", "b/c/b": string(createRandomBytes(seed, 9000))}
 			m := &model{

@@ -1,0 +1,73 @@
+package jobfs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
+)
+
+func createSeedDirectory(f *testing.F) string {
+	return createFiles(f.TempDir(), map[string]string{"a/b": "text", "a/c": "-> b", "d": ""})
+}
+
+func addSeedStream(f *testing.F) {
+	var stream bytes.Buffer
+	check(PackInput(context.Background(), createSeedDirectory(f), &stream, PackOptions{}))
+	f.Add(stream.Bytes())
+}
+
+func FuzzImportInput(f *testing.F) {
+	addSeedStream(f)
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		writer := sparsetest.NewWriter(nil)
+		if ImportInput(context.Background(), bytes.NewReader(stream), writer) != nil {
+			return
+		}
+		if err := ExportChanges(context.Background(), writer.Finish(), io.Discard); err != nil {
+			t.Fatalf("an accepted input cannot be loaded: %v", err)
+		}
+	})
+}
+
+func FuzzApplyChanges(f *testing.F) {
+	addSeedStream(f)
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		parent := createFiles(t.TempDir(), map[string]string{"outside/b": "kept", "output/a": "-> ../outside"})
+		_, _ = ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(parent, "output"))
+		expectEqual(t, "entries beside the output directory", len(must(os.ReadDir(parent))), 2)
+		expectTree(t, filepath.Join(parent, "outside"), map[string]string{"b": `644 "kept"`})
+	})
+}
+
+func FuzzDecodeTree(f *testing.F) {
+	_, saved, err := readTree(context.Background(), packAndImport(createSeedDirectory(f), PackOptions{}))
+	check(err)
+	f.Add(must(proto.Marshal(saved)))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		saved := &jobfspb.Tree{}
+		if proto.Unmarshal(encoded, saved) != nil {
+			return
+		}
+		if decoded, err := decodeTree(saved); err == nil {
+			findChanges(decoded, &jobfspb.InputManifest{})
+			expectEqual(t, "inode count after encoding", len(must(decodeTree(decoded.encode())).inodes), len(saved.Inodes))
+		}
+	})
+}
+
+func FuzzParseGuestPID(f *testing.F) {
+	f.Add("model", uint32(2))
+	f.Fuzz(func(t *testing.T, suffix string, pid uint32) {
+		parseGuestPID(suffix)
+		expectEqual(t, "PID", parseGuestPID(fmt.Sprintf("Name:\tmodel\nNStgid:\t900\t%d\n%s", pid, suffix)), pid)
+	})
+}
