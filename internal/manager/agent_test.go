@@ -26,6 +26,8 @@ type scriptedAgent struct {
 	// isPaused stops its reports and its replies to pings.
 	isPaused  atomic.Bool
 	operation atomic.Uint64
+	// cutMu makes cuts take turns, as in a coordinator. Two leaders may each have sent a request.
+	cutMu sync.Mutex
 }
 
 func (c *testCluster) startAgent(name, storeID string) *scriptedAgent {
@@ -124,6 +126,8 @@ func (a *scriptedAgent) CopyImage(context.Context, *gangpb.CopyImageRequest) (*g
 
 // Checkpoint with incarnation 0 commits the input.
 func (a *scriptedAgent) Checkpoint(ctx context.Context, request *gangpb.CheckpointRequest) (*emptypb.Empty, error) {
+	a.cutMu.Lock()
+	defer a.cutMu.Unlock()
 	job, err := a.cluster.admin.GetJob(ctx, &gangpb.JobRequest{Job: request.GetJob().GetJobId()})
 	if err != nil {
 		return nil, err

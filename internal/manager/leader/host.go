@@ -80,11 +80,24 @@ func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*
 	c.requestReconcile()
 }
 
-// failHost declares the host down. Its jobs are stored first, so that no stored state has a job on
-// a host that is down.
 func (c *Core) failHost(h *host, cause string) {
-	c.cancelCall(&h.liveness.ping)
 	reason := fmt.Sprintf("host %s failed: %s", h.name, cause)
+	c.markHostDown(h, reason, &gangpb.Event{Type: gangpb.EventHostFailed, Host: h.name, Message: reason})
+}
+
+// noteNewInstance records that the host's agent process was replaced, and its VMs are gone. That is
+// no failure of the host if the whole cluster was stopped.
+func (c *Core) noteNewInstance(h *host) {
+	if !h.liveness.isConfirmed && c.isColdStart() {
+		c.markHostDown(h, fmt.Sprintf("the agent of host %s restarted while no manager was leading", h.name))
+	} else {
+		c.failHost(h, "its agent restarted")
+	}
+}
+
+// markHostDown stores the host's jobs first, so that no stored state has a job on a host that is down.
+func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
+	c.cancelCall(&h.liveness.ping)
 	for _, j := range h.listJobs() {
 		if j.runsOn(h.name) {
 			c.interruptJob(j, reason, nil)
@@ -93,8 +106,7 @@ func (c *Core) failHost(h *host, cause string) {
 			c.saveJob(j)
 		}
 	}
-	c.updateHost(h, func(record *statepb.HostRecord) { record.Down = true },
-		&gangpb.Event{Type: gangpb.EventHostFailed, Host: h.name, Message: reason})
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Down = true }, events...)
 }
 
 // RemoveHost implements gangpb.ClusterServer.RemoveHost.

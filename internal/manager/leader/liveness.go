@@ -127,7 +127,7 @@ func (c *Core) completePing(h *host, result CallResult) {
 		c.failHost(h, "its agent refuses connections")
 	case result.Err != nil:
 	case result.InstanceID != h.record.GetDescription().GetInstanceId():
-		c.failHost(h, "its agent restarted")
+		c.noteNewInstance(h)
 	default:
 		h.liveness.heardAt = c.uptime
 	}

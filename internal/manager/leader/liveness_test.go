@@ -108,4 +108,5 @@ func TestColdStartWaitsForSlowHosts(t *testing.T) {
 	if hosts := listHosts(h.expectJob(job, "recovering", 2, "")); !slices.Equal(hosts, listHosts(job)) || slices.ContainsFunc(h.calls, isCopy) {
 		t.Errorf("ranks moved from %v to %v, or images are copied: %v", listHosts(job), hosts, h.calls)
 	}
+	h.expectEventCount(gangpb.EventHostFailed, 0)
 }

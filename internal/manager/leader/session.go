@@ -52,7 +52,7 @@ func (c *Core) adoptDescription(h *host, description *gangpb.HostDescription) {
 	if previous.GetInstanceId() == description.GetInstanceId() && previous.GetStoreId() == description.GetStoreId() {
 		c.detector.hasSurvivor = c.detector.hasSurvivor || !h.liveness.isConfirmed
 	} else if !h.isDown() {
-		c.failHost(h, "its agent restarted")
+		c.noteNewInstance(h)
 	}
 	if previous.GetStoreId() != description.GetStoreId() {
 		c.forgetCopiesOn(h.name)
