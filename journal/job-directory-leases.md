@@ -60,3 +60,9 @@ types, waits in the runtime's poller, and borrows a buffer only while requests a
 
 Creating a file takes two round trips, a negative lookup and the creation. Every `readdir` buffer and every lock
 operation takes one. Writes to a file that several hosts use at once take one each.
+
+## What failed
+
+The probe first went to the mount that had acquired the lock. After a migration that mount no longer exists, and
+under load `TestLocksSurviveRestartAndMigration` saw `EAGAIN` for a closed file. The probe now goes to the rank's
+current mount.

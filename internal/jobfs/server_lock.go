@@ -140,7 +140,7 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 	}
 	switch {
 	case !request.Wait:
-		return probeHolder(c, conflict.mount)
+		return probeHolder(c, conflict.rank)
 	case len(sharing.lockWaiters) >= maxLockWaiterCount:
 		return guestError(unix.ENOLCK)
 	}
@@ -151,14 +151,20 @@ func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
 // probeHolder refuses a non-blocking lock request only after the holder's host has forwarded its
 // queued closes. close returns before the kernel delivers the RELEASE request that ends an flock
 // lock, so the holder may already have told the requester that the file is free.
-func probeHolder(c *call, holder *attachment) error {
-	if c.hasProbed || holder == nil || holder == c.mount || holder.session.mounts[holder.id] != holder {
+// An inherited lock names no live mount, so the holder is found by its rank.
+func probeHolder(c *call, holderRank uint32) error {
+	if c.hasProbed || holderRank == c.mount.rank {
 		return guestError(unix.EAGAIN)
 	}
-	c.hasProbed = true
-	holder.probeWaiters = append(holder.probeWaiters, c)
-	holder.session.queue.Push(&jobfspb.Response{ProbeMount: holder.id}, nil)
-	return errDeferred
+	for holder := range c.node.sharing.opens {
+		if holder.rank == holderRank && !holder.isRestoring {
+			c.hasProbed = true
+			holder.probeWaiters = append(holder.probeWaiters, c)
+			holder.session.queue.Push(&jobfspb.Response{ProbeMount: holder.id}, nil)
+			return errDeferred
+		}
+	}
+	return guestError(unix.EAGAIN)
 }
 
 func (s *Server) finishProbe(mount *attachment) {
