@@ -27,6 +27,8 @@ var mpichSettings = []string{
 	"MPIR_CVAR_CH4_NETMOD=ofi",
 	"UCX_TLS=tcp,self",
 	"UCX_NET_DEVICES=eth0",
+	// With its default spinlock, one thread of UCX spins while the other waits for the agent.
+	"UCX_USE_MT_MUTEX=y",
 	// A rank may be frozen for any length of time.
 	"UCX_TCP_KEEPIDLE=inf",
 	"UCX_KEEPALIVE_INTERVAL=inf",

@@ -36,9 +36,14 @@ func getFileID(descriptor int) (uint64, error) {
 	return stat.Ino, err
 }
 
-// fetchDescriptor duplicates a descriptor of the process that has the given PID.
-func fetchDescriptor(pid, descriptor int) (int, error) {
-	process, err := unix.PidfdOpen(pid, 0)
+// fetchDescriptor duplicates a descriptor of the thread that has the given ID. Before Linux 6.9 it
+// returns EINVAL unless that is the main thread of its process.
+func fetchDescriptor(threadID, descriptor int) (int, error) {
+	const pidfdThread = unix.O_EXCL
+	process, err := unix.PidfdOpen(threadID, pidfdThread)
+	if errors.Is(err, unix.EINVAL) {
+		process, err = unix.PidfdOpen(threadID, 0)
+	}
 	if err != nil {
 		return -1, err
 	}

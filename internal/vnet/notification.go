@@ -103,7 +103,7 @@ func (n *notification) readProcField(file, name string) (string, error) {
 // fetchFirstArgument duplicates the descriptor that is the call's first argument.
 func (n *notification) fetchFirstArgument() (int, error) {
 	descriptor, err := fetchDescriptor(int(n.threadID), n.getIntArgument(0))
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) { // Not a thread group leader.
+	if errors.Is(err, unix.EINVAL) {
 		field, _ := n.readProcField("status", "Tgid")
 		pid, _ := strconv.Atoi(field)
 		descriptor, err = fetchDescriptor(pid, n.getIntArgument(0))

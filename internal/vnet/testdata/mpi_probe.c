@@ -1,10 +1,13 @@
 // Exercises an MPI library for the tests and benchmarks of the virtual network. The first argument
 // selects the mode, and rank 0 prints the results.
 #include <mpi.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 static int rank, rank_count;
 
@@ -63,6 +66,17 @@ static void print_one_way_time(int size, int round_count) {
   free(message);
 }
 
+static volatile sig_atomic_t is_signaled;
+
+static void handle_signal(int number) { is_signaled = number; }
+
+static void sleep_until_signal(void) {
+  signal(SIGUSR2, handle_signal);
+  MPI_Barrier(MPI_COMM_WORLD);
+  prctl(PR_SET_NAME, "sleeping");
+  while (!is_signaled) sleep(1);
+}
+
 int main(int argc, char **argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -72,9 +86,9 @@ int main(int argc, char **argv) {
   if (strcmp(mode, "appnum") == 0) print_application_index();
   if (strcmp(mode, "refusals") == 0) print_refusals();
   if (strcmp(mode, "pingpong") == 0) print_one_way_time(atoi(argv[2]), atoi(argv[3]));
+  if (strcmp(mode, "sleep") == 0) sleep_until_signal();
   if (strcmp(mode, "abort") == 0 && rank == 1) MPI_Abort(MPI_COMM_WORLD, 42);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (strcmp(mode, "start") == 0 && rank == 0) puts("started");
   fflush(stdout);
   return MPI_Finalize();
 }
