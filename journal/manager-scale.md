@@ -19,7 +19,7 @@ an idle connection means a ping and its answer for every heartbeat. Fixed flow-c
 
 ## Other figures
 
-From the three runs of the chosen row:
+From the three runs of the second row:
 
 | Measure | Result |
 |---|---|
