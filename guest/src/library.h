@@ -37,6 +37,7 @@ struct thread_state {
   bool is_inside_mpi;
   bool is_timed;
   bool has_called_mpi;
+  bool is_event_thread;  // It has blocked in epoll_wait outside MPI.
   bool may_block;  // The current call may wait for another rank.
   unsigned empty_poll_count;
   uint64_t idle_start_nanoseconds;

@@ -14,6 +14,7 @@ enum {
   // Between two blocks MPI gets this many polls, for work that no descriptor announces.
   POLLS_PER_BLOCK = 8,
   MAX_BLOCK_MILLISECONDS = 10,
+  EVENT_THREAD_SLEEP_NANOSECONDS = 2000000,
 };
 
 static stopwatch blocked_total;
@@ -64,6 +65,7 @@ static int end_poll(int timeout, int ready_count) {
 
 EXPORT int epoll_wait(int descriptor, struct epoll_event *events, int capacity, int timeout) {
   __typeof__(epoll_wait) *next = NEXT(epoll_wait);
+  if (timeout != 0 && !this_thread.is_inside_mpi) this_thread.is_event_thread = true;
   if (timeout != 0 || !this_thread.is_inside_mpi) return next(descriptor, events, capacity, timeout);
   timeout = begin_poll();
   return end_poll(timeout, next(descriptor, events, capacity, timeout));
@@ -76,9 +78,15 @@ EXPORT int poll(struct pollfd *descriptors, nfds_t count, int timeout) {
   return end_poll(timeout, next(descriptors, count, timeout));
 }
 
-// MPICH 5 yields after every empty poll. When the loop is about to block, a yield only gives up the
-// rank's place in the run queue, for a whole time slice of any other task.
 EXPORT int sched_yield(void) {
+  // While another thread holds its lock, UCX's event thread loops over epoll_wait and sched_yield.
+  // A yield does not leave the VM's scheduling group, so on shared CPUs that starves the agent.
+  if (this_thread.is_event_thread && !this_thread.has_called_mpi && timing_page->spin_nanoseconds == 0) {
+    nanosleep(&(struct timespec){.tv_nsec = EVENT_THREAD_SLEEP_NANOSECONDS}, NULL);
+    return 0;
+  }
+  // MPICH 5 yields after every empty poll. When the loop is about to block, a yield only gives up
+  // the rank's place in the run queue, for a whole time slice of any other task.
   bool will_block = this_thread.is_inside_mpi && this_thread.may_block && mpi_thread_count == 1 &&
                     this_thread.empty_poll_count > 0;
   return will_block ? 0 : NEXT(sched_yield)();
