@@ -176,6 +176,22 @@ func TestUnconnectedAndUDPSocketsSurvive(t *testing.T) {
 	})
 }
 
+func TestIPv6OnlyListenerSurvives(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	g := c.guests[0]
+	listener, err := g.call(unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_NONBLOCK)
+	if err != nil {
+		t.Skipf("the kernel has no IPv6: %v", err)
+	}
+	g.expectErrno(unix.EAFNOSUPPORT, unix.SYS_LISTEN, listener, 1)
+	g.mustCall(unix.SYS_SETSOCKOPT, listener, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, encodeInt(1), 4)
+	g.mustCall(unix.SYS_LISTEN, listener, 1)
+	c.restart(0)
+	if actual := c.guests[0].getOption(listener, unix.SOL_SOCKET, unix.SO_ACCEPTCONN, 4); !bytes.Equal(actual, encodeInt(1)) {
+		t.Errorf("SO_ACCEPTCONN is %v, expected 1", actual)
+	}
+}
+
 func TestConnectionToCapturedRankJoinsCut(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, c *cluster) {
 		client, server := c.guests[0], c.guests[1]

@@ -29,6 +29,7 @@ func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
 		return nil, fmt.Errorf("descriptor %d is a UDP socket with an unread datagram or error: %w", file.Descriptor, ErrTransient)
 	}
 	saved := &vnetpb.NativeSocket{FileId: file.ID, Family: int32(family), Type: int32(socketType), Options: readOptions(descriptor).encode()}
+	saved.IsListening = getIntOption(descriptor, unix.SO_ACCEPTCONN) != 0
 	if local := getLocalAddress(descriptor); local.Port() != 0 {
 		saved.LocalAddress = encodeAddress(local)
 	}
@@ -56,6 +57,9 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 	}
 	if err == nil && saved.LocalAddress != nil {
 		err = unix.Bind(descriptor, convertToSockaddr(decodeAddress(saved.LocalAddress)))
+	}
+	if err == nil && saved.IsListening {
+		err = unix.Listen(descriptor, unix.SOMAXCONN)
 	}
 	if err == nil && saved.PeerAddress != nil {
 		err = unix.Connect(descriptor, convertToSockaddr(decodeAddress(saved.PeerAddress)))

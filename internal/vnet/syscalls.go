@@ -184,8 +184,8 @@ func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
 		return e.connectNatively(call, family)
 	case !isInetStream:
 		return errRunNatively
-	case family == unix.AF_INET6 && (call.number == unix.SYS_CONNECT || call.number == unix.SYS_LISTEN || call.number == unix.SYS_BIND):
-		return unix.EADDRNOTAVAIL // The virtual network has no IPv6 addresses.
+	case family == unix.AF_INET6:
+		return executeOnIPv6Stream(call)
 	case call.number == unix.SYS_CONNECT:
 		return e.connectStream(call)
 	case call.number == unix.SYS_BIND:
@@ -195,4 +195,16 @@ func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
 	default:
 		return errRunNatively
 	}
+}
+
+// executeOnIPv6Stream allows an IPv6-only listener, which Open MPI insists on and which nothing can
+// reach. It refuses a dual-stack listener, which would miss the IPv4 connections that it expects.
+func executeOnIPv6Stream(call socketCall) error {
+	if call.number == unix.SYS_CONNECT {
+		return unix.ENETUNREACH
+	}
+	if isV6Only, _ := unix.GetsockoptInt(call.descriptor, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY); call.number == unix.SYS_LISTEN && isV6Only == 0 {
+		return unix.EAFNOSUPPORT
+	}
+	return errRunNatively
 }

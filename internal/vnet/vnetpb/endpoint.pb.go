@@ -475,7 +475,7 @@ func (x *Stream) GetResetPending() bool {
 	return false
 }
 
-// NativeSocket is a UDP socket, or a TCP socket that is neither connected nor listening. It lives
+// NativeSocket is a UDP socket, an idle TCP socket or an IPv6-only listener. It lives
 // in the guest's own network namespace.
 type NativeSocket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -487,6 +487,7 @@ type NativeSocket struct {
 	// Unset if the socket is not connected.
 	PeerAddress   *Address  `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Options       []*Option `protobuf:"bytes,6,rep,name=options,proto3" json:"options,omitempty"`
+	IsListening   bool      `protobuf:"varint,7,opt,name=is_listening,json=isListening,proto3" json:"is_listening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +562,13 @@ func (x *NativeSocket) GetOptions() []*Option {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *NativeSocket) GetIsListening() bool {
+	if x != nil {
+		return x.IsListening
+	}
+	return false
 }
 
 // StreamCounters is what one end of a stream observed at a cut.
@@ -697,14 +705,15 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"\ainbound\x18\t \x01(\fR\ainbound\x12\x1a\n" +
 	"\bfinished\x18\n" +
 	" \x01(\bR\bfinished\x12#\n" +
-	"\rreset_pending\x18\v \x01(\bR\fresetPending\"\xf9\x01\n" +
+	"\rreset_pending\x18\v \x01(\bR\fresetPending\"\x9c\x02\n" +
 	"\fNativeSocket\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x05R\x06family\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12:\n" +
 	"\rlocal_address\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\flocalAddress\x128\n" +
 	"\fpeer_address\x18\x05 \x01(\v2\x15.gang.vnet.v1.AddressR\vpeerAddress\x12.\n" +
-	"\aoptions\x18\x06 \x03(\v2\x14.gang.vnet.v1.OptionR\aoptions\"\x86\x02\n" +
+	"\aoptions\x18\x06 \x03(\v2\x14.gang.vnet.v1.OptionR\aoptions\x12!\n" +
+	"\fis_listening\x18\a \x01(\bR\visListening\"\x86\x02\n" +
 	"\x0eStreamCounters\x12)\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x1a\n" +
