@@ -1,0 +1,46 @@
+# Telling a reset stream from a program failure
+
+## Problem
+
+A rank that exits after its TCP connection was reset (a firewall, `ss -K`, a timeout) must restart the job. A rank that
+fails on its own must fail it. The two look alike: a crashed rank with unread bytes also resets its peers. The agent holds
+no descriptor of the socket, and a spinning guest reads the error and closes the socket before any agent thread wakes up.
+
+The deciding fact is local to each end: did the connection end before that end's guest closed it? After a guest's own close
+this is true at one end at most. After a fault it is true at both, or at one while the other is still established.
+
+## Options
+
+Only the last was built. The others were rejected from the kernel's behaviour, and are not measured.
+
+| Option | Why not |
+|---|---|
+| Keep a duplicate of each socket | One descriptor for each stream, and the guest's `close` no longer closes it |
+| Notify `close` through seccomp | Slows every `close`. A signal can make it return `EINTR` with the descriptor still open. Death by a signal is not seen |
+| One epoll instance and a waiting thread | The kernel drops the event when the guest closes the socket, so the race is lost when it matters |
+| `sock_diag` destroy events, or capturing RST segments | An abort and a close with unread bytes give the same `tcp_info` and the same segment |
+| eBPF, tracepoints | Need privileges in the initial user namespace |
+| io_uring poll on a per-socket epoll instance | Should work, but is often disabled, and requests belong to the submitting thread |
+| **AIO poll on a per-socket epoll instance** | Chosen |
+
+## Choice
+
+Each TCP socket is the only member of an epoll instance with an empty event mask, so only errors and state changes wake it.
+Epoll holds no reference to the socket. An `IOCB_CMD_POLL` request on the instance completes inside that wake-up, and holds
+the only reference to the instance. The result is a durable record that needs no descriptor and no thread. A guest's
+`shutdown` is notified, and cancels the request first. The periodic probe between hosts asks the peer about each record, so a
+reset also poisons an idle job.
+
+Checked in a private network namespace with both guests killed 20 ms after the fault: `ss -K` gave `ErrPoisoned`. An nftables
+`reject with tcp reset` gave a non-nil result too, because it also rejected the question to the peer.
+
+The data path gains one wait-queue callback that returns at a mask test. One-way times are in virtual-network.md; the
+difference from `mpirun` is below the noise there.
+
+## Limits
+
+- After one guest's `shutdown`, a reset of that stream is found only by the next cut.
+- The kernel discards a closed socket's unsent bytes after some minutes with a zero window. A cut pulls them to the receiver;
+  a hold of that length without a cut does not. The receiver then gets `ECONNRESET`, which counts as the peer's own close.
+- Each context of 512 requests counts against `fs.aio-max-nr` (65536). When none is left the agent logs a warning, and further
+  streams are checked only at cuts.
