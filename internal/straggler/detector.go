@@ -50,7 +50,7 @@ type rankHistory struct {
 	// quietTime is set.
 	quiet     usage
 	quietTime time.Time
-	// cause is that of the previous evaluation's finding, if any. The findings began at findingTime.
+	// cause is that of the previous evaluation's finding, if any. They began with the sample at findingTime.
 	cause       Cause
 	findingTime time.Time
 }
@@ -169,7 +169,7 @@ func (d *detector) evaluate(now time.Time) []finding {
 		if rank.cause != "" {
 			findings = append(findings, finding{
 				rank: rank.rank, host: rank.host, cause: rank.cause, lostShare: losses[whole].share, rates: rates,
-				isConfirmed: now.Sub(rank.findingTime).Seconds() >= 0.9*seconds/partCount,
+				isConfirmed: rank.sampleTime.Sub(rank.findingTime).Seconds() >= 0.9*seconds/partCount,
 			})
 		}
 	}
@@ -182,7 +182,7 @@ func (d *detector) evaluate(now time.Time) []finding {
 
 func (r rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, windowSeconds float64) {
 	if r.cause == "" {
-		r.findingTime = now
+		r.findingTime = r.sampleTime
 	}
 	r.cause = ""
 	if isPersistent(losses) {

@@ -1,0 +1,295 @@
+package straggler
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+const (
+	tick = 2 * time.Millisecond
+	// spinTime is how long a waiting rank polls before it blocks.
+	spinTime = 2 * time.Millisecond
+	// quietLatency is in nanoseconds.
+	quietLatency = 100
+)
+
+// disturbance is what neighbors do to one simulated rank.
+type disturbance struct {
+	cpu, memory, io float64 // each is the slowdown that it causes: 0.2 is 20%
+	steal           float64
+	// commodityCPUs is the activity of the host's commodity zone.
+	commodityCPUs float64
+	// isFromCommodity: a throttle ends the slowdown.
+	isFromCommodity bool
+}
+
+type simulatedRank struct {
+	host     string
+	step     int
+	workLeft float64 // seconds on a quiet CPU
+	waitTime time.Duration
+	sample   *stragglerpb.RankSample
+}
+
+// simulation is a model of a bulk-synchronous job and of the coordinator that applies remedies.
+type simulation struct {
+	// getWork returns the seconds of computation in one step of one rank.
+	getWork        func(rank, step int) float64
+	getDisturbance func(now time.Duration, rank int, host string) disturbance
+	// hasHaloOnly: ranks wait only for their two neighbors, so a delay spreads as a wave.
+	hasHaloOnly bool
+	// isOutputStep reports whether the step's work is file output.
+	isOutputStep func(rank, step int) bool
+	// idleWriterCount ranks, the last ones, sleep outside MPI and join no step.
+	idleWriterCount int
+	moveErr         error
+	moveCost        time.Duration
+
+	mitigator    *Mitigator
+	random       *rand.Rand
+	now          time.Duration
+	ranks        []*simulatedRank
+	signals      map[string]*stragglerpb.HostSignals
+	throttleEnds map[string]time.Duration
+	actions      []timedAction
+	events       []*gangpb.Event
+}
+
+type timedAction struct {
+	time time.Duration
+	Action
+}
+
+func newSimulation(seed uint64, hostCount, ranksPerHost int, isEnabled bool) *simulation {
+	s := &simulation{
+		getWork:        func(int, int) float64 { return 0.05 },
+		getDisturbance: func(time.Duration, int, string) disturbance { return disturbance{} },
+		isOutputStep:   func(int, int) bool { return false },
+		moveCost:       100 * time.Millisecond,
+		mitigator:      NewMitigator(Config{RankCount: hostCount * ranksPerHost, Enabled: isEnabled, MemoryBytesPerRank: 256 << 20}),
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		signals:        map[string]*stragglerpb.HostSignals{}, throttleEnds: map[string]time.Duration{},
+	}
+	for rank := range hostCount * ranksPerHost {
+		sample := &stragglerpb.RankSample{Rank: uint32(rank), Epoch: 1, DedicatedCpus: true}
+		s.ranks = append(s.ranks, &simulatedRank{host: "host-" + strconv.Itoa(rank/ranksPerHost), sample: sample})
+	}
+	s.publishPlacement()
+	return s
+}
+
+func (s *simulation) publishPlacement() {
+	var hosts []string
+	for _, rank := range s.ranks {
+		hosts = append(hosts, rank.host)
+		if s.signals[rank.host] == nil {
+			s.signals[rank.host] = &stragglerpb.HostSignals{}
+		}
+	}
+	s.mitigator.SetPlacement(hosts)
+}
+
+func (s *simulation) run(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		disturbances := s.listDisturbances()
+		for range sampleInterval / tick {
+			s.advanceRanks(disturbances)
+		}
+		s.report(disturbances)
+		s.decide()
+	}
+}
+
+// pause freezes all ranks, as a cut does, while the disks are busy.
+func (s *simulation) pause(duration time.Duration) {
+	start := s.now
+	disturbances := slices.Repeat([]disturbance{{io: 1}}, len(s.ranks))
+	for s.now < start+duration {
+		for _, rank := range s.ranks {
+			rank.sample.ElapsedNanoseconds += int64(sampleInterval)
+			if rank.workLeft <= 0 {
+				rank.sample.MpiNanoseconds += int64(sampleInterval)
+			}
+		}
+		s.report(disturbances)
+		s.decide()
+	}
+	s.mitigator.NotePause(traceStart.Add(start), traceStart.Add(s.now))
+}
+
+func (s *simulation) listDisturbances() []disturbance {
+	disturbances := make([]disturbance, len(s.ranks))
+	for index, rank := range s.ranks {
+		d := s.getDisturbance(s.now, index, rank.host)
+		if s.now < s.throttleEnds[rank.host] {
+			if d.commodityCPUs = 0; d.isFromCommodity {
+				d = disturbance{}
+			}
+		}
+		// Daemons take 1% of a CPU, and 30% in one sample out of a hundred.
+		d.cpu += 0.01 * s.random.ExpFloat64()
+		if s.random.IntN(100) == 0 {
+			d.cpu += 0.3
+		}
+		disturbances[index] = d
+	}
+	return disturbances
+}
+
+func (s *simulation) advanceRanks(disturbances []disturbance) {
+	workers := s.ranks[:len(s.ranks)-s.idleWriterCount]
+	// A rank has finished its step once its work is done.
+	getFinished := func(rank *simulatedRank) int {
+		if rank.workLeft > 0 {
+			return rank.step - 1
+		}
+		return rank.step
+	}
+	allFinished := math.MaxInt
+	for _, rank := range workers {
+		allFinished = min(allFinished, getFinished(rank))
+	}
+	for index, rank := range s.ranks {
+		rank.sample.ElapsedNanoseconds += int64(tick)
+		if index >= len(workers) {
+			continue
+		}
+		finished := allFinished
+		if s.hasHaloOnly {
+			finished = min(getFinished(workers[(index+1)%len(workers)]), getFinished(workers[(index+len(workers)-1)%len(workers)]))
+		}
+		if rank.workLeft <= 0 && finished >= rank.step {
+			rank.step++
+			rank.workLeft, rank.waitTime = s.getWork(index, rank.step)*(1+0.03*s.random.NormFloat64()), 0
+			rank.sample.StepCount++
+			rank.sample.CallCount += 100
+		}
+		s.advanceRank(index, disturbances[index])
+	}
+}
+
+func (s *simulation) advanceRank(index int, d disturbance) {
+	rank, span := s.ranks[index], float64(tick)
+	computing := 0.0
+	if rank.workLeft > 0 {
+		slowdown := 1 + d.cpu + d.steal + d.memory + d.io
+		computing = min(span, rank.workLeft*slowdown*1e9)
+		rank.workLeft -= tick.Seconds() / slowdown
+		if s.isOutputStep(index, rank.step) {
+			rank.sample.FileBytes += 100_000
+		} else {
+			rank.sample.CpuNanoseconds += int64(computing * (1 + d.memory) / slowdown)
+			rank.sample.RunDelayNanoseconds += int64(computing * d.cpu / slowdown)
+		}
+	}
+	waiting := span - computing
+	polling := min(waiting, float64(max(0, spinTime-rank.waitTime)))
+	rank.waitTime += time.Duration(waiting)
+	rank.sample.MpiNanoseconds += int64(waiting)
+	rank.sample.BlockedNanoseconds += int64(waiting - polling)
+	rank.sample.CpuNanoseconds += int64(polling / (1 + d.cpu))
+	rank.sample.RunDelayNanoseconds += int64(polling * d.cpu / (1 + d.cpu))
+}
+
+// report ends one sample interval.
+func (s *simulation) report(disturbances []disturbance) {
+	s.now += sampleInterval
+	samples, worst := map[string][]*stragglerpb.RankSample{}, map[string]disturbance{}
+	var hosts []string
+	for index, rank := range s.ranks {
+		if samples[rank.host] == nil {
+			hosts = append(hosts, rank.host)
+		}
+		samples[rank.host] = append(samples[rank.host], proto.CloneOf(rank.sample))
+		d, w := disturbances[index], worst[rank.host]
+		worst[rank.host] = disturbance{memory: max(d.memory, w.memory), io: max(d.io, w.io), steal: max(d.steal, w.steal), commodityCPUs: max(d.commodityCPUs, w.commodityCPUs)}
+	}
+	for _, host := range hosts {
+		d, signals, span := worst[host], s.signals[host], float64(sampleInterval)
+		signals.ElapsedNanoseconds += int64(span)
+		signals.StealNanoseconds += int64(span * d.steal / (1 + d.steal))
+		signals.CommodityNanoseconds += int64(span * d.commodityCPUs)
+		signals.IoStallNanoseconds += int64(span * min(1, 4*d.io))
+		signals.MemoryLatencyNanoseconds = quietLatency * (1 + 0.1*s.random.NormFloat64())
+		if d.commodityCPUs == 0 {
+			// Noise of the commodity zone evicts the cache, which the probe does not see.
+			signals.MemoryLatencyNanoseconds *= 1 + 4*d.memory
+		}
+		signals.CommodityThrottled = s.now <= s.throttleEnds[host]
+		s.mitigator.Observe(traceStart.Add(s.now), host, samples[host], proto.CloneOf(signals))
+	}
+}
+
+func (s *simulation) decide() {
+	now := traceStart.Add(s.now)
+	actions, events := s.mitigator.Decide(now, 5*time.Second)
+	s.events = append(s.events, events...)
+	for _, action := range actions {
+		s.actions = append(s.actions, timedAction{s.now, action})
+		switch {
+		case action.Kind == Throttle:
+			s.throttleEnds[action.Host] = s.now + action.Duration
+			s.mitigator.ReportOutcome(now, action, Outcome{})
+		case action.Kind == Migrate && s.moveErr != nil:
+			s.mitigator.ReportOutcome(now, action, Outcome{Err: s.moveErr})
+		default:
+			for _, rank := range action.Ranks {
+				s.ranks[rank].host = "spare-" + strconv.Itoa(len(s.actions))
+				s.ranks[rank].sample.Epoch++
+			}
+			s.publishPlacement()
+			s.mitigator.ReportOutcome(now, action, Outcome{JobTimeLost: s.moveCost})
+		}
+	}
+}
+
+func (s *simulation) listActions(kind ActionKind) []timedAction {
+	return slices.DeleteFunc(slices.Clone(s.actions), func(action timedAction) bool { return action.Kind != kind })
+}
+
+func (s *simulation) listDetections() (detections []detection) {
+	for _, event := range s.events {
+		if event.Type == gangpb.EventStragglerDetected {
+			detections = append(detections, detection{event.Time.AsTime().Sub(traceStart), int(event.GetRank())})
+		}
+	}
+	return detections
+}
+
+// listResults returns "ACTION RESULT" for each mitigation_assessed event.
+func (s *simulation) listResults() (results []string) {
+	for _, event := range s.events {
+		if event.Type == gangpb.EventMitigationAssessed {
+			results = append(results, event.Labels["action"]+" "+event.Labels["result"])
+		}
+	}
+	return results
+}
+
+// disturbHost disturbs every rank on one host, from start on.
+func (s *simulation) disturbHost(name string, start time.Duration, d disturbance) {
+	s.getDisturbance = func(now time.Duration, _ int, host string) disturbance {
+		if host != name || now < start {
+			return disturbance{}
+		}
+		return d
+	}
+}
+
+// moveImbalance gives 50% more work to one rank after another, each for stepCount steps.
+func (s *simulation) moveImbalance(stepCount int) {
+	s.getWork = func(rank, step int) float64 {
+		if step/stepCount%len(s.ranks) == rank {
+			return 0.075
+		}
+		return 0.05
+	}
+}
