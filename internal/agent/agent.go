@@ -1,0 +1,271 @@
+// Package agent wires one host together: its zones, store, network, ranks, batch jobs and the
+// coordinators that the leader assigns to it.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/batch"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/rank"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/transport"
+	"github.com/gang-cluster/gang/internal/vm"
+	"github.com/gang-cluster/gang/internal/vm/memory"
+	"github.com/gang-cluster/gang/internal/vnet"
+	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/zone"
+)
+
+// storeProtocol is the transport protocol of checkpoint blocks.
+const storeProtocol = "gang-store/1"
+
+type agent struct {
+	config      Config
+	description *gangpb.HostDescription
+	// ctx ends when the agent shuts down.
+	ctx context.Context
+	// closers run in reverse order at shutdown.
+	closers []func()
+
+	mux     *transport.Mux
+	streams net.Listener
+	peers   *transport.Pool
+	control gangpb.ControlClient
+	cluster gangpb.ClusterClient
+
+	zones        *zone.Zones
+	store        *store.Store
+	worker       *worker.Host
+	batch        *batch.Runner
+	coordinators *coordinators
+	events       *eventPublisher
+	retention    *retentionQueue
+	reportReady  func()
+	// clusterID is empty until the first directive. Only the goroutine of runSessions uses it.
+	clusterID string
+}
+
+// Run runs an agent until ctx ends. It kills the host's VMs before it returns.
+func Run(ctx context.Context, config Config) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	a := &agent{config: config, ctx: ctx, reportReady: func() {}}
+	if config.OnReady != nil {
+		a.reportReady = sync.OnceFunc(config.OnReady)
+	}
+	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.openZones, a.openStore, a.openWorker, a.describeHost} {
+		if err := open(); err != nil {
+			a.close()
+			return err
+		}
+	}
+	a.serve(tasks)
+	<-ctx.Done()
+	a.close()
+	return tasks.Wait()
+}
+
+func (a *agent) onClose(closer func()) {
+	a.closers = append(a.closers, closer)
+}
+
+func (a *agent) close() {
+	for _, closer := range slices.Backward(a.closers) {
+		closer()
+	}
+}
+
+func (a *agent) getPath(name string) string {
+	return filepath.Join(a.config.DataDirectory, name)
+}
+
+// prepareDirectory makes all paths canonical, and removes the scratch files of a predecessor.
+func (a *agent) prepareDirectory() error {
+	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	paths := append([]string{a.config.DataDirectory}, a.config.HiddenPaths...)
+	for index, path := range paths {
+		absolute, err := filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+		if paths[index], err = filepath.EvalSymlinks(absolute); err != nil {
+			return err
+		}
+	}
+	a.config.DataDirectory, a.config.HiddenPaths = paths[0], paths
+	return errors.Join(os.RemoveAll(a.getPath(scratchDirectoryName)), guest.Install(a.getPath(libraryDirectoryName)))
+}
+
+func (a *agent) openNetwork() (err error) {
+	if a.mux, err = transport.Listen(a.config.ListenAddress, a.config.Credentials); err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.mux.Close() })
+	if a.streams, err = net.Listen("tcp", a.config.StreamListenAddress); err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.streams.Close() })
+	leader, err := transport.DialLeader(a.config.Managers, a.config.Credentials)
+	if err != nil {
+		return err
+	}
+	a.peers, a.control, a.cluster = transport.NewPool(a.config.Credentials), gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
+	a.events = newEventPublisher(a.control, a.config.Logger)
+	a.onClose(func() { _, _ = leader.Close(), a.peers.Close() })
+	return nil
+}
+
+func (a *agent) openZones() (err error) {
+	a.zones, err = zone.Open(zone.Config{
+		Name: a.config.Name, CPUs: a.config.CPUs, ReservedCPUCount: a.config.ReservedCPUCount, SharedCPUs: a.config.SharedCPUs,
+		ReservedMemoryBytes: a.config.ReservedMemoryBytes, StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	a.onClose(a.zones.Close)
+	a.batch = batch.NewRunner(batch.Config{
+		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), Zones: a.zones, HiddenPaths: a.config.HiddenPaths,
+		OnStart: a.reportBatchStart, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
+	})
+	a.onClose(a.batch.Close)
+	return nil
+}
+
+func (a *agent) openStore() (err error) {
+	a.store, err = store.Open(store.Config{
+		Directory: a.getPath(storeDirectoryName),
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return a.dial(ctx, address, storeProtocol)
+		},
+		OnDamage: a.reportDamage,
+		Logger:   a.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.store.Close() })
+	a.retention = newRetentionQueue(a.store, a.batch, a.config.Logger)
+	return nil
+}
+
+func (a *agent) openWorker() error {
+	a.config.StagingMemoryBytes = cmp.Or(a.config.StagingMemoryBytes, a.config.ReservedMemoryBytes/2)
+	openGroup := a.config.OpenGroup
+	if openGroup == nil {
+		staging, err := memory.NewPool(a.config.StagingMemoryBytes)
+		if err != nil {
+			return err
+		}
+		ranks := &rank.Host{
+			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging,
+			LibraryDirectory: a.getPath(libraryDirectoryName), HiddenPaths: a.config.HiddenPaths,
+			ConnectShared: a.connectShared, Dial: a.dial, Logger: a.config.Logger,
+		}
+		a.onClose(ranks.Network.Close)
+		openGroup = ranks.OpenGroup
+	}
+	a.worker = worker.NewHost(worker.Config{
+		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: a.zones,
+		OpenGroup: openGroup, Ping: a.ping, Logger: a.config.Logger,
+	})
+	a.onClose(a.worker.Close)
+	a.coordinators = &coordinators{agent: a}
+	a.onClose(a.coordinators.close)
+	return nil
+}
+
+func (a *agent) describeHost() error {
+	control, stream := a.mux.Addr().(*net.TCPAddr), a.streams.Addr().(*net.TCPAddr)
+	host := a.config.AdvertiseHost
+	if host == "" && !control.IP.IsUnspecified() {
+		host = control.IP.String()
+	}
+	if host == "" {
+		var err error
+		if host, err = os.Hostname(); err != nil {
+			return err
+		}
+	}
+	a.description = &gangpb.HostDescription{
+		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version,
+		Address: &gangpb.HostAddress{
+			Control: net.JoinHostPort(host, fmt.Sprint(control.Port)),
+			Stream:  net.JoinHostPort(host, fmt.Sprint(stream.Port)),
+		},
+		InstanceId: rand.Text(), AgentPid: int32(os.Getpid()), CpuClass: vm.GetCPUClass(),
+		ReservedCpuCount: uint32(a.config.ReservedCPUCount), ReservedMemoryBytes: a.config.ReservedMemoryBytes,
+		StagingMemoryBytes: a.config.StagingMemoryBytes, StorageBytesPerSecond: a.config.StorageBytesPerSecond,
+		Isolation: a.zones.ListIsolation(),
+	}
+	for _, cpu := range a.config.CPUs {
+		a.description.Cpus = append(a.description.Cpus, int32(cpu))
+	}
+	return nil
+}
+
+// serve starts every service. One that ends before the shutdown stops the agent.
+func (a *agent) serve(tasks *errgroup.Group) {
+	server := transport.NewGRPCServer(map[string][]pki.Role{
+		gangpb.Agent_ServiceDesc.ServiceName:    {pki.RoleManager},
+		gangpb.Agent_Ping_FullMethodName:        {pki.RoleManager, pki.RoleAgent},
+		gangpb.JobData_ServiceDesc.ServiceName:  {pki.RoleAdmin, pki.RoleUser},
+		workerpb.Worker_ServiceDesc.ServiceName: {pki.RoleAgent},
+		workerpb.Shared_ServiceDesc.ServiceName: {pki.RoleAgent},
+	})
+	gangpb.RegisterAgentServer(server, &agentService{agent: a})
+	gangpb.RegisterJobDataServer(server, &jobDataService{agent: a})
+	workerpb.RegisterWorkerServer(server, a.worker)
+	workerpb.RegisterSharedServer(server, a.worker)
+	a.onClose(server.Stop)
+	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
+	for _, service := range []func() error{
+		func() error { return server.Serve(calls) },
+		func() error { return a.store.Serve(blocks) },
+		func() error { return a.worker.ServeDirectories(directories) },
+		func() error { return a.events.run(a.ctx) },
+		func() error { return a.retention.run(a.ctx) },
+		a.runSessions,
+	} {
+		tasks.Go(func() error {
+			if err := service(); a.ctx.Err() == nil {
+				return cmp.Or(err, errors.New("a service of the agent stopped"))
+			}
+			return nil
+		})
+	}
+}
+
+func (a *agent) dial(ctx context.Context, address, protocol string) (net.Conn, error) {
+	return transport.Dial(ctx, a.config.Credentials, address, protocol)
+}
+
+func (a *agent) connectShared(address string) (workerpb.SharedClient, error) {
+	conn, err := a.peers.Get(address)
+	return workerpb.NewSharedClient(conn), err
+}
+
+func (a *agent) ping(ctx context.Context, address string) error {
+	conn, err := a.peers.Get(address)
+	if err == nil {
+		_, err = gangpb.NewAgentClient(conn).Ping(ctx, &emptypb.Empty{})
+	}
+	return err
+}

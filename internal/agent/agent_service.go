@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/coordinator"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker"
+)
+
+// eventFlushTimeout bounds the wait that lets a caller find its task's events when the task returns.
+const eventFlushTimeout = time.Second
+
+// agentService implements gangpb.AgentServer.
+type agentService struct {
+	gangpb.UnimplementedAgentServer
+	*agent
+}
+
+func (s *agentService) Ping(context.Context, *emptypb.Empty) (*gangpb.PingResponse, error) {
+	return &gangpb.PingResponse{InstanceId: s.description.InstanceId}, nil
+}
+
+func (s *agentService) Checkpoint(ctx context.Context, request *gangpb.CheckpointRequest) (*emptypb.Empty, error) {
+	return s.runTask(ctx, request.Job, coordinator.Task{Checkpoint: request})
+}
+
+func (s *agentService) Migrate(ctx context.Context, request *gangpb.MigrateRequest) (*emptypb.Empty, error) {
+	return s.runTask(ctx, request.Job, coordinator.Task{Migrate: request})
+}
+
+func (s *agentService) Signal(ctx context.Context, request *gangpb.SignalRequest) (*emptypb.Empty, error) {
+	if s.batch.Signal(request.Job.GetJobId(), syscall.Signal(request.Signal)) {
+		return &emptypb.Empty{}, nil
+	}
+	return s.runTask(ctx, request.Job, coordinator.Task{Signal: request})
+}
+
+func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnation, task coordinator.Task) (*emptypb.Empty, error) {
+	running := s.coordinators.find(target)
+	if running == nil {
+		return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate incarnation %d of job %s", s.config.Name, target.GetIncarnation(), target.GetJobId())
+	}
+	err := running.RunTask(ctx, task)
+	flushCtx, cancel := context.WithTimeout(ctx, eventFlushTimeout)
+	defer cancel()
+	s.events.flush(flushCtx)
+	switch {
+	case err == nil:
+		return &emptypb.Empty{}, nil
+	case errors.Is(err, coordinator.ErrStale) || errors.Is(err, coordinator.ErrEnding):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	default:
+		return nil, status.Error(codes.Aborted, err.Error())
+	}
+}
+
+func (s *agentService) CopyImage(ctx context.Context, request *gangpb.CopyImageRequest) (*gangpb.Holder, error) {
+	image, err := worker.OpenSavedImage(ctx, s.store, &gangpb.Job{Id: request.JobId, Addresses: request.Addresses}, request.Image)
+	if err != nil {
+		return nil, convertStoreError(err)
+	}
+	defer image.Close()
+	if err := image.Pin(ctx, convertGeneration(request.Generation)); err != nil {
+		return nil, convertStoreError(err)
+	}
+	return &gangpb.Holder{Host: s.config.Name, StoreId: s.store.GetID()}, nil
+}
+
+// convertStoreError gives err the status code that tells the caller whether to try elsewhere.
+func convertStoreError(err error) error {
+	switch {
+	case errors.Is(err, store.ErrLost):
+		return status.Error(codes.DataLoss, err.Error())
+	case errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDiskFull):
+		return status.Error(codes.Unavailable, err.Error())
+	default:
+		return err
+	}
+}

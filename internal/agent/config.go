@@ -1,0 +1,60 @@
+package agent
+
+import (
+	"log/slog"
+	"path/filepath"
+
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/worker"
+)
+
+// Config configures an agent.
+type Config struct {
+	Name          string
+	Rack          string
+	DataDirectory string
+	Credentials   *pki.Credentials
+	Managers      []string
+	// ListenAddress serves control and checkpoint traffic, and StreamListenAddress ranks' streams.
+	ListenAddress       string
+	StreamListenAddress string
+	// AdvertiseHost is the name or address at which other nodes reach both. If it is empty, it is
+	// the host of ListenAddress, or this machine's name if that is unspecified.
+	AdvertiseHost string
+
+	// CPUs are the host's CPUs. The first ReservedCPUCount form the reserved zone.
+	CPUs             []int
+	ReservedCPUCount int
+	// SharedCPUs is set if other hosts, or several slots, use the same CPUs.
+	SharedCPUs bool
+	// ReservedMemoryBytes is the memory available to ranks.
+	ReservedMemoryBytes uint64
+	// StagingMemoryBytes bounds the memory that holds captured pages until they are stored. If it is
+	// 0, it is half of ReservedMemoryBytes.
+	StagingMemoryBytes uint64
+	// StorageBytesPerSecond is the checkpoint bandwidth of the slower of disk and link, or 0 if unknown.
+	StorageBytesPerSecond uint64
+	// HiddenPaths are unreadable for guests, like DataDirectory.
+	HiddenPaths []string
+
+	Version string
+	Logger  *slog.Logger
+	// OnReady, if set, is called once the leader has accepted the host.
+	OnReady func()
+	// OpenGroup, if set, replaces real VMs. Scale tests use it.
+	OpenGroup func(worker.GroupConfig) (worker.Group, error)
+}
+
+// The entries of an agent's data directory.
+const (
+	storeDirectoryName   = "store"
+	scratchDirectoryName = "scratch"
+	batchDirectoryName   = "batch"
+	libraryDirectoryName = "lib"
+	clusterIDFileName    = "cluster-id"
+)
+
+// GetZoneDirectory returns where the agent with dataDirectory records its cgroups.
+func GetZoneDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "zones")
+}

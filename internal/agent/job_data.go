@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io/fs"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker"
+)
+
+// chunkSize is the size of the messages in which output is sent.
+const chunkSize = 1 << 20
+
+// jobDataService implements gangpb.JobDataServer.
+type jobDataService struct {
+	gangpb.UnimplementedJobDataServer
+	*agent
+}
+
+// getOwnJob returns the job with the given ID, if the caller owns it or is an administrator.
+func (s *jobDataService) getOwnJob(ctx context.Context, jobID string) (*gangpb.Job, error) {
+	caller, err := pki.GetPeerIdentity(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	job, err := s.cluster.GetJob(ctx, &gangpb.JobRequest{Job: jobID})
+	if err != nil {
+		return nil, err
+	}
+	if caller.Role != pki.RoleAdmin && caller.Name != job.Owner.GetName() {
+		return nil, status.Errorf(codes.PermissionDenied, "job %s belongs to %s, not to %s", job.Id, job.Owner.GetName(), caller.Name)
+	}
+	return job, nil
+}
+
+// readSavedImage calls read with one image of job's checkpoint.
+func (s *jobDataService) readSavedImage(ctx context.Context, job *gangpb.Job, saved *gangpb.SavedImage, read func(*store.Image) error) error {
+	if saved == nil {
+		return nil
+	}
+	image, err := worker.OpenSavedImage(ctx, s.store, job, saved)
+	if err == nil {
+		defer image.Close()
+		err = read(image)
+	}
+	if errors.Is(err, store.ErrLost) && !job.State.IsFinal() {
+		return status.Errorf(codes.Unavailable, "a newer checkpoint may have replaced checkpoint %d: %v", job.Checkpoint.GetId(), err)
+	}
+	return convertStoreError(err)
+}
+
+func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, stream grpc.ServerStreamingServer[gangpb.Chunk]) error {
+	ctx := stream.Context()
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return err
+	}
+	if job.Checkpoint.GetDirectory() == nil {
+		return status.Errorf(codes.FailedPrecondition, "job %s has no saved directory", job.Id)
+	}
+	return s.readSavedImage(ctx, job, job.Checkpoint.Directory, func(image *store.Image) error {
+		writer := bufio.NewWriterSize(chunkWriter{stream}, chunkSize)
+		if err := jobfs.ExportChanges(ctx, image, writer); err != nil {
+			return err
+		}
+		return writer.Flush()
+	})
+}
+
+type chunkWriter struct {
+	stream grpc.ServerStreamingServer[gangpb.Chunk]
+}
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	if err := w.stream.Send(&gangpb.Chunk{Data: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.ServerStreamingServer[gangpb.LogBatch]) error {
+	ctx := stream.Context()
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return err
+	}
+	if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {
+		err := s.batch.ReadLogs(ctx, job.Id, request.Follow, stream.Send)
+		if errors.Is(err, fs.ErrNotExist) {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		return err
+	}
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {
+		if err := log.Read(ctx, request.Follow, stream.Send); !errors.Is(err, joblog.ErrClosed) {
+			return convertStoreError(err)
+		}
+		if request.Follow {
+			return nil
+		}
+		return status.Errorf(codes.Unavailable, "incarnation %d of job %s has ended", job.Incarnation, job.Id)
+	}
+	return s.readSavedImage(ctx, job, job.Checkpoint.GetLogs(), func(image *store.Image) error {
+		return joblog.ReadImage(ctx, image, stream.Send)
+	})
+}
+
+func (s *jobDataService) WriteStdin(ctx context.Context, request *gangpb.WriteStdinRequest) (*gangpb.WriteStdinResponse, error) {
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil {
+		if response, err := log.WriteStdin(request); !errors.Is(err, joblog.ErrClosed) {
+			return response, err
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
+}

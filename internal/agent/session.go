@@ -1,0 +1,148 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/atomicfile"
+	"github.com/gang-cluster/gang/internal/retry"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// leaderSilenceTimeout is how long the leader may send nothing before the agent reconnects.
+	leaderSilenceTimeout = 3 * time.Second
+	reconnectDelay       = 100 * time.Millisecond
+	// inventoryInterval is how often the store's usage and jobs are read.
+	inventoryInterval = time.Second
+)
+
+var (
+	errLeaderSilent = fmt.Errorf("the leader sent nothing for %v", leaderSilenceTimeout)
+	errStoreWiped   = errors.New("the store was wiped, and a new session reports its new identity")
+	errOtherCluster = errors.New("the managers belong to another cluster")
+)
+
+type session = grpc.BidiStreamingClient[gangpb.HostReport, gangpb.HostDirective]
+
+// runSessions keeps a session with the leader. Jobs run on while there is none.
+func (a *agent) runSessions() error {
+	var lastMessage string
+	return retry.Until(a.ctx, reconnectDelay, func() (bool, error) {
+		err := a.runSession()
+		if a.ctx.Err() == nil && err.Error() != lastMessage {
+			a.config.Logger.Info("no session with the leader", "error", err)
+		}
+		lastMessage = err.Error()
+		return errors.Is(err, errOtherCluster), err
+	})
+}
+
+// runSession always returns an error.
+func (a *agent) runSession() error {
+	ctx, cancel := context.WithCancelCause(a.ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(leaderSilenceTimeout, func() { cancel(errLeaderSilent) })
+	defer watchdog.Stop()
+	stream, err := a.control.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	go a.sendReports(ctx, stream, cancel)
+	for {
+		directive, err := stream.Recv()
+		if err != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+		watchdog.Reset(leaderSilenceTimeout)
+		if !directive.Unchanged {
+			if err := a.applyDirective(directive); err != nil {
+				return err
+			}
+		}
+		a.reportReady()
+	}
+}
+
+// sendReports ends with the stream, whose error Recv returns. It touches no disk, so that a slow
+// one is not taken for a dead host.
+func (a *agent) sendReports(ctx context.Context, stream session, cancel context.CancelCauseFunc) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	var reportedJobs []string
+	description := proto.CloneOf(a.description)
+	for isFirst := true; ; isFirst = false {
+		inventory := a.retention.getInventory()
+		report := &gangpb.HostReport{Load: a.zones.GetLoad(), Progress: a.coordinators.getProgress()}
+		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
+		if isFirst {
+			report.Description, description.StoreId = description, inventory.storeID
+		}
+		if inventory.storeID != description.StoreId {
+			cancel(errStoreWiped)
+			return
+		}
+		if isFirst || !slices.Equal(inventory.jobIDs, reportedJobs) {
+			report.StoredJobs, reportedJobs = &gangpb.StoredJobs{JobIds: inventory.jobIDs}, inventory.jobIDs
+		}
+		if stream.Send(report) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
+	if err := a.checkClusterID(directive.ClusterId); err != nil {
+		return err
+	}
+	var batchJobs, coordinatedJobs []*gangpb.Job
+	for _, job := range directive.Jobs {
+		if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {
+			batchJobs = append(batchJobs, job)
+		} else {
+			coordinatedJobs = append(coordinatedJobs, job)
+		}
+	}
+	// A stale coordinator stops before its ranks, so that it does not report their end as a fault.
+	a.coordinators.stopOthers(coordinatedJobs)
+	a.worker.Assign(directive.Incarnations)
+	a.coordinators.start(coordinatedJobs)
+	a.batch.Assign(batchJobs)
+	a.retention.replace(directive.Retention)
+	return nil
+}
+
+// checkClusterID binds the data directory to the first cluster that it joins. Managers that have
+// lost their data know no job, and would otherwise have every checkpoint removed.
+func (a *agent) checkClusterID(clusterID string) error {
+	if a.clusterID == "" {
+		path := a.getPath(clusterIDFileName)
+		stored, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			stored, err = []byte(clusterID), atomicfile.Write(path, []byte(clusterID))
+		}
+		if err != nil {
+			return err
+		}
+		a.clusterID = string(stored)
+	}
+	if clusterID != a.clusterID {
+		return fmt.Errorf("%w: cluster ID %s, expected %s; to join it and drop this host's checkpoints, remove %s",
+			errOtherCluster, clusterID, a.clusterID, a.getPath(clusterIDFileName))
+	}
+	return nil
+}

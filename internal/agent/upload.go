@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// maxReplicaAttemptCount is the number of hosts that are tried for the input's second copy.
+const maxReplicaAttemptCount = 3
+
+type uploadStream = grpc.ClientStreamingServer[gangpb.UploadInputRequest, emptypb.Empty]
+
+func (s *jobDataService) UploadInput(stream uploadStream) error {
+	ctx := stream.Context()
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	job, err := s.getOwnJob(ctx, first.JobId)
+	if err != nil {
+		return err
+	}
+	if job.State != gangpb.JobState_JOB_STATE_UPLOADING {
+		// An earlier upload succeeded, but its answer was lost.
+		return stream.SendAndClose(&emptypb.Empty{})
+	}
+	writer, err := s.store.NewWriter(ctx, job.Id, nil, store.WriterOptions{})
+	if err != nil {
+		return convertStoreError(err)
+	}
+	if err := jobfs.ImportInput(ctx, &uploadReader{stream: stream, data: first.Data}, writer); err != nil {
+		writer.Abort()
+		return convertStoreError(err)
+	}
+	image, err := writer.Finish(ctx)
+	if err != nil {
+		writer.Abort()
+		return convertStoreError(err)
+	}
+	defer image.Close()
+	if err := s.commitInput(ctx, job, image, writer.GetStoredBytes()); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&emptypb.Empty{})
+}
+
+func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image *store.Image, storedBytes uint64) error {
+	request := &gangpb.PlanCheckpointRequest{Job: getIncarnation(job)}
+	for {
+		plan, err := s.control.PlanCheckpoint(ctx, request)
+		if err != nil {
+			return err
+		}
+		saved, err := s.worker.PinOnTwoHosts(ctx, image, store.Generation{}, plan.DirectoryReplica, plan.Addresses[plan.DirectoryReplica].GetControl())
+		if err == nil {
+			checkpoint := &gangpb.Checkpoint{Generation: &gangpb.Generation{}, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}
+			_, err = s.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
+			return err
+		}
+		request.AvoidHosts = append(request.AvoidHosts, plan.DirectoryReplica)
+		if _, isReplicaFailure := errors.AsType[*workerpb.Failure](err); !isReplicaFailure || len(request.AvoidHosts) == maxReplicaAttemptCount {
+			return status.Errorf(codes.Unavailable, "save the input of job %s: %v", job.Id, err)
+		}
+	}
+}
+
+// uploadReader reads the data of an upload's messages.
+type uploadReader struct {
+	stream uploadStream
+	data   []byte
+}
+
+func (r *uploadReader) Read(buffer []byte) (int, error) {
+	for len(r.data) == 0 {
+		message, err := r.stream.Recv()
+		if err != nil {
+			return 0, err
+		}
+		r.data = message.Data
+	}
+	length := copy(buffer, r.data)
+	r.data = r.data[length:]
+	return length, nil
+}

@@ -1,0 +1,127 @@
+// Package batch runs analytics jobs in a host's commodity zone. A batch job is sandboxed like a
+// rank but has no network, no checkpoints and a scratch directory that ends with it.
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/zone"
+)
+
+// Config configures a Runner.
+type Config struct {
+	HostName string
+	// Directory has one subdirectory for each job, which keeps its log until Remove.
+	Directory   string
+	Zones       *zone.Zones
+	HiddenPaths []string
+	// OnStart and OnEnd report to the leader. Their context ends when the job is withdrawn.
+	OnStart func(ctx context.Context, job *gangpb.Job, pid int)
+	OnEnd   func(ctx context.Context, job *gangpb.Job, result *gangpb.JobResult)
+	Logger  *slog.Logger
+}
+
+// Runner runs the batch jobs that the leader assigns to one host.
+type Runner struct {
+	config Config
+	tasks  sync.WaitGroup
+
+	mu sync.Mutex
+	// jobs keeps a job until it is withdrawn, so that it never starts twice.
+	jobs map[string]*job
+}
+
+// NewRunner returns a Runner with no jobs.
+func NewRunner(config Config) *Runner {
+	return &Runner{config: config, jobs: map[string]*job{}}
+}
+
+// Assign starts the jobs that are new, stops those with a stop request and kills all others.
+func (r *Runner) Assign(descriptions []*gangpb.Job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	previous := r.jobs
+	r.jobs = map[string]*job{}
+	for _, description := range descriptions {
+		j := previous[description.Id]
+		if j == nil {
+			j = newJob(&r.config, description)
+			r.tasks.Go(j.run)
+		}
+		if description.StopRequest != nil {
+			j.requestStop(description.StopRequest)
+		}
+		r.jobs[description.Id] = j
+		delete(previous, description.Id)
+	}
+	for _, j := range previous {
+		j.cancel()
+	}
+}
+
+// Close kills all jobs and waits for them.
+func (r *Runner) Close() {
+	r.Assign(nil)
+	r.tasks.Wait()
+}
+
+func (r *Runner) findJob(jobID string) *job {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.jobs[jobID]
+}
+
+// Signal sends signal to a job, and reports whether the job is on this host.
+func (r *Runner) Signal(jobID string, signal syscall.Signal) bool {
+	j := r.findJob(jobID)
+	if j != nil {
+		select {
+		case j.signals <- signal:
+		case <-j.ended:
+		}
+	}
+	return j != nil
+}
+
+// ReadLogs sends a job's output. If the job ends meanwhile, it starts over and sends all of it.
+func (r *Runner) ReadLogs(ctx context.Context, jobID string, follow bool, send joblog.SendFunc) error {
+	if j := r.findJob(jobID); j != nil && j.log != nil {
+		if err := j.log.Read(ctx, follow, send); !errors.Is(err, joblog.ErrClosed) {
+			return err
+		}
+	}
+	err := joblog.ReadDirectory(filepath.Join(r.config.Directory, jobID, logDirectoryName), send)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("host %s has no log of job %s: %w", r.config.HostName, jobID, fs.ErrNotExist)
+	}
+	return err
+}
+
+// ListJobs returns the IDs of the jobs whose logs the host keeps.
+func (r *Runner) ListJobs() []string {
+	// The directory does not exist before the first job.
+	entries, _ := os.ReadDir(r.config.Directory)
+	ids := make([]string, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.Name()
+	}
+	return ids
+}
+
+// Remove deletes a finished job's log.
+func (r *Runner) Remove(jobID string) error {
+	if !filepath.IsLocal(jobID) {
+		return fmt.Errorf("job ID %q is not a file name", jobID)
+	}
+	return os.RemoveAll(filepath.Join(r.config.Directory, jobID))
+}

@@ -1,0 +1,157 @@
+// Package coordinator holds the protocols of one incarnation of a job: start, cut, migration,
+// failure detection, mitigation and end. It performs no I/O, reads no clock and starts no
+// goroutine. Package driver connects it to the network.
+//
+// Invariants:
+//   - At most one operation is active, and operation numbers increase.
+//   - A checkpoint is sent for commit only if every host froze, captured and saved under the same
+//     operation number, and the stream counters of that operation agree.
+//   - Once a commit has been sent, its operation ends only on a definite answer from the leader.
+//   - Timeouts abort operations and request restarts. They never commit anything.
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/straggler"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// Coordinator runs one incarnation. It is not safe for concurrent use.
+type Coordinator struct {
+	// job is a private copy. Its placement and checkpoint follow this incarnation's commits.
+	job     *gangpb.Job
+	now     time.Time
+	effects Effects
+
+	lastRequestID uint64
+	continuations map[uint64]func(Reply)
+	timers        []timer
+
+	hosts   map[string]*hostState
+	started bool
+	// done is set once the incarnation is over, or its end is in the leader's hands.
+	done bool
+
+	lastOperation  uint64
+	savedOperation uint64
+	active         *operation
+	queue          []Task
+
+	schedule  cutSchedule
+	ending    ending
+	mitigator *straggler.Mitigator
+}
+
+// New returns a coordinator for the incarnation in job. Its first effects start the ranks.
+func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
+	c := &Coordinator{
+		job:           proto.CloneOf(job),
+		now:           now,
+		continuations: map[uint64]func(Reply){},
+		hosts:         map[string]*hostState{},
+		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
+		mitigator: straggler.NewMitigator(straggler.Config{
+			RankCount:          len(job.Ranks),
+			Enabled:            !job.Spec.MitigationDisabled,
+			MemoryBytesPerRank: job.Spec.MemoryBytesPerRank,
+		}),
+	}
+	c.adoptPlacement()
+	c.startRanks()
+	return c, c.takeEffects()
+}
+
+// Apply handles one event that happened at now, which never decreases.
+func (c *Coordinator) Apply(now time.Time, event Event) Effects {
+	c.discountStall(now.Sub(c.now))
+	c.now = now
+	event.applyTo(c)
+	c.runDueTimers()
+	if !c.done {
+		c.advanceEnding()
+	}
+	if !c.done && c.started && c.active == nil && !c.ending.isPending() {
+		c.startNextOperation()
+	}
+	return c.takeEffects()
+}
+
+// GetProgress summarizes the job for display.
+func (c *Coordinator) GetProgress() *gangpb.JobProgress {
+	progress := c.mitigator.GetProgress()
+	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
+	progress.Held = c.isHeld()
+	return progress
+}
+
+func (c *Coordinator) takeEffects() Effects {
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+func (c *Coordinator) getIncarnation() *gangpb.JobIncarnation {
+	return &gangpb.JobIncarnation{JobId: c.job.Id, Incarnation: c.job.Incarnation}
+}
+
+// adoptPlacement tracks exactly the coordinator's host and the hosts that have ranks.
+func (c *Coordinator) adoptPlacement() {
+	placement := make([]string, len(c.job.Ranks))
+	for rank, entry := range c.job.Ranks {
+		placement[rank] = entry.Host
+	}
+	c.mitigator.SetPlacement(placement)
+	previous := c.hosts
+	c.hosts = map[string]*hostState{}
+	for _, host := range append(slices.Clone(placement), c.job.Coordinator) {
+		if previous[host] == nil {
+			previous[host] = &hostState{lastReportTime: c.now}
+		}
+		c.hosts[host] = previous[host]
+	}
+	c.updateWatch()
+}
+
+func (c *Coordinator) updateWatch() {
+	hosts := c.listHosts()
+	if c.active != nil && c.active.candidate != "" {
+		hosts = append(hosts, c.active.candidate)
+	}
+	c.effects.Watch = map[string]string{}
+	for _, host := range hosts {
+		c.effects.Watch[host] = c.job.Addresses[host].GetControl()
+	}
+}
+
+// listHosts returns the coordinator's host and the hosts that have ranks, sorted.
+func (c *Coordinator) listHosts() []string {
+	return slices.Sorted(maps.Keys(c.hosts))
+}
+
+func (c *Coordinator) emit(event *gangpb.Event) {
+	event.Job = c.job.Id
+	if event.Time == nil {
+		event.Time = timestamppb.New(c.now)
+	}
+	c.effects.Events = append(c.effects.Events, event)
+}
+
+// finish ends the coordinator's work. Waiting tasks get cause.
+func (c *Coordinator) finish(cause error) {
+	c.done = true
+	if c.active != nil {
+		c.endOperation(cause)
+	}
+	for _, task := range c.queue {
+		c.completeTask(task, cause)
+	}
+	c.queue = nil
+}

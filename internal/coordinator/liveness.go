@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const (
+	// silenceTimeout is how long a host may send no report before the job restarts without it.
+	silenceTimeout = 3 * time.Second
+	// stallThreshold is the gap between two events that shows that the coordinator itself stalled.
+	stallThreshold = 10 * TickInterval
+	// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
+	holdReportDelay = 500 * time.Millisecond
+)
+
+// hostState is what the coordinator last heard from one host.
+type hostState struct {
+	lastReportTime time.Time
+	held           bool
+	workAtRisk     time.Duration
+	// releaseTime is when the latest commit ended the host's hold.
+	releaseTime time.Time
+	// reportCount counts reports since output was last confirmed.
+	reportCount int
+}
+
+func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
+	if c.active != nil && c.active.candidate == host {
+		c.active.candidateReportTime = c.now
+	}
+	state := c.hosts[host]
+	if state == nil {
+		return
+	}
+	wasHeld := c.isHeld()
+	state.lastReportTime, state.workAtRisk = c.now, report.WorkAtRisk.AsDuration()
+	state.held = report.Held && c.now.Sub(state.releaseTime) > holdReportDelay
+	if !wasHeld && c.isHeld() {
+		c.emit(&gangpb.Event{
+			Type:    gangpb.EventJobHeld,
+			Host:    host,
+			Message: fmt.Sprintf("the ranks ran %v past the newest saved checkpoint and wait for the next", c.getInterval()),
+		})
+	}
+	if report.Held {
+		c.mitigator.NotePause(c.now.Add(-holdReportDelay), c.now)
+	}
+	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
+	for _, exit := range report.Exits {
+		if int(exit.Rank) < len(c.job.Ranks) && c.job.Ranks[exit.Rank].Host == host {
+			c.observeExit(exit)
+		}
+	}
+	// Once the job is ending, killed ranks break streams. The answers to Stop are the verdict then.
+	if report.Failure != nil && c.ending.result == nil {
+		c.handleFailure(report.Failure)
+	}
+	c.confirmOutput(state)
+	for _, peer := range report.UnreachableHosts {
+		if c.hosts[peer] != nil {
+			c.requestRestart(fmt.Sprintf("host %s cannot reach host %s", host, peer), c.selectPartitionSuspect(host, peer))
+		}
+	}
+}
+
+// observeExit records an exit. An unexplained SIGKILL is usually the host's doing, so it restarts
+// the job, unless it recurs before a restarted job has saved any progress.
+func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
+	if exit.UnexplainedKill && c.ending.result == nil && (c.job.Incarnation == 1 || c.savedOperation != 0) {
+		c.requestRestart(fmt.Sprintf("rank %d %s", exit.Rank, exit.Description))
+	}
+	c.ending.recordExit(c.now, exit)
+}
+
+// confirmOutput counts a report of one host. Two more reports from every host show that all were
+// alive at the previous confirmation, since at most one of the two was in flight then.
+func (c *Coordinator) confirmOutput(reporter *hostState) {
+	reporter.reportCount++
+	if c.done || c.ending.isPending() {
+		return
+	}
+	for _, state := range c.hosts {
+		if state.reportCount < 2 {
+			return
+		}
+	}
+	for _, state := range c.hosts {
+		state.reportCount = 0
+	}
+	c.effects.OutputConfirmed = true
+}
+
+// selectPartitionSuspect returns the one of two hosts that the next incarnation should avoid. Either
+// would do. Keeping the coordinator's host keeps the job directory where it is.
+func (c *Coordinator) selectPartitionSuspect(host, peer string) string {
+	if peer == c.job.Coordinator {
+		return host
+	}
+	return peer
+}
+
+// discountStall keeps a pause of the coordinator's own process from counting as its hosts' silence.
+func (c *Coordinator) discountStall(gap time.Duration) {
+	if gap < stallThreshold {
+		return
+	}
+	for _, state := range c.hosts {
+		state.lastReportTime = state.lastReportTime.Add(gap)
+	}
+}
+
+func (c *Coordinator) checkLiveness() {
+	silent := slices.DeleteFunc(c.listHosts(), func(host string) bool {
+		return c.now.Sub(c.hosts[host].lastReportTime) <= silenceTimeout
+	})
+	if len(silent) > 0 {
+		c.requestRestart(fmt.Sprintf("host %s did not answer for %v", silent[0], silenceTimeout), silent...)
+		return
+	}
+	c.checkOperationDeadline()
+}
+
+func (c *Coordinator) isHeld() bool {
+	for _, state := range c.hosts {
+		if state.held {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) releaseHolds() {
+	for _, state := range c.hosts {
+		state.held, state.releaseTime = false, c.now
+	}
+}
+
+func (c *Coordinator) getWorkAtRisk() time.Duration {
+	var longest time.Duration
+	for _, state := range c.hosts {
+		longest = max(longest, state.workAtRisk+c.now.Sub(state.lastReportTime))
+	}
+	return min(longest, c.getInterval())
+}
+
+// requestRestart ends the incarnation. Empty names in suspectHosts are ignored.
+func (c *Coordinator) requestRestart(reason string, suspectHosts ...string) {
+	if c.done {
+		return
+	}
+	suspectHosts = slices.DeleteFunc(suspectHosts, func(host string) bool { return host == "" })
+	c.finish(fmt.Errorf("%w: %s", ErrStale, reason))
+	c.callLeader(&gangpb.RequestRestartRequest{Job: c.getIncarnation(), Reason: reason, SuspectHosts: suspectHosts}, func(Reply) {})
+}
+
+// restartUnlessFatal restarts the job after the failure of an operation that cannot be undone,
+// unless the job is about to end anyway.
+func (c *Coordinator) restartUnlessFatal(cause error) {
+	if cause == nil || errors.Is(cause, ErrEnding) {
+		return
+	}
+	if failure := workerpb.ClassifyError(cause, workerpb.Transient); failure.Kind != workerpb.Fatal {
+		c.requestRestart(failure.Message, failure.Host)
+	}
+}

@@ -1,0 +1,180 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/straggler"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// migration moves ranks of one host to another without a rollback.
+//
+// The source stays intact until the placement commits, and the destination does not run before
+// then. A failure before the commit resumes the source. A failure after it restarts the job.
+type migration struct {
+	*Coordinator
+	task        Task
+	ranks       []uint32
+	number      uint64
+	source      string
+	destination string
+	committed   bool
+	startTime   time.Time
+	// freezeTime is zero until the gang is asked to freeze.
+	freezeTime time.Time
+	// lastStoredBytes is what the latest copy added. The last copy is the one inside the blackout.
+	lastStoredBytes uint64
+}
+
+func (c *Coordinator) startMigration(task Task) {
+	m := &migration{Coordinator: c, task: task, ranks: task.Migrate.Ranks, startTime: c.now}
+	m.number = c.beginOperation(true, m.end).number
+	if err := m.findSource(); err != nil {
+		c.endOperation(err)
+		return
+	}
+	request := &gangpb.ReserveMigrationRequest{
+		Job:       c.getIncarnation(),
+		Migration: &gangpb.Migration{Operation: m.number, Ranks: m.ranks, Destination: task.Migrate.Destination},
+	}
+	if task.remedy != nil {
+		request.AvoidHosts = task.remedy.AvoidHosts
+	}
+	c.askLeader(request, m.precopy)
+}
+
+func (m *migration) findSource() error {
+	if len(m.ranks) == 0 || len(slices.Compact(slices.Sorted(slices.Values(m.ranks)))) != len(m.ranks) {
+		return fmt.Errorf("%w: ranks %v, expected at least one and no repeats", ErrRefused, m.ranks)
+	}
+	for _, rank := range m.ranks {
+		if int(rank) >= len(m.job.Ranks) {
+			return fmt.Errorf("%w: rank %d does not exist; the job has %d ranks", ErrRefused, rank, len(m.job.Ranks))
+		}
+		if m.source = m.job.Ranks[rank].Host; m.source != m.job.Ranks[m.ranks[0]].Host {
+			return fmt.Errorf("%w: ranks %v are on different hosts", ErrRefused, m.ranks)
+		}
+	}
+	if m.source == m.task.Migrate.Destination {
+		return fmt.Errorf("%w: rank %d is already on %s", ErrRefused, m.ranks[0], m.source)
+	}
+	return nil
+}
+
+func (m *migration) precopy(reply proto.Message) {
+	reservation := reply.(*gangpb.ReserveMigrationResponse)
+	m.destination = reservation.Destination
+	m.job.Addresses[m.destination] = reservation.Address
+	m.active.candidate, m.active.candidateReportTime = m.destination, m.now
+	m.updateWatch()
+	m.emitForEachRank(gangpb.EventMigrationStarted, "is moving", "", nil)
+	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: m.ranks}}}
+	m.runStep([]string{m.source}, transferTimeout, command, func(copied results) {
+		m.receive(copied, false, m.switchOver)
+	})
+}
+
+// receive has the destination load the images in copied.
+func (m *migration) receive(copied results, final bool, next func(results)) {
+	step := &workerpb.Receive{Job: m.describeJob(), Source: m.source, Final: final, WorkAtRisk: durationpb.New(m.getWorkAtRisk())}
+	m.lastStoredBytes = 0
+	for _, answer := range copied {
+		step.Images = append(step.Images, answer.Images...)
+		m.lastStoredBytes += answer.StoredBytes
+	}
+	m.runStep([]string{m.destination}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}}, next)
+}
+
+// describeJob returns a copy of the job for hosts, without the checkpoint that only a start needs.
+func (m *migration) describeJob() *gangpb.Job {
+	return proto.CloneOf(&gangpb.Job{
+		Id: m.job.Id, Spec: m.job.Spec, Owner: m.job.Owner, Incarnation: m.job.Incarnation, Ranks: m.job.Ranks,
+		Coordinator: m.job.Coordinator, NetworkSecret: m.job.NetworkSecret, Addresses: m.job.Addresses,
+	})
+}
+
+func (m *migration) switchOver(results) {
+	m.freezeTime = m.now
+	m.freezeAndCapture(m.ranks, func(captured results) {
+		if m.verifyStreams(captured) {
+			m.receive(captured, true, m.commit)
+		}
+	})
+}
+
+func (m *migration) commit(received results) {
+	request := &gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number, Commit: true}
+	for _, rank := range m.ranks {
+		request.Pids = append(request.Pids, received[0].Pids[rank])
+	}
+	m.active.interruptible = false
+	m.askLeader(request, func(proto.Message) {
+		m.committed = true
+		for _, rank := range m.ranks {
+			m.job.Ranks[rank].Host = m.destination
+		}
+		m.adoptPlacement()
+		place := &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: m.describeJob()}}}
+		m.runStep(m.active.involvedHosts, pauseTimeout, place, func(results) {
+			m.runStep(m.listHosts(), pauseTimeout, newStartCommand(), func(results) { m.endOperation(nil) })
+		})
+	})
+}
+
+func (m *migration) end(cause error) {
+	var blackout time.Duration
+	if !m.freezeTime.IsZero() {
+		blackout = m.now.Sub(m.freezeTime)
+		m.mitigator.NotePause(m.freezeTime, m.now)
+	}
+	refused := m.destination == "" && errors.Is(cause, ErrRefused)
+	if m.task.remedy != nil {
+		outcome := straggler.Outcome{Err: cause, JobTimeLost: blackout}
+		if refused {
+			outcome.Err = straggler.ErrNoDestination
+		}
+		m.mitigator.ReportOutcome(m.now, *m.task.remedy, outcome)
+	}
+	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": m.now.Sub(m.startTime).Seconds()}
+	switch {
+	case cause == nil:
+		numbers["blackout_bytes"] = float64(m.lastStoredBytes)
+		m.emitForEachRank(gangpb.EventMigrationCompleted, "moved", fmt.Sprintf(" with a blackout of %v", blackout.Round(time.Millisecond)), numbers)
+	case m.destination != "":
+		m.emitForEachRank(gangpb.EventMigrationAborted, "did not move", ": "+cause.Error(), numbers)
+	}
+	m.completeTask(m.task, cause)
+	switch {
+	case cause == nil || m.done:
+	case m.committed:
+		m.requestRestart(cause.Error(), getBlamedHost(cause))
+	case !refused:
+		m.callLeader(&gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number}, func(Reply) {})
+	}
+}
+
+func (m *migration) emitForEachRank(eventType, verb, suffix string, numbers map[string]float64) {
+	if m.task.remedy != nil {
+		if numbers == nil {
+			numbers = map[string]float64{}
+		}
+		numbers["predicted_cost_seconds"] = m.task.remedy.PredictedCost.Seconds()
+	}
+	for _, rank := range m.ranks {
+		m.emit(&gangpb.Event{
+			Type:    eventType,
+			Rank:    &rank,
+			Host:    m.destination,
+			Message: fmt.Sprintf("rank %d %s from %s to %s%s", rank, verb, m.source, m.destination, suffix),
+			Numbers: numbers,
+			Labels:  map[string]string{"source": m.source, "destination": m.destination},
+		})
+	}
+}

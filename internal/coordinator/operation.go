@@ -1,0 +1,158 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const (
+	// pauseTimeout bounds a step during which ranks stand still, and transferTimeout one that moves
+	// images. Both are backstops: a silent host is noticed after silenceTimeout.
+	pauseTimeout    = 5 * time.Minute
+	transferTimeout = time.Hour
+	// retryDelay is the wait before an idempotent request is repeated.
+	retryDelay = 200 * time.Millisecond
+)
+
+// operation is a start, a cut, a migration or an end.
+type operation struct {
+	number uint64
+	// involvedHosts have received a command of this operation, and must be told when it ends.
+	involvedHosts []string
+	// deadline is the end of the current step's timeout. It is zero while the leader is asked.
+	deadline time.Time
+	// interruptible is false once the operation must run to its end or restart the job.
+	interruptible bool
+	// candidate is a migration's destination that has no ranks yet, and candidateReportTime its
+	// latest report. Its silence aborts the operation and does not restart the job.
+	candidate           string
+	candidateReportTime time.Time
+	// onEnd runs once, with nil or the reason for which the operation did not succeed.
+	onEnd func(error)
+}
+
+func (c *Coordinator) beginOperation(interruptible bool, onEnd func(error)) *operation {
+	c.lastOperation++
+	c.active = &operation{number: c.lastOperation, interruptible: interruptible, onEnd: onEnd}
+	return c.active
+}
+
+// runStep sends one step of the active operation, and calls next if all hosts succeed.
+func (c *Coordinator) runStep(hosts []string, timeout time.Duration, command *workerpb.Command, next func(results)) {
+	current := c.active
+	current.deadline = c.now.Add(timeout)
+	for _, host := range hosts {
+		if !slices.Contains(current.involvedHosts, host) {
+			current.involvedHosts = append(current.involvedHosts, host)
+		}
+	}
+	c.broadcast(hosts, current.number, command, func(answers results, failure *workerpb.Failure) {
+		switch {
+		case c.active != current:
+		case failure != nil:
+			c.failOperation(failure)
+		default:
+			current.deadline = time.Time{}
+			next(answers)
+		}
+	})
+}
+
+// askLeader sends a request of the active operation, and calls next unless the operation has ended
+// meanwhile. A refusal ends the operation.
+func (c *Coordinator) askLeader(request proto.Message, next func(proto.Message)) {
+	current := c.active
+	c.callLeader(request, func(reply Reply) {
+		switch {
+		case c.active != current:
+		case reply.Err != nil:
+			c.endOperation(reply.Err)
+		default:
+			next(reply.Message)
+		}
+	})
+}
+
+// failOperation ends the active operation and applies what the failure means for the job.
+func (c *Coordinator) failOperation(failure *workerpb.Failure) {
+	c.endOperation(failure)
+	c.handleFailure(failure)
+}
+
+// handleFailure fails or restarts the job if the failure's kind demands it.
+func (c *Coordinator) handleFailure(failure *workerpb.Failure) {
+	switch failure.Kind {
+	case workerpb.Fatal:
+		c.ending.fail(failure.ExitCode, failure.Message)
+	case workerpb.Broken:
+		c.requestRestart(failure.Message, failure.Host)
+	case workerpb.Transient, workerpb.Stale:
+	}
+}
+
+func (c *Coordinator) endOperation(cause error) {
+	current := c.active
+	c.active = nil
+	if current.candidate != "" {
+		c.updateWatch()
+	}
+	current.onEnd(cause)
+	if !c.done {
+		for _, host := range current.involvedHosts {
+			c.settleHost(host, current.number)
+		}
+	}
+}
+
+// settleHost tells host that an operation is over, and repeats that while the host has ranks. A
+// host outside the job drops its part when the leader withdraws the incarnation from it.
+func (c *Coordinator) settleHost(host string, operation uint64) {
+	command := &workerpb.Command{Step: &workerpb.Command_Settle{Settle: &workerpb.Settle{}}}
+	c.broadcast([]string{host}, operation, command, func(_ results, failure *workerpb.Failure) {
+		switch {
+		case failure == nil || c.hosts[host] == nil:
+		case failure.Kind == workerpb.Transient:
+			c.runAfter(retryDelay, func() { c.settleHost(host, operation) })
+		default:
+			c.handleFailure(failure)
+		}
+	})
+}
+
+func (c *Coordinator) checkOperationDeadline() {
+	switch current := c.active; {
+	case current == nil || current.deadline.IsZero():
+	case c.now.After(current.deadline):
+		c.failOperation(workerpb.NewFailure(workerpb.Transient, fmt.Errorf("a step of operation %d timed out", current.number)))
+	case current.candidate != "" && c.hosts[current.candidate] == nil && c.now.Sub(current.candidateReportTime) > silenceTimeout:
+		c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", silenceTimeout)))
+	}
+}
+
+// startNextOperation starts the most urgent work, if any. A cut that is due goes before queued
+// migrations, because delaying it would hold the job.
+func (c *Coordinator) startNextOperation() {
+	for !c.done && c.active == nil {
+		switch {
+		case c.isCutDue():
+			c.startCut()
+		case len(c.queue) > 0 && c.queue[0].Migrate != nil:
+			task := c.queue[0]
+			c.queue = c.queue[1:]
+			c.startMigration(task)
+		default:
+			return
+		}
+	}
+}
+
+func (c *Coordinator) signalRanks(task Task) {
+	command := &workerpb.Command{Step: &workerpb.Command_Signal{Signal: &workerpb.Signal{Signal: task.Signal.Signal}}}
+	c.broadcast(c.listHosts(), 0, command, func(results, *workerpb.Failure) {})
+	c.completeTask(task, nil)
+}

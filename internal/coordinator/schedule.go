@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const (
+	// durationHistoryLength is the number of recent cuts that predict the next one's duration.
+	durationHistoryLength = 4
+	// The wait after an aborted cut doubles from minCutBackoff to maxCutBackoff.
+	minCutBackoff = 25 * time.Millisecond
+	maxCutBackoff = 2 * time.Second
+	// maxHeldAbortCount aborted cuts in a row, while the job is held, lead to a restart.
+	maxHeldAbortCount = 12
+	// replicaAvoidancePeriod is how long a host that failed to store a copy is avoided.
+	replicaAvoidancePeriod = 30 * time.Second
+)
+
+// cutSchedule decides when the next cut starts.
+type cutSchedule struct {
+	// startTime is just before the ranks first ran in this incarnation.
+	startTime time.Time
+	// dueTime is the start of the next periodic cut.
+	dueTime time.Time
+	// retryTime is the end of the back-off after an aborted cut.
+	retryTime  time.Time
+	abortCount int
+	// heldAbortCount counts aborted cuts since the job was held.
+	heldAbortCount int
+	durations      []time.Duration
+	failedReplicas []failedReplica
+}
+
+type failedReplica struct {
+	host string
+	time time.Time
+}
+
+func (c *Coordinator) getInterval() time.Duration {
+	return c.job.Spec.CheckpointInterval.AsDuration()
+}
+
+// isCutDue reports whether a cut should start now: by the schedule, for a task, or to end a hold.
+func (c *Coordinator) isCutDue() bool {
+	requested := len(c.queue) > 0 && c.queue[0].Checkpoint != nil
+	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
+}
+
+// estimateCutDuration predicts the time from freeze to commit. It is pessimistic until two cuts
+// have committed, because the first may precede the program's use of its memory.
+func (c *Coordinator) estimateCutDuration() time.Duration {
+	estimate := slices.Max(append([]time.Duration{0}, c.schedule.durations...))
+	if len(c.schedule.durations) < 2 {
+		return max(estimate, c.getInterval()/4)
+	}
+	return estimate
+}
+
+// scheduleCut asks the leader for a start time at which the next cut commits within one interval
+// of savedTime, the time at which the ranks left the newest saved state.
+func (c *Coordinator) scheduleCut(savedTime time.Time) {
+	deadline, estimate := savedTime.Add(c.getInterval()), c.estimateCutDuration()
+	// A cut right after a commit would save almost no work.
+	earliest := c.now.Add(c.getInterval() / 10)
+	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))
+	if !deadline.After(earliest) {
+		return
+	}
+	request := c.newPlanRequest()
+	request.Deadline = durationpb.New(deadline.Sub(c.now))
+	savedOperation, requestTime := c.savedOperation, c.now
+	c.callLeader(request, func(reply Reply) {
+		if plan, ok := reply.Message.(*gangpb.CheckpointPlan); ok && reply.Err == nil && c.savedOperation == savedOperation {
+			c.schedule.dueTime = getLatest(earliest, requestTime.Add(plan.Delay.AsDuration()))
+		}
+	})
+}
+
+// newPlanRequest returns a request for the replica hosts of a cut that starts now.
+func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
+	c.schedule.failedReplicas = slices.DeleteFunc(c.schedule.failedReplicas, func(replica failedReplica) bool {
+		return c.now.Sub(replica.time) > replicaAvoidancePeriod
+	})
+	request := &gangpb.PlanCheckpointRequest{Job: c.getIncarnation(), ExpectedDuration: durationpb.New(c.estimateCutDuration())}
+	for _, replica := range c.schedule.failedReplicas {
+		request.AvoidHosts = append(request.AvoidHosts, replica.host)
+	}
+	return request
+}
+
+func (c *Coordinator) recordCommittedCut(duration time.Duration) {
+	s := &c.schedule
+	s.abortCount, s.heldAbortCount = 0, 0
+	s.durations = append(s.durations, duration)
+	s.durations = s.durations[max(0, len(s.durations)-durationHistoryLength):]
+}
+
+// backOffAfterAbort delays the next attempt and avoids the host that the failure blames.
+func (c *Coordinator) backOffAfterAbort(cause error) {
+	s := &c.schedule
+	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
+	s.abortCount++
+	if host := getBlamedHost(cause); host != "" {
+		s.failedReplicas = append(s.failedReplicas, failedReplica{host: host, time: c.now})
+	}
+}
+
+// restartIfHoldCannotEnd restarts a held job whose cuts keep failing. A refusal by the leader, such
+// as for lack of a second host, does not count: a restart would only lose the held work.
+func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
+	if !c.isHeld() || errors.Is(cause, ErrRefused) {
+		return
+	}
+	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount >= maxHeldAbortCount {
+		c.requestRestart(fmt.Sprintf("no checkpoint could be saved within the interval: %v", cause), getBlamedHost(cause))
+	}
+}
+
+func getBlamedHost(cause error) string {
+	return workerpb.ClassifyError(cause, workerpb.Transient).Host
+}
+
+func getLatest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

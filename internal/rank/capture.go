@@ -1,0 +1,177 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/internal/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/vm"
+	"github.com/gang-cluster/gang/internal/vnet"
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
+	"github.com/gang-cluster/gang/internal/worker"
+)
+
+const formatVersion = 1
+
+// stateRegion holds a rankpb.State. Package vm uses the other regions.
+var stateRegion = sparse.GetRegion(0)
+
+// capture is a capture in progress.
+type capture struct {
+	// snapshot is nil if only streams are captured, or once FinishCapture has returned it.
+	snapshot *snapshot
+}
+
+// snapshot implements worker.Snapshot.
+type snapshot struct {
+	state *rankpb.State
+	// machine is nil for a rank that has exited.
+	machine *vm.Snapshot
+}
+
+// Freeze implements worker.Rank.
+func (r *Rank) Freeze(ctx context.Context) error {
+	machine := r.getMachine()
+	if machine == nil || r.frozen != nil || r.isStopping() || r.GetExit() != nil {
+		return nil
+	}
+	r.endpoint.BeginFreeze()
+	frozen, err := machine.Freeze(ctx)
+	if err == nil {
+		r.frozen = frozen
+		return nil
+	}
+	r.endpoint.EndFreeze()
+	if errors.Is(err, vm.ErrExited) {
+		return r.waitUntilExited(ctx)
+	}
+	return classifyError(err)
+}
+
+// Resume implements worker.Rank.
+func (r *Rank) Resume() error {
+	if r.frozen == nil {
+		return nil
+	}
+	r.channels.session.Resume()
+	err := r.frozen.Resume()
+	r.frozen = nil
+	r.endpoint.EndFreeze()
+	if errors.Is(err, vm.ErrExited) {
+		return nil
+	}
+	return err
+}
+
+// BeginCapture implements worker.Rank.
+func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer sparse.Writer) error {
+	r.capture = &capture{}
+	exit := r.GetExit()
+	if writer != nil {
+		r.capture.snapshot = &snapshot{state: &rankpb.State{Exit: exit}}
+	}
+	scope := vnet.Scope{MovingRanks: movingRanks}
+	switch {
+	case exit.GetAbnormal():
+		return errors.New(exit.Description)
+	case exit != nil:
+		return classifyError(r.endpoint.CaptureSendQueues(nil, scope))
+	case r.frozen == nil:
+		return errors.New("the VM is neither frozen nor exited")
+	default:
+		return classifyError(r.captureFrozen(ctx, scope, writer))
+	}
+}
+
+func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {
+	files, err := r.frozen.ListExternalFiles()
+	if err != nil {
+		return err
+	}
+	sockets := make([]vnet.ExternalFile, len(files))
+	for index, file := range files {
+		sockets[index] = vnet.ExternalFile(file)
+	}
+	saved := r.capture.snapshot
+	if saved == nil {
+		return r.endpoint.CaptureSendQueues(sockets, scope)
+	}
+	var tasks errgroup.Group
+	tasks.Go(func() error { return r.endpoint.CaptureSendQueues(sockets, scope) })
+	tasks.Go(func() error { return r.channels.capture(ctx, r.ctx, files, saved.state) })
+	tasks.Go(func() (err error) {
+		if saved.machine, err = r.frozen.Snapshot(ctx, writer); err != nil {
+			return err
+		}
+		return r.mount.Flush(ctx)
+	})
+	return tasks.Wait()
+}
+
+// FinishCapture implements worker.Rank.
+func (r *Rank) FinishCapture(ctx context.Context) (worker.Snapshot, []*vnetpb.StreamCounters, error) {
+	if r.capture == nil {
+		return nil, nil, errors.New("no capture has begun")
+	}
+	endpoint, counters, err := r.endpoint.Capture(ctx)
+	saved := r.capture.snapshot
+	if err != nil || saved == nil {
+		return nil, counters, classifyError(err)
+	}
+	saved.state.Endpoint, r.capture.snapshot = endpoint, nil
+	return saved, counters, nil
+}
+
+// EndCapture implements worker.Rank.
+func (r *Rank) EndCapture() {
+	if r.capture != nil && r.capture.snapshot != nil {
+		r.capture.snapshot.Discard()
+	}
+	r.capture = nil
+}
+
+// Precopy implements worker.Rank.
+func (r *Rank) Precopy(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	if exit := r.GetExit(); exit != nil {
+		return &snapshot{state: &rankpb.State{Exit: exit}}, nil
+	}
+	machine, err := r.getMachine().Precopy(ctx, writer)
+	if err != nil {
+		return nil, fmt.Errorf("copy memory: %w", err)
+	}
+	return &snapshot{state: &rankpb.State{}, machine: machine}, nil
+}
+
+func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
+	var err error
+	if s.machine != nil {
+		err = s.machine.WriteTo(ctx, writer)
+	} else {
+		err = writer.Clear(ctx, sparse.Everything)
+	}
+	if err != nil {
+		return err
+	}
+	return sparse.WriteMessage(ctx, writer, stateRegion, formatVersion, s.state)
+}
+
+func (s *snapshot) Accept(sparse.Reader) {
+	if s.machine != nil {
+		s.machine.Accept()
+	}
+}
+
+func (s *snapshot) Discard() {
+	if s.machine != nil {
+		s.machine.Discard()
+	}
+}
+
+func isPermanentlyUnsupported(err error) bool {
+	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
+	return ok && !unsupported.Transient
+}

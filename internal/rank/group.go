@@ -1,0 +1,126 @@
+// Package rank assembles a rank from its parts: a slot in the reserved zone, a VM, a network
+// endpoint, a PMI session, standard streams, a mount of the job directory and a timing page.
+// It implements worker.Group and worker.Rank.
+package rank
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/pmi"
+	"github.com/gang-cluster/gang/internal/vm/memory"
+	"github.com/gang-cluster/gang/internal/vnet"
+	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/zone"
+)
+
+// partitionTimeout is how long a host of the job may be unreachable before that is reported. It is
+// longer than the coordinator's timeout, which tells a dead host from a partition.
+const partitionTimeout = 3500 * time.Millisecond
+
+// Host is what all ranks of a host share.
+type Host struct {
+	Name    string
+	Zones   *zone.Zones
+	Network *vnet.Host
+	Staging *memory.Pool
+	// LibraryDirectory holds the guest libraries.
+	LibraryDirectory string
+	HiddenPaths      []string
+	// ConnectShared returns a client for the agent at address.
+	ConnectShared func(address string) (workerpb.SharedClient, error)
+	// Dial opens a connection for protocol to the agent at address.
+	Dial   func(ctx context.Context, address, protocol string) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+type group struct {
+	host   *Host
+	config worker.GroupConfig
+	logger *slog.Logger
+
+	shared  *sharedClient
+	network *vnet.Job
+	pmi     *pmi.Server
+	files   *jobfs.Client
+}
+
+// OpenGroup prepares the host for ranks of config.Job.
+func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
+	job := config.Job
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	g := &group{host: h, config: config, logger: h.Logger.With("job", job.Id, "incarnation", job.Incarnation)}
+	g.shared = &sharedClient{
+		host: h, address: job.Addresses[job.Coordinator].GetControl(),
+		job: &gangpb.JobIncarnation{JobId: job.Id, Incarnation: job.Incarnation},
+	}
+	var err error
+	g.network, err = h.Network.OpenJob(vnet.JobConfig{
+		ID: job.Id, Incarnation: job.Incarnation, Secret: job.NetworkSecret, HostName: h.Name,
+		Placement: listLocations(job), OnPoison: g.reportBroken,
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: len(job.Ranks), Backend: g.shared, Logger: g.logger})
+	g.files = jobfs.NewClient(jobfs.ClientConfig{
+		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
+		Logger: g.logger, OnFailure: g.reportBroken,
+	})
+	return g, nil
+}
+
+func listLocations(job *gangpb.Job) []vnet.Location {
+	locations := make([]vnet.Location, len(job.Ranks))
+	for index, placement := range job.Ranks {
+		locations[index] = vnet.Location{Host: placement.Host, Address: job.Addresses[placement.Host].GetStream()}
+	}
+	return locations
+}
+
+func (g *group) reportBroken(err error) {
+	g.config.OnFailure(workerpb.NewFailure(workerpb.Broken, fmt.Errorf("host %s: %w", g.host.Name, err)))
+}
+
+func (g *group) SetPlacement(operation uint64, job *gangpb.Job) {
+	g.network.SetPlacement(operation, listLocations(job))
+}
+
+func (g *group) CheckStreams() error {
+	return g.network.CheckStreams()
+}
+
+func (g *group) ListUnreachableHosts() []string {
+	return g.network.ListUnreachableHosts(partitionTimeout)
+}
+
+func (g *group) Close() {
+	g.files.Close()
+	g.pmi.Close()
+	g.network.Close()
+}
+
+// classifyError marks the errors after which the job must fail or restart.
+func classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, vnet.ErrPoisoned):
+		return workerpb.NewFailure(workerpb.Broken, err)
+	case errors.Is(err, vnet.ErrUnsupported) || isPermanentlyUnsupported(err):
+		return workerpb.NewFailure(workerpb.Fatal, err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,74 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// inputPipe feeds a guest's standard input from the job's log.
+type inputPipe struct {
+	pipe *os.File
+	// guestEnd stays open here, to count the unread bytes after pipe is closed.
+	guestEnd *os.File
+	shared   *sharedClient
+
+	// mu is held during each write, and guards writtenSize.
+	mu          sync.Mutex
+	writtenSize uint64
+}
+
+// feed writes standard input as it arrives, and closes the pipe at its end.
+func (p *inputPipe) feed(ctx context.Context) error {
+	raw, err := p.pipe.SyscallConn()
+	if err != nil {
+		return err
+	}
+	for {
+		data, err := p.shared.readStdin(ctx, p.writtenSize)
+		if err != nil {
+			return err
+		}
+		if len(data) == 0 {
+			return p.pipe.Close()
+		}
+		var writeErr error
+		err = raw.Write(func(descriptor uintptr) bool {
+			data, writeErr = p.writeAvailable(int(descriptor), data)
+			return !errors.Is(writeErr, unix.EAGAIN)
+		})
+		if err := errors.Join(err, writeErr); err != nil {
+			return err
+		}
+	}
+}
+
+// writeAvailable writes data until the pipe is full, and returns the rest.
+func (p *inputPipe) writeAvailable(descriptor int, data []byte) ([]byte, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(data) > 0 {
+		length, err := unix.Write(descriptor, data)
+		if err != nil {
+			return data, err
+		}
+		p.writtenSize += uint64(length)
+		data = data[length:]
+	}
+	return nil, nil
+}
+
+// getConsumedSize returns the number of bytes that the frozen guest has read.
+func (p *inputPipe) getConsumedSize() (uint64, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var unreadSize int
+	err := controlFile(p.guestEnd, func(descriptor int) (err error) {
+		unreadSize, err = unix.IoctlGetInt(descriptor, unix.TIOCINQ)
+		return err
+	})
+	return p.writtenSize - uint64(unreadSize), err
+}

@@ -1,0 +1,224 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/guestenv"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/retry"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/vm"
+	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/vnet"
+	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/zone"
+)
+
+const (
+	// slotTimeout is how long a rank waits for a slot that the leader's ledger has freed but whose
+	// previous VM is still being reaped.
+	slotTimeout    = 30 * time.Second
+	slotRetryDelay = 5 * time.Millisecond
+)
+
+// Rank implements worker.Rank.
+type Rank struct {
+	group *group
+	index int
+	// ctx ends when the rank is abandoned.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	directory string
+	slot      *zone.Slot
+	mount     *jobfs.Mount
+	timing    *guest.TimingPage
+	vmConfig  vm.Config
+
+	// These fields are used only by the methods that the caller serializes.
+	endpoint    *vnet.Endpoint
+	channels    *channels
+	restoration *vm.Restoration
+	// loaded is the state of the final image, until Start.
+	loaded *rankpb.State
+	frozen *vm.Frozen
+	// capture is set from BeginCapture to EndCapture.
+	capture *capture
+
+	// exited is closed once the VM has ended and its output is flushed, or it is abandoned.
+	exited chan struct{}
+
+	mu      sync.Mutex
+	machine *vm.VM
+	pid     int
+	exit    *workerpb.RankExit
+	// abortCode is the code that the rank passed to MPI_Abort, if it did.
+	abortCode *int
+	// stopping is set once the cluster kills the VM, whose exit is then not the program's.
+	stopping bool
+	// killRequested is set once a user has sent SIGKILL.
+	killRequested bool
+}
+
+// AddRank implements worker.Group.
+func (g *group) AddRank(ctx context.Context, index int, isRestored bool) (worker.Rank, error) {
+	r := &Rank{group: g, index: index, exited: make(chan struct{})}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	if err := r.acquireResources(ctx, isRestored); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Rank) getSpec() *gangpb.JobSpec {
+	return r.group.config.Job.Spec
+}
+
+func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error) {
+	job := r.group.config.Job
+	if err := r.reserveSlot(ctx); err != nil {
+		return err
+	}
+	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
+		return err
+	}
+	mountPath, timingPath := filepath.Join(r.directory, "job"), filepath.Join(r.directory, "timing")
+	if r.timing, err = guest.CreateTimingPage(timingPath, r.slot.IsDedicated()); err != nil {
+		return err
+	}
+	if err := os.Mkdir(mountPath, 0o700); err != nil {
+		return err
+	}
+	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
+	if r.mount, err = r.group.files.Mount(mountConfig); err != nil {
+		return err
+	}
+	return r.buildVMConfig(mountPath, timingPath)
+}
+
+func (r *Rank) reserveSlot(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
+	defer cancel()
+	return retry.Until(ctx, slotRetryDelay, func() (final bool, err error) {
+		r.slot, err = r.group.host.Zones.Reserve(int(r.getSpec().CpusPerRank), r.getSpec().MemoryBytesPerRank)
+		return !errors.Is(err, zone.ErrExhausted), err
+	})
+}
+
+func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
+	host, jobDirectory := r.group.host, r.getSpec().WorkingDirectory
+	config, err := guestenv.BuildSandboxConfig(r.group.config.Job, mountPath, host.HiddenPaths)
+	if err != nil {
+		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
+	}
+	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
+	config.NotifySyscalls, config.Attach = vnet.NotifiedSyscalls, r.slot.Attach
+	config.Mounts = append(config.Mounts,
+		sandbox.Mount{Source: host.LibraryDirectory, Target: guest.LibraryDirectory},
+		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
+	r.vmConfig = vm.Config{
+		Sandbox: config, Pool: host.Staging, CPUs: r.slot.GetCPUs(),
+		JobDirectory:  jobDirectory,
+		ReopenPath:    func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
+		VolatilePaths: []string{guest.TimingPath},
+	}
+	return nil
+}
+
+func (r *Rank) getMachine() *vm.VM {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.machine
+}
+
+// GetPID implements worker.Rank.
+func (r *Rank) GetPID() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pid
+}
+
+// Sample implements worker.Rank.
+func (r *Rank) Sample() *stragglerpb.RankSample {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.machine == nil || r.stopping {
+		return nil
+	}
+	sample := r.timing.Sample(r.pid)
+	sample.Rank = uint32(r.index)
+	return sample
+}
+
+// Signal implements worker.Rank.
+func (r *Rank) Signal(signal syscall.Signal) {
+	r.mu.Lock()
+	machine := r.machine
+	r.killRequested = r.killRequested || signal == syscall.SIGKILL
+	r.mu.Unlock()
+	if machine == nil {
+		return
+	}
+	if err := machine.Signal(signal); err != nil {
+		r.group.logger.Debug("signal not delivered", "rank", r.index, "signal", signal, "error", err)
+	}
+}
+
+// Abandon implements worker.Rank.
+func (r *Rank) Abandon() {
+	r.markStopping()
+	r.cancel()
+	if r.mount != nil {
+		r.mount.Abandon()
+	}
+}
+
+// Close implements worker.Rank.
+func (r *Rank) Close() {
+	r.Abandon()
+	r.EndCapture()
+	if r.endpoint != nil {
+		r.endpoint.Close()
+	}
+	if machine := r.getMachine(); machine != nil {
+		machine.Kill()
+	}
+	if r.restoration != nil {
+		r.restoration.Close()
+	}
+	if r.channels != nil {
+		r.channels.close()
+	}
+	r.tasks.Wait()
+	if r.slot != nil {
+		r.slot.Release()
+	}
+	if r.timing != nil {
+		r.timing.Close()
+	}
+	if err := r.removeFiles(); err != nil {
+		r.group.logger.Warn("cannot remove a rank's files", "rank", r.index, "error", err)
+	}
+}
+
+func (r *Rank) removeFiles() error {
+	if r.mount != nil {
+		if err := r.mount.Unmount(); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(r.directory)
+}

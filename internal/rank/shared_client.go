@@ -1,0 +1,72 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pmi/pmipb"
+	"github.com/gang-cluster/gang/internal/retry"
+	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const sharedRetryDelay = 100 * time.Millisecond
+
+// sharedClient reaches the state on the coordinator's host. It repeats a call until its context
+// ends: a guest must never see a fault, and the coordinator or the leader ends the incarnation.
+type sharedClient struct {
+	host    *Host
+	address string
+	job     *gangpb.JobIncarnation
+}
+
+func (c *sharedClient) call(ctx context.Context, attempt func(workerpb.SharedClient) error) error {
+	return retry.UntilSuccess(ctx, sharedRetryDelay, func() error {
+		client, err := c.host.ConnectShared(c.address)
+		if err != nil {
+			return err
+		}
+		return attempt(client)
+	})
+}
+
+// Barrier implements pmi.Backend.
+func (c *sharedClient) Barrier(ctx context.Context, request *pmipb.BarrierRequest) (response *pmipb.BarrierResponse, err error) {
+	err = c.call(ctx, func(client workerpb.SharedClient) (err error) {
+		response, err = client.Barrier(ctx, &workerpb.BarrierRequest{Job: c.job, Barrier: request})
+		return err
+	})
+	return response, err
+}
+
+func (c *sharedClient) appendLog(ctx context.Context, output *gangpb.LogRecord, endOfStream bool) error {
+	return c.call(ctx, func(client workerpb.SharedClient) error {
+		_, err := client.AppendLog(ctx, &workerpb.AppendLogRequest{Job: c.job, Output: output, EndOfStream: endOfStream})
+		return err
+	})
+}
+
+func (c *sharedClient) readStdin(ctx context.Context, offset uint64) (data []byte, err error) {
+	err = c.call(ctx, func(client workerpb.SharedClient) error {
+		chunk, err := client.ReadStdin(ctx, &workerpb.ReadStdinRequest{Job: c.job, Offset: offset})
+		data = chunk.GetData()
+		return err
+	})
+	return data, err
+}
+
+func (c *sharedClient) dialDirectory(ctx context.Context) (net.Conn, error) {
+	conn, err := c.host.Dial(ctx, c.address, worker.DirectoryProtocol)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := protodelim.MarshalTo(conn, c.job); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}

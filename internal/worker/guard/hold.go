@@ -1,0 +1,82 @@
+package guard
+
+import "time"
+
+// The hold begins reserveSteps steps of interval/stepsPerInterval early. GrantSlack spends all but
+// minReserveSteps of them, which are left for the time that a freeze takes.
+const (
+	stepsPerInterval = 500
+	reserveSteps     = 12
+	minReserveSteps  = 4
+)
+
+// HoldClock measures how long a host's ranks have run since the newest saved cut.
+type HoldClock struct {
+	interval time.Duration
+	// runTime is the running time up to runningSince, which is zero while the ranks are frozen.
+	runTime      time.Duration
+	runningSince time.Time
+	savedRunTime time.Duration
+	// cutOperation is the latest cut, and cutRunTime the running time at which it froze the ranks.
+	cutOperation uint64
+	cutRunTime   time.Duration
+	slackSteps   int
+}
+
+// NewHoldClock returns a stopped clock for ranks that are workAtRisk past the newest saved cut.
+func NewHoldClock(interval, workAtRisk time.Duration) *HoldClock {
+	return &HoldClock{interval: interval, runTime: workAtRisk}
+}
+
+// Start records that the ranks run. It has no effect on a running clock.
+func (c *HoldClock) Start(now time.Time) {
+	if !c.IsRunning() {
+		c.runningSince = now
+	}
+}
+
+// Stop records that the ranks are frozen.
+func (c *HoldClock) Stop(now time.Time) {
+	c.runTime, c.runningSince = c.getRunTime(now), time.Time{}
+}
+
+// IsRunning reports whether the ranks run.
+func (c *HoldClock) IsRunning() bool {
+	return !c.runningSince.IsZero()
+}
+
+// NoteCut records that operation captures the ranks as they are now.
+func (c *HoldClock) NoteCut(now time.Time, operation uint64) {
+	c.cutOperation, c.cutRunTime = operation, c.getRunTime(now)
+}
+
+// NoteSaved records that the cut of operation has committed.
+func (c *HoldClock) NoteSaved(operation uint64) {
+	if operation != 0 && operation == c.cutOperation {
+		c.savedRunTime, c.cutOperation, c.slackSteps = c.cutRunTime, 0, 0
+	}
+}
+
+// GrantSlack lets held ranks run a little further, still within the interval, so that they can
+// leave a state that cannot be saved.
+func (c *HoldClock) GrantSlack() {
+	c.slackSteps = min(c.slackSteps+1, reserveSteps-minReserveSteps)
+}
+
+// GetWorkAtRisk returns the running time since the newest saved cut.
+func (c *HoldClock) GetWorkAtRisk(now time.Time) time.Duration {
+	return c.getRunTime(now) - c.savedRunTime
+}
+
+// GetRemaining returns how much longer the ranks may run. They are held while it is not positive.
+func (c *HoldClock) GetRemaining(now time.Time) time.Duration {
+	reserve := c.interval / stepsPerInterval * time.Duration(reserveSteps-c.slackSteps)
+	return c.interval - reserve - c.GetWorkAtRisk(now)
+}
+
+func (c *HoldClock) getRunTime(now time.Time) time.Duration {
+	if !c.IsRunning() {
+		return c.runTime
+	}
+	return c.runTime + now.Sub(c.runningSince)
+}

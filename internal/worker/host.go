@@ -1,0 +1,193 @@
+// Package worker executes coordinators' commands on one host.
+//
+// Invariants:
+//   - A host runs ranks only of incarnations that the leader has assigned to it, and of at most one
+//     incarnation of each job.
+//   - The steps of a job execute one at a time, in the order that guard.Fence admits them.
+//   - Ranks run only while no operation pauses them and guard.HoldClock has time left.
+//
+// Lock order: Host.mu; or job.stepMu, job.freezeMu, job.mu. Host.mu and job.mu are never held
+// during I/O.
+package worker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const (
+	// assignmentTimeout is how long a command waits for the leader's assignment that it overtook.
+	assignmentTimeout = 5 * time.Second
+	// switchoverGracePeriod is how long a migration's source outlives its assignment, so that its
+	// sockets stay open until its peers are rewired.
+	switchoverGracePeriod = 5 * time.Second
+)
+
+// Zones is what a worker needs of the host's zones.
+type Zones interface {
+	Throttle(duration time.Duration) (hadWork bool)
+	GetSignals() *stragglerpb.HostSignals
+}
+
+// Config configures a Host.
+type Config struct {
+	Name string
+	// Directory holds the scratch files of running jobs.
+	Directory string
+	Store     *store.Store
+	Zones     Zones
+	OpenGroup func(GroupConfig) (Group, error)
+	// Ping returns an error if the agent at address does not answer.
+	Ping   func(ctx context.Context, address string) error
+	Logger *slog.Logger
+}
+
+// Host serves workerpb.Worker and workerpb.Shared.
+type Host struct {
+	workerpb.UnimplementedWorkerServer
+	workerpb.UnimplementedSharedServer
+	config Config
+
+	mu sync.Mutex
+	// assigned maps job IDs to the incarnations that may run here.
+	assigned map[string]uint64
+	// jobs keeps a job until it is fully closed.
+	jobs map[string]*job
+	// changed is closed and replaced when assigned or jobs changes.
+	changed chan struct{}
+}
+
+// NewHost returns a Host with no assignment.
+func NewHost(config Config) *Host {
+	return &Host{config: config, jobs: map[string]*job{}, changed: make(chan struct{})}
+}
+
+// Assign replaces the incarnations that may run here, and kills the ranks of all others.
+func (h *Host) Assign(incarnations []*gangpb.JobIncarnation) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.assigned = map[string]uint64{}
+	for _, incarnation := range incarnations {
+		h.assigned[incarnation.JobId] = incarnation.Incarnation
+	}
+	for id, j := range h.jobs {
+		incarnation, present := h.assigned[id]
+		switch {
+		case incarnation == j.incarnation:
+		case !present && j.isMigrationSource():
+			go h.closeAfterSwitchover(j)
+		default:
+			j.cancel()
+		}
+	}
+	h.notifyLocked()
+}
+
+func (h *Host) closeAfterSwitchover(j *job) {
+	j.waitForSettlement(switchoverGracePeriod)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.assigned[j.id] != j.incarnation {
+		j.cancel()
+	}
+}
+
+// Close kills all ranks and returns once they are reaped.
+func (h *Host) Close() {
+	h.mu.Lock()
+	h.assigned = nil
+	jobs := slices.Collect(maps.Values(h.jobs))
+	h.mu.Unlock()
+	for _, j := range jobs {
+		j.cancel()
+	}
+	for _, j := range jobs {
+		<-j.closed
+	}
+}
+
+func (h *Host) notifyLocked() {
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+// getJob returns the job for an assigned incarnation, once its predecessor's ranks are reaped.
+func (h *Host) getJob(ctx context.Context, target *gangpb.JobIncarnation) (*job, error) {
+	timeout := time.NewTimer(assignmentTimeout)
+	defer timeout.Stop()
+	for {
+		j, isAssigned, changed := h.findOrCreateJob(target)
+		if j != nil {
+			return j, nil
+		}
+		expired := timeout.C
+		if isAssigned {
+			expired = nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-expired:
+			cause := fmt.Errorf("incarnation %d of job %s is not assigned to this host", target.GetIncarnation(), target.GetJobId())
+			return nil, workerpb.NewFailure(workerpb.Stale, cause)
+		}
+	}
+}
+
+func (h *Host) findOrCreateJob(target *gangpb.JobIncarnation) (j *job, isAssigned bool, changed <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	id, incarnation := target.GetJobId(), target.GetIncarnation()
+	isAssigned = incarnation != 0 && h.assigned[id] == incarnation
+	j = h.jobs[id]
+	if j == nil && isAssigned {
+		j = newJob(&h.config, id, incarnation)
+		h.jobs[id] = j
+		go h.runJob(j)
+	}
+	if j != nil && (j.incarnation != incarnation || j.ctx.Err() != nil) {
+		j = nil
+	}
+	return j, isAssigned, h.changed
+}
+
+func (h *Host) runJob(j *job) {
+	j.run()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.jobs, j.id)
+	h.notifyLocked()
+}
+
+// Execute implements workerpb.WorkerServer.
+func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerpb.Result, error) {
+	result := &workerpb.Result{}
+	j, err := h.getJob(ctx, command.Job)
+	if err == nil {
+		err = j.execute(command, result)
+	}
+	if err != nil {
+		return &workerpb.Result{Failure: h.config.describeFailure(err)}, nil
+	}
+	return result, nil
+}
+
+// describeFailure blames this host for err, unless err blames another or the program.
+func (c *Config) describeFailure(err error) *workerpb.Failure {
+	failure := workerpb.ClassifyError(err, workerpb.Transient)
+	if failure.Host == "" && failure.Kind != workerpb.Fatal {
+		return workerpb.NewHostFailure(failure.Kind, c.Name, err)
+	}
+	return failure
+}

@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// GroupConfig describes the ranks of one incarnation on one host.
+type GroupConfig struct {
+	Job *gangpb.Job
+	// Directory is private to the group, and is removed after Close.
+	Directory string
+	// OnFailure reports that the incarnation cannot continue. OnExit reports that a rank has exited.
+	OnFailure func(*workerpb.Failure)
+	OnExit    func()
+}
+
+// Group is the VMs of one incarnation on one host, with their network.
+// Its errors and its ranks' errors are transient unless they wrap a *workerpb.Failure.
+type Group interface {
+	// AddRank reserves a slot for a rank, which will load an image if isRestored is set.
+	AddRank(ctx context.Context, index int, isRestored bool) (Rank, error)
+	SetPlacement(operation uint64, job *gangpb.Job)
+	// CheckStreams returns an error if a stream ended other than by its guest's close or exit.
+	CheckStreams() error
+	ListUnreachableHosts() []string
+	// Close follows the Close of every rank.
+	Close()
+}
+
+// Rank is one VM. GetPID, GetExit, Sample, Signal and Abandon may be called at any time. The caller
+// serializes the other methods, except that Freeze and Resume may overlap Precopy.
+type Rank interface {
+	// Load brings a rank that has not started to the state in image. changed lists what differs from
+	// the previously loaded image, if there is one. Only a final image can be started.
+	Load(ctx context.Context, image sparse.Reader, changed []sparse.Extent, final bool) error
+	// Start launches a new rank. It connects the streams of a loaded rank, and those that a
+	// migration captured, and leaves such a rank frozen.
+	Start(ctx context.Context, operation uint64) error
+	// Freeze and Resume are idempotent, and have no effect before Start or after an exit.
+	Freeze(ctx context.Context) error
+	Resume() error
+	// BeginCapture captures what does not depend on other hosts being frozen: the send queues of the
+	// streams that touch movingRanks (of all streams if it is empty) and, unless writer is nil, the
+	// VM. Pages that do not fit in staging memory go to writer.
+	BeginCapture(ctx context.Context, movingRanks []int, writer sparse.Writer) error
+	// FinishCapture captures the receive queues. The snapshot is nil if BeginCapture had no writer.
+	FinishCapture(ctx context.Context) (Snapshot, []*vnetpb.StreamCounters, error)
+	// EndCapture drops what BeginCapture took and FinishCapture did not return.
+	EndCapture()
+	// Precopy copies the memory of a running rank.
+	Precopy(ctx context.Context, writer sparse.Writer) (Snapshot, error)
+	// Stop kills the rank and returns once its output has reached the coordinator's host.
+	Stop(ctx context.Context) error
+	// Abandon cuts the rank off from the job's shared state, because it runs elsewhere or is stale.
+	Abandon()
+	// Close kills the rank, and frees its slot once it is reaped.
+	Close()
+
+	GetPID() int
+	// GetExit returns nil unless the rank has exited on its own and its output is flushed.
+	GetExit() *workerpb.RankExit
+	// Sample returns nil if the rank is not running.
+	Sample() *stragglerpb.RankSample
+	Signal(syscall.Signal)
+}
+
+// Snapshot is state captured at a cut. After WriteTo or instead of it, exactly one of Accept and
+// Discard is called.
+type Snapshot interface {
+	// WriteTo writes the changes since the last accepted snapshot.
+	WriteTo(ctx context.Context, writer sparse.Writer) error
+	// Accept makes image, which WriteTo produced, the base of the next snapshot.
+	Accept(image sparse.Reader)
+	// Discard leaves the changes to the next snapshot.
+	Discard()
+}

@@ -1,0 +1,67 @@
+package worker
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// reportInterval is the period of timing samples and heartbeats.
+const reportInterval = 100 * time.Millisecond
+
+// Watch implements workerpb.WorkerServer. It sends empty reports while the previous incarnation is
+// still being killed, because the host is alive.
+func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingServer[workerpb.Report]) error {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for {
+		j, isAssigned, changed := h.findOrCreateJob(target)
+		report := &workerpb.Report{}
+		var reportDue <-chan struct{}
+		if j != nil {
+			report, reportDue, changed = j.buildReport(), j.reportDue, nil
+		}
+		if j != nil || isAssigned {
+			if err := stream.Send(report); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-stream.Context().Done():
+			return status.Error(codes.Canceled, "the coordinator stopped watching")
+		case <-ticker.C:
+		case <-reportDue:
+		case <-changed:
+		}
+	}
+}
+
+func (j *job) buildReport() *workerpb.Report {
+	report := &workerpb.Report{Signals: j.config.Zones.GetSignals()}
+	members := j.listMembers()
+	for _, m := range members {
+		if exit := m.GetExit(); exit != nil {
+			report.Exits = append(report.Exits, exit)
+		} else if sample := m.Sample(); sample != nil {
+			report.Samples = append(report.Samples, sample)
+		}
+	}
+	j.mu.Lock()
+	group := j.group
+	report.Failure = j.failure
+	if now := time.Now(); j.clock != nil && len(members) > 0 {
+		report.Held = j.clock.GetRemaining(now) <= 0
+		report.WorkAtRisk = durationpb.New(j.clock.GetWorkAtRisk(now))
+	}
+	j.mu.Unlock()
+	if group != nil {
+		report.UnreachableHosts = group.ListUnreachableHosts()
+	}
+	return report
+}

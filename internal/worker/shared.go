@@ -1,0 +1,132 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/pmi"
+	"github.com/gang-cluster/gang/internal/pmi/pmipb"
+	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// The PMI state follows the log's regions in the logs image.
+const pmiFormatVersion = 1
+
+var pmiRegion = sparse.GetRegion(joblog.RegionCount)
+
+// sharedState is what all ranks of an incarnation share. It is on the coordinator's host.
+type sharedState struct {
+	files    *jobfs.Server
+	log      *joblog.Log
+	exchange *pmi.Exchange
+
+	directoryImages *chain
+	logImages       *chain
+	// restoredLog is the image that log continues from, or nil.
+	restoredLog *store.Image
+}
+
+func (j *job) openShared(current *operation, description *gangpb.Job) error {
+	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain()}
+	if err := errors.Join(j.openDirectory(current.ctx, shared, description), j.openLog(current.ctx, shared, description)); err != nil {
+		shared.close()
+		return describeRestoreError(description, err)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.shared = shared
+	return nil
+}
+
+func (j *job) openDirectory(ctx context.Context, shared *sharedState, description *gangpb.Job) error {
+	image, err := OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.GetDirectory())
+	if err != nil {
+		return err
+	}
+	shared.directoryImages.adopt(image)
+	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
+		Image:            image,
+		ScratchDirectory: filepath.Join(j.directory, "files"),
+		Logger:           j.logger,
+		OnFailure:        func(err error) { j.recordFailure(describeRestoreError(description, err)) },
+		OnFatal:          func(err error) { j.recordFailure(workerpb.NewFailure(workerpb.Fatal, err)) },
+	})
+	return err
+}
+
+func (j *job) openLog(ctx context.Context, shared *sharedState, description *gangpb.Job) (err error) {
+	var image sparse.Reader
+	var exchangeState *pmipb.ExchangeState
+	if saved := description.Checkpoint.GetLogs(); saved != nil {
+		if shared.restoredLog, err = OpenSavedImage(ctx, j.config.Store, description, saved); err != nil {
+			return err
+		}
+		base, err := OpenSavedImage(ctx, j.config.Store, description, saved)
+		if err != nil {
+			return err
+		}
+		shared.logImages.adopt(base)
+		image, exchangeState = shared.restoredLog, &pmipb.ExchangeState{}
+		if err := sparse.ReadMessage(ctx, image, pmiRegion, pmiFormatVersion, exchangeState); err != nil {
+			return err
+		}
+	}
+	shared.exchange = pmi.NewExchange(len(description.Ranks), exchangeState)
+	shared.log, err = joblog.Open(ctx, filepath.Join(j.directory, "log"), image)
+	return err
+}
+
+// takeSnapshots captures the shared state. All ranks are frozen or have exited.
+func (s *sharedState) takeSnapshots() error {
+	files, err := s.files.Snapshot()
+	if err != nil {
+		return err
+	}
+	s.directoryImages.snapshot = files
+	s.logImages.snapshot = &logSnapshot{log: s.log.Snapshot(), exchange: s.exchange.Snapshot()}
+	return nil
+}
+
+func (s *sharedState) discard() {
+	s.directoryImages.discard()
+	s.logImages.discard()
+}
+
+func (s *sharedState) close() {
+	s.discard()
+	if s.files != nil {
+		s.files.Close()
+	}
+	if s.log != nil {
+		// Its files are scratch files of an incarnation that is over.
+		_ = s.log.Close()
+	}
+	if s.restoredLog != nil {
+		s.restoredLog.Close()
+	}
+	s.directoryImages.close()
+	s.logImages.close()
+}
+
+// logSnapshot is the contents of the logs image.
+type logSnapshot struct {
+	log      *joblog.Snapshot
+	exchange *pmipb.ExchangeState
+}
+
+func (s *logSnapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
+	if err := s.log.WriteTo(ctx, writer); err != nil {
+		return err
+	}
+	return sparse.WriteMessage(ctx, writer, pmiRegion, pmiFormatVersion, s.exchange)
+}
+
+func (s *logSnapshot) Accept(sparse.Reader) { s.log.Accept() }
+
+func (s *logSnapshot) Discard() {}

@@ -1,0 +1,156 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker/guard"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+// exitPollInterval is how often Stop checks whether the ranks have obeyed SIGTERM.
+const exitPollInterval = 10 * time.Millisecond
+
+func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
+	if err := j.openGroup(description); err != nil {
+		return err
+	}
+	if err := j.resetClock(current.ctx, description, 0); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(current.ctx)
+	for index, placement := range description.Ranks {
+		if placement.Host == j.config.Name {
+			tasks.Go(func() error { return wrapRankError(index, j.prepareRank(ctx, description, index)) })
+		}
+	}
+	return tasks.Wait()
+}
+
+// resetClock pauses the job and gives it a clock for ranks that are workAtRisk past the saved cut.
+func (j *job) resetClock(ctx context.Context, description *gangpb.Job, workAtRisk time.Duration) error {
+	if err := j.setPaused(ctx, true); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.clock = guard.NewHoldClock(description.Spec.CheckpointInterval.AsDuration(), workAtRisk)
+	return nil
+}
+
+func (j *job) prepareRank(ctx context.Context, description *gangpb.Job, index int) error {
+	isRestored := len(description.Checkpoint.GetRanks()) > 0
+	m, err := j.addMember(ctx, index, isRestored)
+	if err != nil {
+		return err
+	}
+	j.mu.Lock()
+	j.members[index] = m
+	j.mu.Unlock()
+	if !isRestored {
+		return nil
+	}
+	image, err := OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.Ranks[index])
+	if err == nil {
+		err = m.loadImage(ctx, image, true)
+	}
+	return describeRestoreError(description, err)
+}
+
+// OpenSavedImage opens an image of job's checkpoint, with its holders as the sources.
+func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, saved *gangpb.SavedImage) (*store.Image, error) {
+	var sources []string
+	for _, holder := range saved.GetHolders() {
+		if address := job.Addresses[holder.Host].GetControl(); address != "" && holder.StoreId != blocks.GetID() {
+			sources = append(sources, address)
+		}
+	}
+	return blocks.OpenImage(ctx, job.Id, saved.GetReference(), sources)
+}
+
+// describeRestoreError makes the loss of every copy of an image fatal.
+func describeRestoreError(description *gangpb.Job, err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("restore checkpoint %d: %w", description.Checkpoint.GetId(), err)
+	if errors.Is(err, store.ErrLost) {
+		return workerpb.NewFailure(workerpb.Fatal, err)
+	}
+	return err
+}
+
+// loadImage brings the rank to the state in image, and fetches image as the base of the next.
+func (m *member) loadImage(ctx context.Context, image *store.Image, final bool) error {
+	var changed []sparse.Extent
+	if m.images.base != nil {
+		var err error
+		if changed, err = image.ListChanges(ctx, m.images.base); err != nil {
+			image.Close()
+			return err
+		}
+	}
+	// The earlier image stays open meanwhile, because the rank may still refer to it.
+	previous := &chain{base: m.images.base}
+	defer previous.close()
+	m.images.base = nil
+	m.images.adopt(image)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return m.images.fetchBase(ctx) })
+	tasks.Go(func() error { return m.Load(ctx, image, changed, final) })
+	return tasks.Wait()
+}
+
+func (j *job) startRanks(current *operation, result *workerpb.Result) error {
+	members := j.listMembers()
+	if err := forEachMember(current.ctx, members, func(ctx context.Context, m *member) error { return m.Start(ctx, current.number) }); err != nil {
+		return err
+	}
+	result.Pids = listPIDs(members)
+	return j.setPaused(current.ctx, false)
+}
+
+func listPIDs(members []*member) map[uint32]int32 {
+	pids := map[uint32]int32{}
+	for _, m := range members {
+		pids[uint32(m.index)] = int32(m.GetPID())
+	}
+	return pids
+}
+
+func (j *job) stopRanks(current *operation, step *workerpb.Stop) error {
+	if failure := j.getFailure(); failure.GetKind() == workerpb.Broken {
+		return failure
+	}
+	if j.group != nil {
+		if err := j.group.CheckStreams(); err != nil {
+			return err
+		}
+	}
+	if gracePeriod := step.GracePeriod.AsDuration(); gracePeriod > 0 {
+		j.signalRanks(syscall.SIGTERM)
+		j.waitForExits(current.ctx, gracePeriod)
+	}
+	j.stopped = true
+	j.freezeMu.Lock()
+	defer j.freezeMu.Unlock()
+	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
+}
+
+func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, m := range j.listMembers() {
+		for m.GetPID() != 0 && m.GetExit() == nil && ctx.Err() == nil {
+			time.Sleep(exitPollInterval)
+		}
+	}
+}
