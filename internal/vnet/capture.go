@@ -154,7 +154,7 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 		counters.HasByteCounts, counters.WrittenBytes = true, c.sendQueues[s.end].GetWrittenBytes()
 		saved.Inbound, counters.ConsumedBytes, err = e.captureOpenTCP(descriptor, s, peerQueue)
 	} else {
-		saved.Inbound, err = e.captureReceiveQueue(ctx, descriptor, s)
+		saved.Inbound, err = e.captureReceiveQueue(ctx, descriptor, s, peerQueue.Closed)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -202,9 +202,13 @@ func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.Se
 }
 
 // captureReceiveQueue captures an end that is AF_UNIX or finished.
-func (e *Endpoint) captureReceiveQueue(ctx context.Context, descriptor int, s stream) ([]byte, error) {
-	if s.connection != nil && (!s.readShutdown || !s.writeShutdown) {
-		if err := e.job.host.buffers.drainClosedPeer(ctx, descriptor); err != nil {
+func (e *Endpoint) captureReceiveQueue(ctx context.Context, descriptor int, s stream, isPeerClosed bool) ([]byte, error) {
+	if isPeerClosed && (!s.readShutdown || !s.writeShutdown) {
+		waitForClose := waitForHangUp
+		if s.connection != nil {
+			waitForClose = e.job.host.buffers.drainClosedPeer
+		}
+		if err := waitForClose(ctx, descriptor); err != nil {
 			return nil, err
 		}
 	}

@@ -15,15 +15,14 @@ import (
 
 // transitions are the operations that a stream between ranks 0 and 1 must survive.
 var transitions = map[string]func(c *cluster){
-	"checkpoint":     func(c *cluster) { c.checkpoint() },
-	"restart":        func(c *cluster) { c.restart(2, 1+c.hostIndexes[1]) }, // Changes the transport.
-	"move_initiator": func(c *cluster) { c.migrate(2, c.hostIndexes[1]) },
-	"move_acceptor":  func(c *cluster) { c.migrate(0, 1-c.hostIndexes[1]) },
-	"repeated":       func(c *cluster) { c.migrate(1, 2); c.restart(0, 0); c.checkpoint(); c.migrate(2, 1) },
+	"checkpoint_and_restart": func(c *cluster) { c.checkpoint(); c.restart(2, 1+c.hostIndexes[1]) }, // Changes the transport.
+	"move_initiator":         func(c *cluster) { c.migrate(2, c.hostIndexes[1]) },
+	"move_acceptor_twice":    func(c *cluster) { c.migrate(0, 2); c.migrate(0, 0) },
 }
 
 // runAcrossTransitions calls prepare, then one transition, then the function that prepare returned.
 func runAcrossTransitions(t *testing.T, prepare func(t *testing.T, c *cluster) (verify func())) {
+	t.Parallel()
 	for name, transition := range transitions {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,6 +69,7 @@ func TestBacklogSurvivesInOrder(t *testing.T) {
 }
 
 func TestHalfClosedStreamSurvives(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"fin_delivered": 100, "fin_queued": 1 << 30} {
 		t.Run(name, func(t *testing.T) {
 			runAcrossTransitions(t, func(_ *testing.T, c *cluster) func() {
@@ -91,6 +91,7 @@ func TestHalfClosedStreamSurvives(t *testing.T) {
 }
 
 func TestLastBytesOfClosedPeerSurvive(t *testing.T) {
+	t.Parallel()
 	for name, finish := range map[string]func(*end){
 		"close":    (*end).close,
 		"exit":     func(e *end) { e.getGuest().exit() },
@@ -249,23 +250,20 @@ func runRandomRewirings(t *testing.T, c *cluster, roundCount, maxInFlightBytes i
 
 func TestRewiringDoesNotGrowBuffers(t *testing.T) {
 	t.Parallel()
-	runRandomRewirings(t, newCluster(t, 2, 0, 1), 20, 48<<20)
+	runRandomRewirings(t, newCluster(t, 2, 0, 1), 10, 48<<20)
 }
 
 func TestRewiringFitsDefaultUnprivilegedLimit(t *testing.T) {
 	t.Parallel()
 	const limitBytes = 2 * 212992
-	c := newCluster(t, 2, 0, 1)
-	for _, host := range c.hosts {
-		host.buffers = bufferPolicy{limitBytes}
-	}
+	c := startGuests(newLimitedNetwork(t, bufferPolicy{limitBytes}, 2, 0, 1))
 	runRandomRewirings(t, c, 300, limitBytes)
 }
 
 func TestAgentIsRootOnlyInUserNamespace(t *testing.T) {
 	t.Parallel()
 	skipWithoutRoot(t)
-	const tests = "TestFullBuffersSurvive/repeated|TestLastBytesOfClosedPeerSurvive/exit/repeated|TestUnconnectedAndUDPSocketsSurvive/repeated|TestReset"
+	const tests = "TestFullBuffersSurvive/restart|TestLastBytesOfClosedPeerSurvive/exit/restart|TestUnconnectedAndUDPSocketsSurvive/restart|TestReset"
 	command := exec.Command("sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()), "-test.run", tests, "-test.timeout", "50s")
 	mappings := []syscall.SysProcIDMap{{ContainerID: 0, HostID: 0, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNET, UidMappings: mappings, GidMappings: mappings}

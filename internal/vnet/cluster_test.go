@@ -1,10 +1,12 @@
 package vnet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -31,10 +33,14 @@ type network struct {
 }
 
 func newNetwork(t testing.TB, hostCount int, hostIndexes ...int) *network {
+	return newLimitedNetwork(t, detectBufferPolicy(), hostCount, hostIndexes...)
+}
+
+func newLimitedNetwork(t testing.TB, buffers bufferPolicy, hostCount int, hostIndexes ...int) *network {
 	skipWithoutRoot(t)
 	n := &network{t: t, hostIndexes: hostIndexes, poisons: make(chan error, 1024)}
 	for range hostCount {
-		host := NewHost(must(net.Listen("tcp", "127.0.0.1:0")), slog.Default())
+		host := newHost(must(net.Listen("tcp", "127.0.0.1:0")), slog.Default(), buffers)
 		t.Cleanup(host.Close)
 		n.hosts = append(n.hosts, host)
 	}
@@ -138,9 +144,13 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, hostCount int, hostIndexes ...int) *cluster {
-	c := &cluster{network: newNetwork(t, hostCount, hostIndexes...), files: make([][]ExternalFile, len(hostIndexes))}
-	for rank := range hostIndexes {
-		c.guests = append(c.guests, startGuest(t, rank, c.getJob(rank).AddEndpoint(rank)))
+	return startGuests(newNetwork(t, hostCount, hostIndexes...))
+}
+
+func startGuests(n *network) *cluster {
+	c := &cluster{network: n, files: make([][]ExternalFile, len(n.hostIndexes))}
+	for rank := range n.hostIndexes {
+		c.guests = append(c.guests, startGuest(n.t, rank, c.getJob(rank).AddEndpoint(rank)))
 	}
 	return c
 }
@@ -237,7 +247,7 @@ func (c *cluster) migrate(hostIndexes ...int) {
 	c.reconnect()
 }
 
-// end is one end of a test stream. Byte i of each direction is getPatternByte(i).
+// end is one end of a test stream. Both directions carry the pattern.
 type end struct {
 	cluster          *cluster
 	rank, descriptor int
@@ -245,8 +255,18 @@ type end struct {
 	readBytes        int
 }
 
-func getPatternByte(offset int) byte {
-	return byte(offset ^ offset>>8 ^ offset>>16 ^ offset>>24)
+// The pattern's period is a prime, so that no buffer size is a multiple of it.
+const patternPeriod, maxPatternBytes = 1_000_003, 64 << 10
+
+var pattern = func() []byte {
+	period := make([]byte, patternPeriod)
+	must(rand.NewChaCha8([32]byte{}).Read(period))
+	return append(period, period[:maxPatternBytes]...)
+}()
+
+// getPattern returns at most maxPatternBytes.
+func getPattern(offset, length int) []byte {
+	return pattern[offset%patternPeriod:][:min(length, maxPatternBytes)]
 }
 
 // connectRanks makes a stream through a temporary listener.
@@ -269,11 +289,7 @@ func (e *end) write(limit int) {
 	e.cluster.t.Helper()
 	e.getGuest().useSocket(e.descriptor, func(descriptor int) {
 		for limit > 0 {
-			data := make([]byte, min(limit, 64<<10))
-			for i := range data {
-				data[i] = getPatternByte(e.writtenBytes + i)
-			}
-			count, err := unix.SendmsgN(descriptor, data, nil, nil, unix.MSG_DONTWAIT)
+			count, err := unix.SendmsgN(descriptor, getPattern(e.writtenBytes, limit), nil, nil, unix.MSG_DONTWAIT)
 			if errors.Is(err, unix.EAGAIN) {
 				return
 			}
@@ -289,7 +305,7 @@ func (e *end) fill() {
 // receive waits for at most limit bytes and verifies them. It returns 0 at the end of the stream.
 func (e *end) receive(limit int) (count int, err error) {
 	e.cluster.t.Helper()
-	data := make([]byte, min(limit, 1<<20))
+	data := make([]byte, min(limit, maxPatternBytes))
 	e.getGuest().useSocket(e.descriptor, func(descriptor int) {
 		for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 			if count, _, err = unix.Recvfrom(descriptor, data, unix.MSG_DONTWAIT); !errors.Is(err, unix.EAGAIN) {
@@ -298,11 +314,11 @@ func (e *end) receive(limit int) (count int, err error) {
 			pollDescriptor(descriptor, unix.POLLIN, time.Second)
 		}
 	})
-	for _, actual := range data[:max(count, 0)] {
-		if expected := getPatternByte(e.readBytes); actual != expected {
-			e.cluster.t.Fatalf("rank %d: byte %d is %#x, expected %#x", e.rank, e.readBytes, actual, expected)
+	if count > 0 {
+		if !bytes.Equal(data[:count], getPattern(e.readBytes, count)) {
+			e.cluster.t.Fatalf("rank %d: the %d bytes at offset %d differ from those written", e.rank, count, e.readBytes)
 		}
-		e.readBytes++
+		e.readBytes += count
 	}
 	return count, err
 }

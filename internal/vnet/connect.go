@@ -41,12 +41,12 @@ func (e *Endpoint) connectStream(call socketCall) error {
 		return unix.ECONNREFUSED
 	}
 	defer closeDescriptors(opened.socket.descriptor)
-	e.mu.Lock()
-	e.attachSocketLocked(s, opened.socket)
-	e.mu.Unlock()
 	if err := s.options.applyToStream(opened.socket.descriptor); err != nil {
 		return err
 	}
+	e.mu.Lock()
+	e.attachSocketLocked(s, opened.socket)
+	e.mu.Unlock()
 	return call.replaceFirstArgument(opened.socket.descriptor)
 }
 

@@ -147,7 +147,9 @@ func startGuest(t testing.TB, rank int, endpoint *Endpoint) *guest {
 	defer guestControl.Close()
 	defer guestTransfer.Close()
 	files := []*os.File{os.Stderr, os.Stderr, os.Stderr, guestControl, guestTransfer}
-	pid, err := box.Run(t.Context(), sandbox.Command{Path: executable, Environment: []string{guestVariable + "=1"}, Files: files})
+	// The runtime's preemption signals would interrupt calls that have a timeout.
+	environment := []string{guestVariable + "=1", "GODEBUG=asyncpreemptoff=1"}
+	pid, err := box.Run(t.Context(), sandbox.Command{Path: executable, Environment: environment, Files: files})
 	checkNoError(t, err)
 	endpoint.SetGuestPID(pid)
 	g := &guest{t: t, rank: rank, endpoint: endpoint, sandbox: box, pid: pid, encoder: gob.NewEncoder(control), decoder: gob.NewDecoder(control), transfer: transfer}

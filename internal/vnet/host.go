@@ -42,13 +42,17 @@ type jobKey struct {
 
 // NewHost serves other hosts on listener, which must yield plain TCP connections. The Host owns it.
 func NewHost(listener net.Listener, logger *slog.Logger) *Host {
+	return newHost(listener, logger, detectBufferPolicy())
+}
+
+func newHost(listener net.Listener, logger *slog.Logger, buffers bufferPolicy) *Host {
 	if logger == nil {
 		logger = slog.Default()
 	}
 	h := &Host{
 		listener:      listener,
 		logger:        logger,
-		buffers:       detectBufferPolicy(),
+		buffers:       buffers,
 		monitor:       newMonitor(logger),
 		installBudget: semaphore.NewWeighted(installDescriptorBudget),
 		jobs:          map[jobKey]*Job{},

@@ -151,6 +151,10 @@ func (e *Endpoint) admitStream(connect *vnetpb.ConnectRequest, takeSocket socket
 		return vnetpb.Status_STATUS_UNSPECIFIED, err
 	}
 	s.options = l.options
+	if err := s.options.applyToStream(kernelSocket.descriptor); err != nil {
+		e.job.host.discardSocket(kernelSocket)
+		return vnetpb.Status_STATUS_UNSPECIFIED, err
+	}
 	e.attachSocketLocked(s, kernelSocket)
 	e.sockets.put(kernelSocket.fileID, kernelSocket.descriptor)
 	l.backlog = append(l.backlog, s)
@@ -186,9 +190,6 @@ func injectAcceptedStream(call socketCall, s *stream, descriptor, flags int) (in
 		}
 	}
 	if err := unix.SetNonblock(descriptor, flags&unix.SOCK_NONBLOCK != 0); err != nil {
-		return 0, err
-	}
-	if err := s.options.applyToStream(descriptor); err != nil {
 		return 0, err
 	}
 	return call.addDescriptor(descriptor, flags&unix.SOCK_CLOEXEC != 0)

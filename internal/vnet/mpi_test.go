@@ -45,6 +45,7 @@ func expectOutput(t *testing.T, actual, expected string) {
 }
 
 func TestMPI(t *testing.T) {
+	t.Parallel()
 	for _, mpi := range mpitest.ListImplementations(t) {
 		if mpi.Name == "mpich5-ucx" { // Package mpienv selects OFI where a build has both.
 			continue

@@ -127,3 +127,17 @@ func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error
 		}
 	}
 }
+
+// waitForHangUp waits until the peer of an AF_UNIX socket is really closed. A reference can outlive
+// the guest's descriptors, for example in a child of the agent that has not yet called exec.
+func waitForHangUp(ctx context.Context, descriptor int) error {
+	for start := time.Now(); pollDescriptor(descriptor, 0, 0)&unix.POLLHUP == 0; {
+		if time.Since(start) > drainTimeout {
+			return fmt.Errorf("the peer has no descriptor of the stream, but it is still open after %s: %w", drainTimeout, ErrTransient)
+		}
+		if err := sleep(ctx, queuePollPeriod); err != nil {
+			return err
+		}
+	}
+	return nil
+}

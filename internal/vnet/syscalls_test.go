@@ -180,7 +180,7 @@ func TestGuestCannotLeaveItsJob(t *testing.T) {
 			}
 		})
 		// TCP ignores the address of sendto, and AF_UNIX rejects it.
-		if count, err := g.call(unix.SYS_SENDTO, a.descriptor, []byte{getPatternByte(0)}, 1, 0, hostAddress, len(hostAddress)); err == nil {
+		if count, err := g.call(unix.SYS_SENDTO, a.descriptor, bytes.Clone(getPattern(0, 1)), 1, 0, hostAddress, len(hostAddress)); err == nil {
 			a.writtenBytes += count
 		}
 		exchangeBytes(a, b)
