@@ -1,0 +1,113 @@
+package vm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/vm/memory"
+	"github.com/gang-cluster/gang/internal/vm/procfs"
+	"github.com/gang-cluster/gang/internal/vm/sandbox"
+)
+
+// Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
+// of its work before the VM is frozen. The image cannot be resumed. The pages go to writer at once,
+// and WriteTo must get the same writer. The VM stops for a moment, without any copying.
+func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	snapshot, err := vm.capturePrecopy(ctx, writer)
+	if err != nil {
+		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie {
+			err = ErrExited
+		}
+		return nil, fmt.Errorf("precopy: %w", err)
+	}
+	return snapshot, nil
+}
+
+func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	if vm.hasExited() {
+		return nil, ErrExited
+	}
+	c, err := vm.startCapture(writer, true)
+	if err != nil {
+		return nil, err
+	}
+	defer c.files.root.close()
+	if err := c.addRunningProcess(ctx, vm.pid, guestInitPID, sandbox.MainPID); err != nil {
+		return nil, err
+	}
+	c.closeUnusedTrackers()
+	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, Quiesce: vm.interruptSystemCalls}
+	for _, p := range c.processes {
+		pages, err := p.tracker.Capture(ctx, listPrivateMappings(p.mappings), options)
+		if err != nil && (p.pid == vm.pid || ctx.Err() != nil) {
+			c.snapshot.Discard()
+			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
+		}
+		if err != nil {
+			// A child that exits leaves its region in an unknown state, which only a new tracker replaces.
+			vm.closeTrackers(func(pid int32) bool { return pid == p.saved.Pid })
+			p.saved.Mappings = nil
+			continue
+		}
+		c.snapshot.pages = append(c.snapshot.pages, pages)
+		p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())
+	}
+	return c.snapshot, nil
+}
+
+// addRunningProcess adds a process and its descendants. It may omit any process but the main one,
+// since the final snapshot has them all.
+func (c *capture) addRunningProcess(ctx context.Context, pid int, parentPID, parentSessionID int32) error {
+	status, err := procfs.ReadStatus(pid)
+	if err != nil {
+		return err
+	}
+	sessionID := int32(status.GuestSessionID)
+	if status.IsZombie || sessionID != parentSessionID && sessionID != int32(status.GuestTID) {
+		return fmt.Errorf("process %d is exiting or outside its parent's session", status.GuestTID)
+	}
+	if err := c.addProcess(&process{pid: pid, parentPID: parentPID, status: status}); err != nil {
+		return err
+	}
+	p := c.processes[len(c.processes)-1]
+	tracked, err := c.vm.findOrCreateTracker(p.process)
+	if err == nil {
+		p.tracker, p.saved.Region = tracked.tracker, tracked.region
+		err = errors.Join(c.captureAddressSpace(ctx, p), p.addMappingFlags(p.mappings))
+	}
+	if err != nil {
+		state := c.snapshot.state
+		c.processes, state.Processes = c.processes[:len(c.processes)-1], state.Processes[:len(state.Processes)-1]
+		return err
+	}
+	children, _ := procfs.ListChildren(pid)
+	for _, child := range children {
+		_ = c.addRunningProcess(ctx, child, p.saved.Pid, sessionID)
+	}
+	return nil
+}
+
+// interruptSystemCalls returns once every system call that the guest had begun has ended or been interrupted.
+func (vm *VM) interruptSystemCalls(ctx context.Context) error {
+	vm.freezeMu.Lock()
+	defer vm.freezeMu.Unlock()
+	vm.mu.Lock()
+	isFrozen := vm.tracer != nil
+	vm.mu.Unlock()
+	if isFrozen {
+		return nil
+	}
+	if vm.config.BeginFreeze != nil {
+		vm.config.BeginFreeze()
+		defer vm.config.EndFreeze()
+	}
+	frozen, err := vm.freezeLocked(ctx)
+	if err != nil {
+		return err
+	}
+	return frozen.resumeLocked()
+}

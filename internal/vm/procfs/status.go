@@ -1,0 +1,161 @@
+package procfs
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Status holds fields of /proc/<tid>/status. The Guest IDs are those of the innermost PID namespace
+// of the thread.
+type Status struct {
+	IsZombie           bool
+	TracerTID          int
+	ThreadCount        int
+	GuestTID           int
+	GuestGroupID       int
+	GuestSessionID     int
+	Umask              uint32
+	SeccompFilterCount int
+	HasShadowStack     bool
+}
+
+// ReadStatus returns the status of a thread.
+func ReadStatus(tid int) (Status, error) { return readAndParse(tid, "status", parseStatus) }
+
+func parseStatus(text string) (Status, error) {
+	var status Status
+	var parser numberParser
+	parseLastWord := func(value string) int {
+		return int(parser.parseSigned(value[strings.LastIndexByte(value, '\t')+1:]))
+	}
+	for line := range strings.Lines(text) {
+		switch key, value := cutField(line); key {
+		case "State":
+			status.IsZombie = strings.HasPrefix(value, "Z") || strings.HasPrefix(value, "X")
+		case "TracerPid":
+			status.TracerTID = parseLastWord(value)
+		case "Threads":
+			status.ThreadCount = parseLastWord(value)
+		case "NSpid":
+			status.GuestTID = parseLastWord(value)
+		case "NSpgid":
+			status.GuestGroupID = parseLastWord(value)
+		case "NSsid":
+			status.GuestSessionID = parseLastWord(value)
+		case "Umask":
+			status.Umask = uint32(parser.parseUnsigned(value, 8))
+		case "Seccomp_filters":
+			status.SeccompFilterCount = parseLastWord(value)
+		case "x86_Thread_features":
+			status.HasShadowStack = strings.Contains(value, "shstk")
+		}
+	}
+	return status, parser.err
+}
+
+// Stat holds fields of /proc/<pid>/stat.
+type Stat struct {
+	ExitSignal int
+	WaitStatus int
+
+	CodeStart, CodeEnd               uint64
+	DataStart, DataEnd               uint64
+	HeapStart, StackStart            uint64
+	ArgumentsStart, ArgumentsEnd     uint64
+	EnvironmentStart, EnvironmentEnd uint64
+}
+
+// ReadStat returns the stat fields of a process.
+func ReadStat(pid int) (Stat, error) { return readAndParse(pid, "stat", parseStat) }
+
+func parseStat(text string) (Stat, error) {
+	// The field numbers are those of proc_pid_stat(5). Field 2, the name, can contain any character.
+	const firstField, lastField = 3, 52
+	fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+	if expected := lastField - firstField + 1; len(fields) < expected {
+		return Stat{}, fmt.Errorf("%d fields follow the name, expected %d", len(fields), expected)
+	}
+	var parser numberParser
+	parseAddress := func(number int) uint64 { return parser.parseUnsigned(fields[number-firstField], 10) }
+	stat := Stat{
+		ExitSignal: int(parser.parseSigned(fields[38-firstField])),
+		WaitStatus: int(parser.parseSigned(fields[52-firstField])),
+		CodeStart:  parseAddress(26), CodeEnd: parseAddress(27),
+		DataStart: parseAddress(45), DataEnd: parseAddress(46),
+		HeapStart: parseAddress(47), StackStart: parseAddress(28),
+		ArgumentsStart: parseAddress(48), ArgumentsEnd: parseAddress(49),
+		EnvironmentStart: parseAddress(50), EnvironmentEnd: parseAddress(51),
+	}
+	return stat, parser.err
+}
+
+// Values of sigev_notify.
+const (
+	notifySignal   = 0
+	notifyNone     = 1
+	notifyThread   = 2
+	notifyThreadID = 4
+)
+
+// Timer is a POSIX timer.
+type Timer struct {
+	ID          int
+	ClockID     int
+	Signal      int
+	SignalValue uint64
+	Notify      int // sigev_notify
+	TID         int // the thread that receives the signal, or 0 if the process does
+}
+
+// ReadTimers returns the POSIX timers of a process.
+func ReadTimers(pid int) ([]Timer, error) { return readAndParse(pid, "timers", parseTimers) }
+
+func parseTimers(text string) ([]Timer, error) {
+	var timers []Timer
+	var parser numberParser
+	for line := range strings.Lines(text) {
+		key, value := cutField(line)
+		if key == "ID" {
+			timers = append(timers, Timer{ID: int(parser.parseSigned(value))})
+		}
+		if len(timers) == 0 {
+			return nil, errors.New("the first line has no timer ID")
+		}
+		timer := &timers[len(timers)-1]
+		switch first, second, _ := strings.Cut(value, "/"); key {
+		case "signal":
+			timer.Signal, timer.SignalValue = int(parser.parseSigned(first)), parser.parseUnsigned(second, 16)
+		case "notify":
+			timer.Notify = map[string]int{"signal": notifySignal, "none": notifyNone, "thread": notifyThread}[first]
+			if tid, found := strings.CutPrefix(second, "tid."); found {
+				timer.Notify, timer.TID = timer.Notify|notifyThreadID, int(parser.parseSigned(tid))
+			}
+		case "ClockID":
+			timer.ClockID = int(parser.parseSigned(value))
+		}
+	}
+	return timers, parser.err
+}
+
+// IsThreadDirected reports whether the timer signals one thread. Its TID is 0 if that thread has exited.
+func (t Timer) IsThreadDirected() bool { return t.Notify&notifyThreadID != 0 }
+
+// ClockOffsets are the offsets of a time namespace from the host's clocks.
+type ClockOffsets struct{ Monotonic, Boottime time.Duration }
+
+// ReadClockOffsets returns the offsets of the time namespace in which a process creates children.
+func ReadClockOffsets(pid int) (ClockOffsets, error) {
+	return readAndParse(pid, "timens_offsets", parseClockOffsets)
+}
+
+func parseClockOffsets(text string) (ClockOffsets, error) {
+	var parser numberParser
+	words := parser.splitWords(text, 6) // "monotonic SECONDS NANOSECONDS boottime SECONDS NANOSECONDS"
+	parseOffset := func(seconds, nanoseconds string) time.Duration {
+		return time.Duration(parser.parseSigned(seconds))*time.Second + time.Duration(parser.parseSigned(nanoseconds))
+	}
+	offsets := ClockOffsets{Monotonic: parseOffset(words[1], words[2]), Boottime: parseOffset(words[4], words[5])}
+	return offsets, parser.err
+}

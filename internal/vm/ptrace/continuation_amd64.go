@@ -1,0 +1,232 @@
+package ptrace
+
+import (
+	"math"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A stop interrupts the system call that a thread is blocked in. The kernel restarts most calls
+// invisibly. This file handles the others (journal/interrupted-system-calls.md):
+//
+//   - Some fail with EINTR although no handler ran. They are restarted.
+//   - Some would restart with their full timeout. They continue with what remains of it.
+//   - A blocking write returns a short count. It continues with the rest of the data.
+//
+// The last two need modified arguments, while the program expects the argument registers to be
+// preserved. So the call is made by a trampoline that afterwards restores them from a stack frame.
+// At the next stop that frame is popped, and Thread.registers never refer to the trampoline's call.
+
+// Results of an interrupted system call, as they appear in rax.
+const (
+	resultInterrupted      = ^uint64(unix.EINTR) + 1
+	resultRestartNoHandler = 1<<64 - 514 // restart, or fail with EINTR if a handler runs
+	resultRestartBlock     = 1<<64 - 516 // the same, but with state that only the kernel has
+)
+
+const (
+	redZoneSize      = 128
+	futexCommandMask = 0x7f
+	futexWait        = 0
+)
+
+// trampolineFrame lies on the thread's stack, below the red zone.
+type trampolineFrame struct {
+	Rdi, Rsi, Rdx, R10 uint64
+	TransferredBytes   uint64 // added to the result
+	Number             uint64
+	Deadline           time.Duration
+	Timeout            unix.Timespec
+	ReturnAddress      uint64
+}
+
+const frameSize = uint64(unsafe.Sizeof(trampolineFrame{}))
+
+// timeoutArgument says where a system call has its relative timeout.
+type timeoutArgument struct {
+	index          int
+	isMilliseconds bool // otherwise the argument points to a struct timespec
+	remainderIndex int  // if not 0, the argument through which the kernel reports the remaining time
+}
+
+var timeoutArguments = map[uint64]timeoutArgument{
+	unix.SYS_POLL:            {index: 2, isMilliseconds: true},
+	unix.SYS_EPOLL_WAIT:      {index: 3, isMilliseconds: true},
+	unix.SYS_EPOLL_PWAIT:     {index: 3, isMilliseconds: true},
+	unix.SYS_EPOLL_PWAIT2:    {index: 3},
+	unix.SYS_RT_SIGTIMEDWAIT: {index: 2},
+	unix.SYS_SEMTIMEDOP:      {index: 3},
+	unix.SYS_FUTEX:           {index: 3},
+	unix.SYS_NANOSLEEP:       {index: 0, remainderIndex: 1},
+	unix.SYS_CLOCK_NANOSLEEP: {index: 2, remainderIndex: 3},
+}
+
+// failsWhenStopped holds the calls that signal(7) lists as failing with EINTR after a stop.
+var failsWhenStopped = map[uint64]bool{
+	unix.SYS_EPOLL_WAIT: true, unix.SYS_EPOLL_PWAIT: true, unix.SYS_EPOLL_PWAIT2: true,
+	unix.SYS_RT_SIGTIMEDWAIT: true, unix.SYS_SEMOP: true, unix.SYS_SEMTIMEDOP: true, unix.SYS_IO_GETEVENTS: true,
+	// These do so on a socket that has a timeout.
+	unix.SYS_ACCEPT: true, unix.SYS_ACCEPT4: true, unix.SYS_CONNECT: true,
+	unix.SYS_READ: true, unix.SYS_READV: true, unix.SYS_RECVFROM: true, unix.SYS_RECVMSG: true, unix.SYS_RECVMMSG: true,
+	unix.SYS_WRITE: true, unix.SYS_WRITEV: true, unix.SYS_SENDTO: true, unix.SYS_SENDMSG: true, unix.SYS_SENDMMSG: true,
+}
+
+// Wait identifies the system call that a stop interrupted. From the second stop on, the kernel may
+// report only restart_syscall, so the caller keeps the Wait of each thread from stop to stop.
+type Wait struct {
+	number        uint64
+	returnAddress uint64
+	stackPointer  uint64
+	deadline      time.Duration // on CLOCK_MONOTONIC; 0 if the call has no relative timeout
+}
+
+func readClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // It cannot fail for this clock.
+	return time.Duration(now.Nano())
+}
+
+func computeDeadline(timeout time.Duration) time.Duration {
+	now := readClock()
+	return now + min(timeout, math.MaxInt64-now)
+}
+
+func (w Wait) getRemainingTimeout() time.Duration { return max(w.deadline-readClock(), 0) }
+
+// Normalize prepares a thread that has just stopped for injection and for GetCPUState. previous is
+// what it returned at the thread's previous stop, or the zero value.
+func (t *Thread) Normalize(vdso VDSO, previous Wait) (Wait, error) {
+	if err := t.abortCriticalSection(); err != nil {
+		return Wait{}, err
+	}
+	deadline, err := t.leaveTrampoline(vdso)
+	if err != nil {
+		return Wait{}, err
+	}
+	registers := &t.registers
+	if registers.Rsp == previous.stackPointer {
+		if registers.Rip+uint64(len(syscallInstruction)) == previous.returnAddress && registers.Rax == unix.SYS_RESTART_SYSCALL {
+			// The thread was about to enter restart_syscall.
+			registers.Rip, registers.Rax, registers.Orig_rax = previous.returnAddress, resultRestartBlock, unix.SYS_RESTART_SYSCALL
+		}
+		if registers.Rip == previous.returnAddress && registers.Orig_rax == unix.SYS_RESTART_SYSCALL {
+			registers.Orig_rax, deadline = previous.number, previous.deadline
+		}
+	}
+	switch {
+	case registers.Rax == resultInterrupted && failsWhenStopped[registers.Orig_rax]:
+		registers.Rax = resultRestartNoHandler
+	case registers.Rax == resultRestartBlock && registers.Orig_rax != noSyscall:
+	case registers.Rax == resultRestartNoHandler && deadline != 0:
+	default:
+		return Wait{}, nil
+	}
+	if deadline == 0 {
+		deadline = t.estimateDeadline()
+	}
+	t.wait = Wait{number: registers.Orig_rax, returnAddress: registers.Rip, stackPointer: registers.Rsp, deadline: deadline}
+	return t.wait, nil
+}
+
+// leaveTrampoline pops the frame of a thread that is in the trampoline's system call, and returns
+// the deadline of that call.
+func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
+	registers := &t.registers
+	isBeforeCall := registers.Rip == vdso.getTrampolineAddress()
+	if !isBeforeCall && registers.Rip != vdso.getTrampolineAddress()+uint64(len(syscallInstruction)) {
+		return 0, nil
+	}
+	var frame trampolineFrame
+	if err := t.readValue(registers.Rsp, &frame); err != nil {
+		return 0, err
+	}
+	if isBeforeCall {
+		registers.Rax, registers.Orig_rax = resultRestartNoHandler, frame.Number
+	}
+	if registers.Orig_rax == noSyscall {
+		return 0, nil // The call has completed, and a signal handler may have run since.
+	}
+	if frame.TransferredBytes != 0 {
+		registers.Rax = frame.TransferredBytes + uint64(max(int64(registers.Rax), 0))
+	}
+	registers.Rdi, registers.Rsi, registers.Rdx, registers.R10 = frame.Rdi, frame.Rsi, frame.Rdx, frame.R10
+	registers.Orig_rax, registers.Rip = frame.Number, frame.ReturnAddress
+	registers.Rsp += frameSize + redZoneSize
+	return frame.Deadline, nil
+}
+
+// estimateDeadline returns the deadline of a call that is interrupted for the first time, or 0.
+// Unless the kernel reports the remaining time, the call is taken to have just begun, so the
+// estimate is never early and is late by less than the timeout.
+func (t *Thread) estimateDeadline() time.Duration {
+	argument, found := timeoutArguments[t.registers.Orig_rax]
+	if !found || t.registers.Orig_rax == unix.SYS_FUTEX && t.registers.Rsi&futexCommandMask != futexWait {
+		return 0
+	}
+	arguments := listArguments(&t.registers)
+	value := *arguments[argument.index]
+	if argument.isMilliseconds {
+		if int32(value) < 0 {
+			return 0
+		}
+		return computeDeadline(time.Duration(int32(value)) * time.Millisecond)
+	}
+	if argument.remainderIndex != 0 && *arguments[argument.remainderIndex] != 0 {
+		value = *arguments[argument.remainderIndex]
+	}
+	var timeout unix.Timespec
+	if value == 0 || t.readValue(value, &timeout) != nil || timeout.Sec >= int64(math.MaxInt64/time.Second) {
+		return 0
+	}
+	return computeDeadline(time.Duration(timeout.Nano()))
+}
+
+// buildPortableRegisters returns registers that do not depend on restart state in the kernel.
+func (t *Thread) buildPortableRegisters() unix.PtraceRegs {
+	registers := t.registers
+	switch {
+	case registers.Rax != resultRestartBlock || registers.Orig_rax == noSyscall:
+	case registers.Orig_rax == unix.SYS_RESTART_SYSCALL:
+		// Another process stopped the thread first, so the call is unknown. All candidates may fail with EINTR.
+		registers.Rax = resultInterrupted
+	default:
+		registers.Rax = resultRestartNoHandler
+	}
+	return registers
+}
+
+// prepareContinuation returns the registers with which the thread continues its interrupted call.
+func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
+	registers := t.registers
+	frame := trampolineFrame{
+		Rdi: registers.Rdi, Rsi: registers.Rsi, Rdx: registers.Rdx, R10: registers.R10,
+		Number: registers.Orig_rax, Deadline: t.wait.deadline, ReturnAddress: registers.Rip,
+	}
+	registers.Rsp -= redZoneSize + frameSize
+	isWrite := registers.Orig_rax == unix.SYS_WRITE || registers.Orig_rax == unix.SYS_SENDTO
+	switch {
+	case registers.Rax == resultRestartNoHandler && t.wait.deadline != 0:
+		remaining, argument := t.wait.getRemainingTimeout(), timeoutArguments[registers.Orig_rax]
+		frame.Timeout = unix.NsecToTimespec(remaining.Nanoseconds())
+		value := registers.Rsp + uint64(unsafe.Offsetof(frame.Timeout))
+		if argument.isMilliseconds {
+			value = uint64((remaining + time.Millisecond - 1) / time.Millisecond)
+		}
+		*listArguments(&registers)[argument.index] = value
+	case isWrite && int64(registers.Rax) > 0 && registers.Rax < registers.Rdx:
+		// If the count was short for another reason, the second call fails and the count stands.
+		frame.TransferredBytes = registers.Rax
+		registers.Rsi += registers.Rax
+		registers.Rdx -= registers.Rax
+	default:
+		return t.registers
+	}
+	frameBytes := (*[frameSize]byte)(unsafe.Pointer(&frame))[:]
+	if t.InstallTrampoline(vdso) != nil || t.writeMemory(registers.Rsp, frameBytes) != nil {
+		return t.registers // The stack is full. A full timeout or a short count is still valid.
+	}
+	registers.Rip, registers.Rax = vdso.getTrampolineAddress()+uint64(len(syscallInstruction)), resultRestartNoHandler
+	return registers
+}

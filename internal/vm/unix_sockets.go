@@ -1,0 +1,251 @@
+package vm
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/vm/procfs"
+	"github.com/gang-cluster/gang/internal/vm/vmpb"
+)
+
+// savedSocketOptions are the SOL_SOCKET options that affect an AF_UNIX socket.
+var savedSocketOptions = []int32{
+	unix.SO_SNDBUF, unix.SO_RCVBUF, unix.SO_SNDTIMEO, unix.SO_RCVTIMEO, unix.SO_RCVLOWAT, unix.SO_PASSCRED, unix.SO_PEEK_OFF,
+}
+
+func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorInfo procfs.DescriptorInfo) (*vmpb.UnixSocket, error) {
+	info := c.unixSockets[d.id]
+	switch {
+	case info == nil:
+		return nil, newTransientError("a netlink socket")
+	case info.pendingCount > 0:
+		return nil, newTransientError("an AF_UNIX connection that is not yet accepted")
+	case descriptorInfo.QueuedFileCount > 0:
+		return nil, newTransientError("descriptors in transit over an AF_UNIX socket")
+	}
+	saved := &vmpb.UnixSocket{
+		Type: info.socketType, IsConnected: info.isConnected, IsListening: info.isListening, Backlog: info.backlog,
+		IsReadShutdown: info.shutdown&1 != 0, IsWriteShutdown: info.shutdown&2 != 0, Options: map[int32][]byte{},
+	}
+	// An accepted socket reports the address of its listener, to which it cannot be bound again.
+	if !info.isConnected || info.socketType == unix.SOCK_DGRAM {
+		saved.Address = info.address
+	}
+	if socketPath, isPath := getSocketPath(saved.Address); isPath && !c.isSavedDirectory(path.Dir(socketPath)) {
+		return nil, newUnsupportedError("the AF_UNIX socket %s, which is not bound by an absolute path below /tmp or /dev/shm", socketPath)
+	}
+	socket, err := fetchDescriptor(pid, d.number)
+	if err != nil {
+		return nil, err
+	}
+	defer socket.close()
+	for _, option := range savedSocketOptions {
+		if saved.Options[option], err = getSocketOption(socket, option); err != nil {
+			return nil, err
+		}
+	}
+	if info.isConnected || info.socketType == unix.SOCK_DGRAM {
+		saved.Messages, err = peekMessages(socket, saved)
+	}
+	return saved, err
+}
+
+func (c *descriptorCapture) isSavedDirectory(directory string) bool {
+	state := c.snapshot.state
+	return slices.ContainsFunc(state.Links, func(link *vmpb.Link) bool {
+		return string(link.Path) == directory && state.Inodes[link.Inode].Mode&unix.S_IFMT == unix.S_IFDIR
+	})
+}
+
+// getSocketPath returns the path in an address that is neither empty nor abstract.
+func getSocketPath(address []byte) (string, bool) {
+	socketPath, _, _ := bytes.Cut(address, []byte{0})
+	return string(socketPath), len(socketPath) > 0
+}
+
+func getSocketOption(socket handle, option int32) ([]byte, error) {
+	value := make([]byte, 16)
+	length := uint32(len(value))
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, uintptr(option),
+		uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&length)), 0)
+	if errno != 0 {
+		return nil, fmt.Errorf("get socket option %d: %w", option, errno)
+	}
+	return value[:length], nil
+}
+
+// peekMessages returns the receive queue of a socket without consuming it.
+func peekMessages(socket handle, saved *vmpb.UnixSocket) (messages [][]byte, err error) {
+	if err := unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0); err != nil {
+		return nil, os.NewSyscallError("set SO_PEEK_OFF", err)
+	}
+	defer func() {
+		err = errors.Join(err, unix.SetsockoptString(int(socket), unix.SOL_SOCKET, unix.SO_PEEK_OFF, string(saved.Options[unix.SO_PEEK_OFF])))
+	}()
+	buffer := make([]byte, 16<<10)
+	for isContinuation := false; ; {
+		count, _, flags, _, err := unix.Recvmsg(int(socket), buffer, nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.ECONNRESET) || err == nil && count == 0 && saved.IsReadShutdown {
+			return messages, nil
+		} else if err != nil {
+			return nil, os.NewSyscallError("peek at a socket", err)
+		}
+		if !isContinuation {
+			messages = append(messages, nil)
+		}
+		messages[len(messages)-1] = append(messages[len(messages)-1], buffer[:count]...)
+		isContinuation = saved.Type == unix.SOCK_STREAM || flags&unix.MSG_TRUNC != 0
+	}
+}
+
+// linkUnixSockets records the peer of each socket.
+func (c *descriptorCapture) linkUnixSockets() error {
+	for id, index := range c.indexByID {
+		saved := c.snapshot.state.Descriptions[index].GetUnixSocket()
+		if saved == nil {
+			continue
+		}
+		peer := c.unixSockets[c.unixSockets[id].peer]
+		if peer != nil {
+			peerIndex, found := c.indexByID[c.unixSockets[id].peer]
+			if !found {
+				return newTransientError("an AF_UNIX socket whose peer no process has open")
+			}
+			saved.Peer = &peerIndex
+		}
+		// A restore can queue messages only through the other end of a pair.
+		if isPair := saved.IsConnected && (peer == nil || peer.peer == id); !isPair && len(saved.Messages) > 0 {
+			return newTransientError("unread datagrams on a named AF_UNIX socket")
+		}
+	}
+	return nil
+}
+
+// createUnixSockets creates the socket of each description that has one. The calling thread has
+// entered the sandbox.
+func (r *fileRestore) createUnixSockets() error {
+	for _, step := range []func(uint32, *vmpb.UnixSocket) error{r.createUnixSocket, r.bindUnixSocket, r.connectUnixSocket, r.configureUnixSocket} {
+		for index, description := range r.state.Descriptions {
+			if saved := description.GetUnixSocket(); saved != nil {
+				if err := step(uint32(index), saved); err != nil {
+					return fmt.Errorf("restore an AF_UNIX socket with address %q: %w", saved.Address, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *fileRestore) getPeer(saved *vmpb.UnixSocket) *vmpb.UnixSocket {
+	if saved.Peer == nil {
+		return nil
+	}
+	return r.state.Descriptions[*saved.Peer].GetUnixSocket()
+}
+
+func (r *fileRestore) isSocketPair(index uint32, saved *vmpb.UnixSocket) bool {
+	peer := r.getPeer(saved)
+	return saved.IsConnected && (peer == nil || peer.Peer != nil && *peer.Peer == index && *saved.Peer != index)
+}
+
+func (r *fileRestore) createUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
+	if _, isCreated := r.descriptions[index]; isCreated {
+		return nil
+	}
+	if !r.isSocketPair(index, saved) {
+		socket, err := unix.Socket(unix.AF_UNIX, int(saved.Type)|unix.SOCK_CLOEXEC, 0)
+		if err == nil {
+			r.descriptions[index] = handle(socket)
+		}
+		return err
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, int(saved.Type)|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	r.descriptions[index] = handle(pair[0])
+	if saved.Peer == nil {
+		defer handle(pair[1]).close()
+	} else {
+		r.descriptions[*saved.Peer] = handle(pair[1])
+	}
+	return errors.Join(queueMessages(pair[1], saved.Messages), queueMessages(pair[0], r.getPeer(saved).GetMessages()))
+}
+
+func queueMessages(sender int, messages [][]byte) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	// The kernel lowers this to wmem_max, which also bounded the guest's buffer.
+	if err := unix.SetsockoptInt(sender, unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<30); err != nil {
+		return err
+	}
+	for _, message := range messages {
+		count, err := unix.SendmsgN(sender, message, nil, nil, unix.MSG_DONTWAIT)
+		if err == nil && count != len(message) {
+			err = unix.ENOBUFS
+		}
+		if err != nil {
+			return fmt.Errorf("queue %d bytes: %w", len(message), err)
+		}
+	}
+	return nil
+}
+
+func newUnixAddress(address []byte) *unix.SockaddrUnix {
+	if socketPath, isPath := getSocketPath(address); isPath {
+		return &unix.SockaddrUnix{Name: socketPath}
+	}
+	return &unix.SockaddrUnix{Name: string(address)}
+}
+
+func (r *fileRestore) bindUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
+	if len(saved.Address) == 0 {
+		return nil
+	}
+	// bind creates the file, so one that was restored is replaced, and otherwise it is removed again.
+	if socketPath, isPath := getSocketPath(saved.Address); isPath && unix.Unlink(socketPath) != nil {
+		r.unlinkedSocketPaths = append(r.unlinkedSocketPaths, socketPath)
+	}
+	socket := int(r.descriptions[index])
+	if err := unix.Bind(socket, newUnixAddress(saved.Address)); err != nil || !saved.IsListening {
+		return err
+	}
+	return unix.Listen(socket, int(saved.Backlog))
+}
+
+func (r *fileRestore) connectUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
+	if !saved.IsConnected || r.isSocketPair(index, saved) {
+		return nil
+	}
+	return unix.Connect(int(r.descriptions[index]), newUnixAddress(r.getPeer(saved).GetAddress()))
+}
+
+func (r *fileRestore) configureUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
+	socket := int(r.descriptions[index])
+	for option, value := range saved.Options {
+		if (option == unix.SO_SNDBUF || option == unix.SO_RCVBUF) && len(value) == 4 {
+			// The kernel doubles the size that it is given.
+			value = binary.NativeEndian.AppendUint32(nil, binary.NativeEndian.Uint32(value)/2)
+		}
+		if err := unix.SetsockoptString(socket, unix.SOL_SOCKET, int(option), string(value)); err != nil {
+			return fmt.Errorf("set option %d: %w", option, err)
+		}
+	}
+	for direction, isShutdown := range map[int]bool{unix.SHUT_RD: saved.IsReadShutdown, unix.SHUT_WR: saved.IsWriteShutdown} {
+		if isShutdown {
+			if err := unix.Shutdown(socket, direction); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
