@@ -1,0 +1,99 @@
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/machine"
+)
+
+const eventDumpTimeout = 5 * time.Second
+
+// binaryDirectory holds the binary that the tests of one package share. RunTests sets it.
+var binaryDirectory string
+
+var getTestBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("GANG_TEST_BINARY"); path != "" {
+		return path, nil
+	}
+	if binaryDirectory == "" {
+		return "", errors.New("TestMain must call testcluster.RunTests")
+	}
+	return BuildBinary(context.Background(), binaryDirectory)
+})
+
+// RunTests is the body of TestMain for a package that calls New: os.Exit(testcluster.RunTests(m)).
+func RunTests(m *testing.M) int {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "gang-binary-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(binaryDirectory)
+	return m.Run()
+}
+
+// New starts a cluster that stops when the test ends, or skips the test under -short or if the
+// machine cannot run VMs. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
+// the events and node logs, and prints their directory.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short skips tests that start a cluster")
+	}
+	if err := machine.CheckRequirements(); err != nil {
+		t.Skipf("this machine cannot run VMs: %v", err)
+	}
+	if options.Binary == "" {
+		options.Binary = Must(getTestBinary())(t)
+	}
+	options.Directory = cmp.Or(options.Directory, t.TempDir())
+	c := Must(Up(t.Context(), options))(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.keepEvidence(t)
+		}
+		if err := c.Down(); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+func (c *Cluster) keepEvidence(t testing.TB) {
+	directory, err := os.MkdirTemp("", "gang-failed-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), eventDumpTimeout)
+	defer cancel()
+	events, eventsErr := c.Run(ctx, "events")
+	err = errors.Join(eventsErr, os.WriteFile(filepath.Join(directory, "events.txt"), []byte(events), 0o644), c.SaveLogs(directory))
+	t.Logf("events and node logs are in %s (error: %v); the last events:\n%s", directory, err, getLastLines(events))
+}
+
+// Must fails the test if err is set, and otherwise returns value: Must(c.ListHosts(ctx))(t).
+func Must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		MustSucceed(t, err)
+		return value
+	}
+}
+
+// MustSucceed fails the test if err is set.
+func MustSucceed(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
