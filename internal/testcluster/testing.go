@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/machine"
+	"golang.org/x/sys/unix"
 )
 
 const eventDumpTimeout = 5 * time.Second
@@ -42,15 +42,15 @@ func RunTests(m *testing.M) int {
 }
 
 // New starts a cluster that stops when the test ends, or skips the test under -short or if the
-// machine cannot run VMs. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
+// user lacks privileges. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
 // the events and node logs, and prints their directory.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("-short skips tests that start a cluster")
 	}
-	if err := machine.CheckRequirements(); err != nil {
-		t.Skipf("this machine cannot run VMs: %v", err)
+	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil && os.Geteuid() != 0 {
+		t.Skipf("a cluster needs root, or access to /dev/fuse: %v", err)
 	}
 	if options.Binary == "" {
 		options.Binary = Must(getTestBinary())(t)
