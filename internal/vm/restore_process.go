@@ -38,6 +38,7 @@ func (r *Restoration) finishProcesses(files map[FileID]*os.File) error {
 	}{
 		{r.restorers, (*restorer).terminateIfZombie},
 		{live, r.createThreads},
+		{live, r.restoreSignalsAndThreads},
 		{live, installDescriptors},
 		{live, r.finishProcess},
 	} {
@@ -97,17 +98,15 @@ func (p *restorer) terminateIfZombie() error {
 	return err
 }
 
-// finishProcess restores the attributes, signals, timers and threads, and drops the capabilities.
-func (r *Restoration) finishProcess(p *restorer) error {
-	j := r.newInjector(p)
-	p.addDescriptorState(j)
-	addAttributes(j.Batch, p.saved)
-	addSignalActions(j.Batch, p.saved.SignalActions)
+// restoreSignalsAndThreads also drops the capabilities.
+func (r *Restoration) restoreSignalsAndThreads(p *restorer) error {
+	var batch ptrace.Batch
+	addAttributes(&batch, p.saved)
+	addSignalActions(&batch, p.saved.SignalActions)
 	for _, info := range p.saved.PendingSignals {
-		j.Add("queue a signal", unix.SYS_RT_SIGQUEUEINFO, uint64(p.saved.Pid), getSignalNumber(info), j.PutBytes(info))
+		batch.Add("queue a signal", unix.SYS_RT_SIGQUEUEINFO, uint64(p.saved.Pid), getSignalNumber(info), batch.PutBytes(info))
 	}
-	addTimers(j.Batch, p.saved)
-	if err := j.flush(); err != nil {
+	if err := p.run(&batch); err != nil {
 		return err
 	}
 	for index, thread := range p.threads {
@@ -117,6 +116,17 @@ func (r *Restoration) finishProcess(p *restorer) error {
 	}
 	if p.saved.IsStopped {
 		p.threads[0].StopOnResume()
+	}
+	return nil
+}
+
+// finishProcess completes the descriptors, starts the timers, and prepares the next snapshot.
+func (r *Restoration) finishProcess(p *restorer) error {
+	j := r.newInjector(p)
+	p.addDescriptorState(j)
+	addTimers(j.Batch, p.saved)
+	if err := j.flush(); err != nil {
+		return err
 	}
 	userfaultfd, err := p.createUserfaultfd()
 	if err != nil {

@@ -1,0 +1,28 @@
+// Holds the kind of state that its argument names, until the first step.
+#include "guest.h"
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/inotify.h>
+#include <sys/shm.h>
+
+static void *wait_and_exit(void *unused) {
+  wait_for_step();
+  exit(0);
+}
+
+int main(int argument_count, char **arguments) {
+  const char *kind = arguments[1];
+  if (!strcmp(kind, "inotify")) CHECK(inotify_init());
+  if (!strcmp(kind, "netlink")) CHECK(socket(AF_NETLINK, SOCK_RAW, 0));
+  if (!strcmp(kind, "System V")) CHECK(shmget(IPC_PRIVATE, PAGE, 0600));
+  if (!strcmp(kind, "O_ASYNC")) CHECK(fcntl(0, F_SETFL, O_ASYNC));
+  if (!strcmp(kind, "reserved range")) CHECK(mmap((void *)0x200000, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+  if (!strcmp(kind, "seccomp filter"))
+    CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &(struct sock_filter)BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}));
+  if (!strcmp(kind, "main thread")) {
+    pthread_t thread;
+    pthread_create(&thread, 0, wait_and_exit, 0);
+    syscall(SYS_exit, 0);
+  }
+  wait_and_exit(0);
+}
