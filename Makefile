@@ -3,7 +3,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.
 RACE_PACKAGES := ./api/... ./internal/...
 
-.PHONY: build test test-race lint generate setup clean
+.PHONY: night build test test-race lint generate setup clean
 
 build: ## Write bin/gang
 	CGO_ENABLED=0 go build -trimpath -o bin/gang ./cmd/gang
@@ -13,6 +13,11 @@ test: setup build ## Run all tests; those that start VMs need root
 
 test-race: ## Run the packages' tests under the race detector
 	go test -race -short -timeout 8m $(RACE_PACKAGES)
+
+night: setup build ## Run the night benchmark, 15 minutes for the reference and each mode; takes NIGHT_FLAGS
+	$(MAKE) -C examples MPICC=mpicc.mpich MPIFC=mpif90.mpich
+	CGO_ENABLED=0 go build -o bin/night ./bench/night
+	bin/night $(NIGHT_FLAGS)
 
 lint: ## Check formatting, and run go vet and golangci-lint
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }

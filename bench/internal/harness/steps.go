@@ -1,0 +1,63 @@
+package harness
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// Steps holds the end of each step of shallow_water, in order. A step that was repeated after a
+// restart appears once for each time that it was printed.
+type Steps []time.Time
+
+// ParseSteps reads the lines of --timestamps, and ignores all others.
+func ParseSteps(stderr string) Steps {
+	var steps Steps
+	for line := range strings.Lines(stderr) {
+		var step, seconds, microseconds int64
+		if _, err := fmt.Sscanf(line, "step %d time %d.%d", &step, &seconds, &microseconds); err == nil {
+			steps = append(steps, time.Unix(seconds, 1000*microseconds))
+		}
+	}
+	slices.SortFunc(steps, time.Time.Compare)
+	return steps
+}
+
+// GetRange returns the steps that ended from start to end.
+func (s Steps) GetRange(start, end time.Time) Steps {
+	first := s.findIndex(start)
+	return s[first:max(first, s.findIndex(end))]
+}
+
+func (s Steps) findIndex(instant time.Time) int {
+	return sort.Search(len(s), func(index int) bool { return !s[index].Before(instant) })
+}
+
+// ListSeconds returns the times between the steps.
+func (s Steps) ListSeconds() []float64 {
+	var seconds []float64
+	for index := 1; index < len(s); index++ {
+		seconds = append(seconds, s[index].Sub(s[index-1]).Seconds())
+	}
+	return seconds
+}
+
+// GetLostSeconds returns how much longer than stepSeconds the steps took that overlap start to end.
+func (s Steps) GetLostSeconds(start, end time.Time, stepSeconds float64) float64 {
+	first, last := max(s.findIndex(start)-1, 0), min(s.findIndex(end), len(s)-1)
+	if last <= first {
+		return 0
+	}
+	return max(0, s[last].Sub(s[first]).Seconds()-float64(last-first)*stepSeconds)
+}
+
+// GetQuantile returns the least of values that is not below that fraction of them, or NaN if there are none.
+func GetQuantile(values []float64, fraction float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	return slices.Sorted(slices.Values(values))[max(0, int(math.Ceil(fraction*float64(len(values))))-1)]
+}
