@@ -170,6 +170,9 @@ func (a *agent) openWorker() error {
 	a.config.StagingMemoryBytes = cmp.Or(a.config.StagingMemoryBytes, a.config.ReservedMemoryBytes/2)
 	openGroup := a.config.OpenGroup
 	if openGroup == nil {
+		if err := a.zones.ConfineAgent(); err != nil {
+			a.config.Logger.Info("the agent competes with ranks for CPU time", "error", err)
+		}
 		staging, err := memory.NewPool(a.config.StagingMemoryBytes)
 		if err != nil {
 			return err

@@ -43,6 +43,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	frozen, err := machine.Freeze(ctx)
 	if err == nil {
 		r.frozen = frozen
+		r.slot.LendCPUs()
 		return nil
 	}
 	r.endpoint.EndFreeze()
@@ -61,6 +62,7 @@ func (r *Rank) Resume() error {
 	err := r.frozen.Resume()
 	r.frozen = nil
 	r.endpoint.EndFreeze()
+	r.slot.ReclaimCPUs()
 	if errors.Is(err, vm.ErrExited) {
 		return nil
 	}

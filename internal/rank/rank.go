@@ -92,6 +92,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	if err := r.reserveSlot(ctx); err != nil {
 		return err
 	}
+	r.slot.LendCPUs()
 	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
 		return err
 	}
@@ -130,10 +131,12 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
 		sandbox.Mount{Source: host.LibraryDirectory, Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
 	r.vmConfig = vm.Config{
-		Sandbox: config, Pool: host.Staging, CPUs: r.slot.GetCPUs(),
+		Sandbox: config, Pool: host.Staging,
 		JobDirectory:  jobDirectory,
 		ReopenPath:    func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
 		VolatilePaths: []string{guest.TimingPath},
+		BeginFreeze:   func() { r.endpoint.BeginFreeze() },
+		EndFreeze:     func() { r.endpoint.EndFreeze() },
 	}
 	return nil
 }

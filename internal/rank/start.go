@@ -94,6 +94,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.slot.ReclaimCPUs()
 	r.adoptMachine(machine)
 	return nil
 }

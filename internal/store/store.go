@@ -31,9 +31,6 @@ type Config struct {
 	// OnDamage is optional. It is called on its own goroutine when a block of a pinned image fails
 	// verification, and not again for that image until a Pin has repaired it.
 	OnDamage func(jobID string, reference Reference)
-	// RunInBackground is optional. It runs hashing for writers on a housekeeping thread. It may
-	// return before the function has run, and the function never blocks.
-	RunInBackground func(func())
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -251,18 +248,4 @@ func (s *Store) startGoroutine(function func()) bool {
 	}
 	s.goroutines.Go(function)
 	return true
-}
-
-// runComputation runs function through Config.RunInBackground and waits for it.
-func (s *Store) runComputation(function func()) {
-	if s.config.RunInBackground == nil {
-		function()
-		return
-	}
-	done := make(chan struct{})
-	s.config.RunInBackground(func() {
-		defer close(done)
-		function()
-	})
-	<-done
 }

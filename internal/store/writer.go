@@ -167,21 +167,19 @@ func (w *Writer) writeLeafPages(ctx context.Context, base tree, firstPage uint64
 func (w *Writer) storePages(ctx context.Context, firstPage uint64, data []byte, baseChildren *node) ([]block, error) {
 	pageCount := len(data) / pageSize
 	pages, changedIndexes := make([]block, 0, pageCount), make([]int, 0, pageCount)
-	w.base.lineage.store.runComputation(func() {
-		for index := range pageCount {
-			contents := getPage(data, index)
-			if bytes.Equal(contents, zeroPage[:]) {
-				continue
-			}
-			page := block{span: span{firstPage: firstPage + uint64(index)}, hash: xxh3.Hash128(contents), dataPageCount: 1}
-			if basePage := baseChildren[page.firstPage%fanout]; hasSameContents(page, basePage) {
-				page = basePage
-			} else {
-				changedIndexes = append(changedIndexes, index)
-			}
-			pages = append(pages, page)
+	for index := range pageCount {
+		contents := getPage(data, index)
+		if bytes.Equal(contents, zeroPage[:]) {
+			continue
 		}
-	})
+		page := block{span: span{firstPage: firstPage + uint64(index)}, hash: xxh3.Hash128(contents), dataPageCount: 1}
+		if basePage := baseChildren[page.firstPage%fanout]; hasSameContents(page, basePage) {
+			page = basePage
+		} else {
+			changedIndexes = append(changedIndexes, index)
+		}
+		pages = append(pages, page)
+	}
 	addresses, err := w.appender.appendPages(ctx, data, changedIndexes)
 	if err != nil {
 		return nil, err

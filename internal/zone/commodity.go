@@ -37,7 +37,7 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 
 // Attach moves a process into the group. Its later children inherit the group.
 func (b *BatchGroup) Attach(pid int) error {
-	err := b.group.attach(pid, b.zones.layout.commodity)
+	err := errors.Join(b.group.attach(pid, b.zones.layout.commodity), b.zones.agent.resetPriority(pid))
 	if err == nil {
 		err = setIdlePriority(pid)
 	}

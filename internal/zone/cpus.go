@@ -81,12 +81,17 @@ func forEachThread(pid int, apply func(threadID int) error) error {
 	return nil
 }
 
-func setAffinity(pid int, cpus []int) error {
+func newCPUSet(cpus []int) *unix.CPUSet {
 	var set unix.CPUSet
 	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	if err := forEachThread(pid, func(id int) error { return unix.SchedSetaffinity(id, &set) }); err != nil {
+	return &set
+}
+
+func setAffinity(pid int, cpus []int) error {
+	set := newCPUSet(cpus)
+	if err := forEachThread(pid, func(id int) error { return unix.SchedSetaffinity(id, set) }); err != nil {
 		return fmt.Errorf("set affinity to CPUs %v: %w", cpus, err)
 	}
 	return nil

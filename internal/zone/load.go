@@ -31,6 +31,8 @@ type loadReading struct {
 	slots map[*Slot]time.Duration
 	// The CPU times of the agent and the commodity zone.
 	agent, commodity time.Duration
+	// lentCPUs are the reserved CPUs that the agent could use since the previous reading.
+	lentCPUs []int
 }
 
 // loadMonitor measures what disturbs the reserved zone. It reads counters only when asked.
@@ -113,7 +115,7 @@ func (z *Zones) readLoad() loadReading {
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &agent) // The clock always exists.
 	reading := loadReading{
 		cpus: parseCPUTimes(readSetting("/proc/stat")), time: time.Now(), slots: map[*Slot]time.Duration{},
-		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(),
+		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(), lentCPUs: z.agent.takeLentCPUs(),
 	}
 	for _, slot := range slots {
 		reading.slots[slot] = slot.group.getCPUTime()
@@ -156,6 +158,9 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 	for _, cpu := range cpus {
 		if times, exists := current.cpus[cpu]; exists {
 			noise := float64(elapsed-(times.idle-previous.cpus[cpu].idle)-ownTime[cpu]) / float64(elapsed)
+			if slices.Contains(current.lentCPUs, cpu) {
+				noise = m.noiseByCPU[cpu] // The agent's share of the CPU is unknown.
+			}
 			m.noiseByCPU[cpu] += weight * (noise - m.noiseByCPU[cpu])
 			steal = max(steal, times.steal-previous.cpus[cpu].steal)
 		}

@@ -87,7 +87,7 @@ func (s *Slot) createCgroup() error {
 
 // Attach moves a process into the slot. Its later children inherit the slot.
 func (s *Slot) Attach(pid int) error {
-	if err := s.group.attach(pid, s.cpus); err != nil {
+	if err := errors.Join(s.group.attach(pid, s.cpus), s.zones.agent.resetPriority(pid)); err != nil {
 		return fmt.Errorf("attach process %d to the slot on CPUs %v: %w", pid, s.cpus, err)
 	}
 	return nil
@@ -107,6 +107,7 @@ func (s *Slot) WasOOMKilled() bool { return s.group.countOOMKills() > 0 }
 func (s *Slot) Release() {
 	s.releaseOnce.Do(func() {
 		z := s.zones
+		s.ReclaimCPUs()
 		if err := s.group.remove(); err != nil {
 			z.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
 		}

@@ -7,7 +7,7 @@
 //     Config.ReservedMemoryBytes bytes, and no entry of the reserved CPU list belongs to two.
 //   - Every cgroup is recorded in the state directory before it is created.
 //
-// Lock order: loadMonitor.mu or throttle.mu, then Zones.mu.
+// Lock order: loadMonitor.mu or throttle.mu, then Zones.mu or agentThreads.mu.
 package zone
 
 import (
@@ -47,6 +47,7 @@ type Zones struct {
 	isolation []*gangpb.Isolation
 	throttle  throttle
 	monitor   loadMonitor
+	agent     agentThreads
 
 	mu          sync.Mutex
 	isTaken     []bool // by index into layout.reserved
