@@ -27,6 +27,9 @@ var (
 type Mount struct {
 	Source, Target string
 	Writable       bool
+	// AsGuest must be set if a user chose Source. It is then resolved with the guest's permissions,
+	// not the caller's, and refused if it lies inside a hidden path.
+	AsGuest bool
 }
 
 // Config describes a sandbox.
@@ -41,8 +44,9 @@ type Config struct {
 	WorkingDirectory string
 	// Mounts are added to the read-only system directories, in any order and at any nesting.
 	Mounts []Mount
-	// HiddenPaths are host paths that stay unreadable below a system directory or a Mount. A Mount
-	// whose Source names a path inside one is allowed, but not one that gets there by a symlink.
+	// HiddenPaths are host paths that stay unreadable below a system directory or a Mount. So do the
+	// UNIX sockets that exist at the start. A Mount without AsGuest whose Source names a path inside
+	// a hidden one is allowed, but not one that gets there by a symlink.
 	HiddenPaths []string
 	// TemporaryBytes limits /tmp and /dev/shm, each. Zero selects the kernel's default.
 	TemporaryBytes uint64

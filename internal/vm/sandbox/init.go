@@ -18,8 +18,9 @@ const (
 	// initName is argument 0 of the init.
 	initName          = "gang-sandbox-init"
 	controlDescriptor = 3
-	// spareThreadCount is more than the init ever has goroutines in blocking system calls.
-	spareThreadCount = 3
+	// spareThreadCount exceeds the threads that the init can occupy besides the main thread: two for
+	// os/signal, the receiver, the sender, the network poller and one that looks for work.
+	spareThreadCount = 8
 )
 
 // initEnvironment keeps the Go runtime of the init small and free of signals.
@@ -142,12 +143,8 @@ func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	if err := restrictNamespaces(); err != nil {
 		return nil, err
 	}
-	// Mount sources are opened with the caller's identity, and files are created with the guest's.
-	sources, err := openSources(config)
+	sources, err := openSourcesAndAssumeIdentity(setup)
 	if err != nil {
-		return nil, err
-	}
-	if err := assumeIdentity(setup); err != nil {
 		return nil, err
 	}
 	if err := buildRoot(config, sources); err != nil {

@@ -29,8 +29,9 @@ type request struct {
 }
 
 type setupRequest struct {
-	Config     Config
-	DropGroups bool
+	Config      Config
+	HostSockets []string
+	DropGroups  bool
 }
 
 type spawnRequest struct {

@@ -98,7 +98,12 @@ func startInit(uid, gid uint32) (*Sandbox, error) {
 }
 
 func (s *Sandbox) configure(ctx context.Context, config Config) error {
-	received, err := s.call(ctx, request{Setup: &setupRequest{Config: config, DropGroups: s.identity.canSetGroups}}, nil)
+	sockets, err := listHostSockets()
+	if err != nil {
+		return err
+	}
+	setup := setupRequest{Config: config, HostSockets: sockets, DropGroups: s.identity.canSetGroups}
+	received, err := s.call(ctx, request{Setup: &setup}, nil)
 	if err != nil {
 		return err
 	}
@@ -211,7 +216,11 @@ func (s *Sandbox) GrantPipe(file *os.File) error {
 	if fileSystem.Type != unix.PIPEFS_MAGIC {
 		return nil
 	}
-	return file.Chown(s.identity.hostUID, s.identity.hostGID)
+	// A caller without privileges cannot give away a pipe that it inherited from another user.
+	if err := file.Chown(s.identity.hostUID, s.identity.hostGID); !errors.Is(err, unix.EPERM) {
+		return err
+	}
+	return nil
 }
 
 // GetListener returns the seccomp listener of all guest processes, or nil if Config.NotifySyscalls

@@ -43,26 +43,47 @@ type sources struct {
 	symlinks map[string]string // System directories that are symlinks, by path.
 }
 
-// openSources clones all host mounts that the guest will see.
-func openSources(config *Config) (*sources, error) {
+// openSourcesAndAssumeIdentity clones all host mounts that the guest will see. In between, the init
+// changes from the caller's identity to the guest's.
+func openSourcesAndAssumeIdentity(setup *setupRequest) (*sources, error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return nil, fmt.Errorf("make mounts private: %w", err)
 	}
-	hiddenPaths := resolveHiddenPaths(slices.Concat(config.HiddenPaths, hostSecrets))
+	hiddenPaths := resolveHiddenPaths(slices.Concat(setup.Config.HiddenPaths, hostSecrets, setup.HostSockets))
 	opened := &sources{symlinks: map[string]string{}}
 	if err := opened.openSystem(hiddenPaths); err != nil {
 		return nil, err
 	}
+	ownMounts, err := openMounts(&setup.Config, hiddenPaths, false)
+	if err != nil {
+		return nil, err
+	}
+	if err := assumeIdentity(setup); err != nil {
+		return nil, err
+	}
+	userMounts, err := openMounts(&setup.Config, hiddenPaths, true)
+	if err != nil {
+		return nil, err
+	}
+	opened.mounts = append(userMounts, ownMounts...) // Of two mounts with one target, the later is on top.
+	slices.SortStableFunc(opened.mounts, func(a, b tree) int { return cmp.Compare(len(a.target), len(b.target)) })
+	return opened, nil
+}
+
+// openMounts opens the mounts whose AsGuest equals asGuest.
+func openMounts(config *Config, hiddenPaths []string, asGuest bool) (trees []tree, err error) {
 	for _, mount := range config.Mounts {
-		isOwn := slices.ContainsFunc(config.HiddenPaths, func(hidden string) bool { return isWithin(mount.Source, hidden) })
+		if mount.AsGuest != asGuest {
+			continue
+		}
+		isOwn := !asGuest && slices.ContainsFunc(config.HiddenPaths, func(hidden string) bool { return isWithin(mount.Source, hidden) })
 		cloned, err := openMount(mount, hiddenPaths, isOwn)
 		if err != nil {
 			return nil, err
 		}
-		opened.mounts = append(opened.mounts, cloned)
+		trees = append(trees, cloned)
 	}
-	slices.SortStableFunc(opened.mounts, func(a, b tree) int { return cmp.Compare(len(a.target), len(b.target)) })
-	return opened, nil
+	return trees, nil
 }
 
 func (s *sources) openSystem(hiddenPaths []string) error {
