@@ -82,7 +82,8 @@ func measureCapture(b *testing.B, size, advice, dirtyPercent uint64) {
 		check(b, err)
 		snapshot.Accept()
 		pass.Value++
-		return pause, f.store(pass) - f.store(pass)
+		disturbed := f.store(pass)
+		return pause, disturbed - f.store(pass)
 	}
 	firstPause, _ := runInterval()
 	for range warmUpCount {

@@ -91,6 +91,7 @@ func (f *fixture) verify(snapshot *Snapshot, image sparse.Reader) {
 	f.t.Helper()
 	region := sparse.GetRegion(testRegion)
 	private := pageSet(snapshot.ListPrivatePages())
+	filePage := bytes.Repeat([]byte{fileByte}, pageSize)
 	var expectedPages pageSet
 	for _, mapping := range f.listMappings() {
 		expected := f.readMemory(mapping)
@@ -99,7 +100,7 @@ func (f *fixture) verify(snapshot *Snapshot, image sparse.Reader) {
 		for offset := uint64(0); offset < uint64(len(expected)); offset += pageSize {
 			page, contents := sparse.Extent{Offset: mapping.Start + offset, Length: pageSize}, actual[offset:offset+pageSize]
 			if mapping.FileBacked && !private.overlaps(page) {
-				contents = bytes.Repeat([]byte{fileByte}, pageSize)
+				contents = filePage
 			} else {
 				expectedPages.add(sparse.Extent{Offset: region.Offset + page.Offset, Length: pageSize})
 			}

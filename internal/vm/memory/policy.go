@@ -14,10 +14,13 @@ const (
 	minTrackedBytes = 256 << 10
 	// hotShareDivisor: once more than 1/hotShareDivisor of a chunk's pages are written between two
 	// captures, their write faults cost more than a copy of the chunk.
-	hotShareDivisor = 6
+	hotShareDivisor = 3
 	// sampleCount pages of an unprotected chunk are compared between captures.
-	sampleCount           = 16
-	maxChangedSampleCount = 1
+	sampleCount = 16
+	// A chunk becomes tracked if at most this many samples changed. A huge page is cheaper to copy,
+	// and splitting it slows the process.
+	maxChangedSampleCount     = 4
+	maxChangedHugeSampleCount = 1
 	// A chunk that proved hot under protection stays unprotected for 2^failureCount captures. Samples
 	// alone would protect it again at once if it is rewritten with equal values.
 	maxFailureCount = 6
@@ -58,18 +61,18 @@ type decision struct {
 
 // decide advances every chunk that has populated pages, and forgets the others. For a live capture
 // it also protects chunks that were never seen, because pre-copy gains nothing without protection.
-func (p *policy) decide(populated, protected pageSet, reader pageReader, isLive bool) decision {
+func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decision {
 	var result decision
 	chunks := make(map[uint64]chunk, len(p.chunks))
-	sampler := sampler{reader: reader, populated: populated}
-	for piece := range populated.split(chunkSize) {
+	sampler := sampler{reader: reader, populated: pages.populated}
+	for piece := range pages.populated.split(chunkSize) {
 		extent := sparse.Extent{Offset: piece.Offset - piece.Offset%chunkSize, Length: chunkSize}
 		if _, isDecided := chunks[extent.Offset]; isDecided {
 			continue
 		}
 		state := p.chunks[extent.Offset]
-		populatedBytes := populated.countBytesWithin(extent)
-		writtenBytes := populatedBytes - min(populatedBytes, protected.countBytesWithin(extent))
+		populatedBytes := pages.populated.countBytesWithin(extent)
+		writtenBytes := populatedBytes - min(populatedBytes, pages.protected.countBytesWithin(extent))
 		switch {
 		case state.mode == chunkIsTracked && writtenBytes > populatedBytes/hotShareDivisor:
 			state.markHot()
@@ -79,7 +82,7 @@ func (p *policy) decide(populated, protected pageSet, reader pageReader, isLive 
 		case state.mode == chunkIsNew && isLive:
 			state.mode = chunkIsTracked
 		case state.mode != chunkIsTracked:
-			state.recordSamples(sampler.hashSamples(extent.Offset))
+			state.recordSamples(sampler.hashSamples(extent.Offset), pages.huge.overlaps(extent))
 		}
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
@@ -95,14 +98,18 @@ func (c *chunk) markHot() {
 	c.backoffCount = 1<<c.failureCount - 2 // Sampling takes two more captures.
 }
 
-func (c *chunk) recordSamples(hashes [sampleCount]uint32) {
+func (c *chunk) recordSamples(hashes [sampleCount]uint32, isHuge bool) {
+	limit := maxChangedSampleCount
+	if isHuge {
+		limit = maxChangedHugeSampleCount
+	}
 	changedCount := 0
 	for index, hash := range hashes {
 		if hash != c.sampleHashes[index] {
 			changedCount++
 		}
 	}
-	if c.mode == chunkIsSampled && changedCount <= maxChangedSampleCount {
+	if c.mode == chunkIsSampled && changedCount <= limit {
 		c.mode = chunkIsTracked
 	} else {
 		c.mode, c.sampleHashes = chunkIsSampled, hashes

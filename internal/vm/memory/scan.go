@@ -22,6 +22,7 @@ const (
 	pageIsPresent    = 1 << 3
 	pageIsSwapped    = 1 << 4
 	pageIsZero       = 1 << 5
+	pageIsHuge       = 1 << 6
 	pageIsGuard      = 1 << 8
 )
 
@@ -33,9 +34,11 @@ type scanQuery struct {
 
 // scanArguments is the kernel's struct pm_scan_arg.
 type scanArguments struct {
-	size, flags, start, end, walkEnd              uint64
+	size, flags, start, end                       uint64
+	_                                             uint64 // walk_end
 	regions                                       *scanRegion
-	regionCount, maxPageCount                     uint64
+	regionCount                                   uint64
+	_                                             uint64 // max_pages
 	invertedMask, categoryMask, anyOfMask, result uint64
 }
 
@@ -72,10 +75,14 @@ type pageStates struct {
 	private    pageSet // Populated pages of file mappings.
 	registered pageSet // Populated anonymous pages whose mapping has asynchronous write protection.
 	protected  pageSet // Registered pages that were not written since they were protected.
+	huge       pageSet // Populated pages that are mapped as huge pages.
 }
 
 func (p *pageStates) add(extent sparse.Extent, mapping Mapping, categories uint64) {
 	p.populated.add(extent)
+	if categories&pageIsHuge != 0 {
+		p.huge.add(extent)
+	}
 	if mapping.FileBacked {
 		p.private.add(extent)
 	} else if categories&pageIsRegistered != 0 {
@@ -94,7 +101,7 @@ func (s *addressSpace) scanMappings(mappings []Mapping, features scanFeatures) (
 	for _, mapping := range mappings {
 		query := scanQuery{
 			excluded: pageIsZero | features.guardCategory, anyOf: pageIsPresent | pageIsSwapped,
-			returned: pageIsRegistered | pageIsWritten,
+			returned: pageIsRegistered | pageIsWritten | pageIsHuge,
 		}
 		if mapping.FileBacked {
 			query.excluded = pageIsFile | features.guardCategory

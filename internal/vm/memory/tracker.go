@@ -186,8 +186,8 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 // renewProtectionLocked returns the pages that it protected.
 func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping, pages pageStates, isLive bool) (pageSet, error) {
 	t.registerMappingsLocked(mappings, pages)
-	candidates := pages.populated.intersect(t.registered)
-	decision := t.policy.decide(candidates, pages.protected, space, isLive)
+	pages.populated = pages.populated.intersect(t.registered)
+	decision := t.policy.decide(pages, space, isLive)
 	for _, extent := range decision.unprotect.intersect(t.registered) {
 		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
 	}

@@ -77,7 +77,6 @@ func TestHotAndUnchangedHugePagesAreNotSplit(t *testing.T) {
 	_, _ = f.trySyscall(unix.SYS_MADVISE, arenaStart, arrayBytes, unix.MADV_HUGEPAGE)
 	f.fill(arenaStart, arrayBytes, 1)
 	countHugeBytes := func() (count uint64) {
-		const pageIsHuge = 1 << 6
 		space, err := openAddressSpace(f.process.Pid, os.O_RDONLY)
 		check(t, err)
 		defer space.close()
