@@ -1,0 +1,106 @@
+// Usage: memory MEBIBYTES DIRTY_PERCENT
+//
+// Rank 0 holds incompressible memory and rewrites a part of it every SWEEP_STEP_COUNT steps, in
+// scattered runs of 64 KiB to 8 MiB. On SIGUSR1 it verifies every word and prints the time at which
+// each step ended. The times are part of its state, so a restart shows as a gap between two steps.
+// With -DWITHOUT_MPI it is a single process, for checkpointers that do not support MPI.
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#ifndef WITHOUT_MPI
+#include <mpi.h>
+#endif
+
+enum {
+  UNIT_WORD_COUNT = 64 * 1024 / sizeof(uint64_t),
+  SWEEP_STEP_COUNT = 200,
+  MAX_STEP_COUNT = 1 << 20,
+  ITERATIONS_PER_STEP = 2000000,  // About 4 ms.
+};
+
+static const uint64_t INCREMENT = 0x9e3779b97f4a7c15;
+static volatile sig_atomic_t is_stop_requested;
+static int64_t step_end_times[MAX_STEP_COUNT];
+
+static void request_stop(int signal_number) { is_stop_requested = signal_number != 0; }
+
+static uint64_t hash_word(uint64_t word) {
+  word = (word + 1) * INCREMENT;
+  word = (word ^ word >> 31) * 0xbf58476d1ce4e5b9;
+  return word ^ word >> 29;
+}
+
+static void compute_step(void) {
+  static volatile double state = 0.3;
+  double value = state;
+  for (int iteration = 0; iteration < ITERATIONS_PER_STEP; iteration++) value = 3.9 * value * (1 - value);
+  state = value;
+}
+
+// Returns the indexes of dirty_count units, in runs of random position and length.
+static size_t *choose_dirty_units(size_t unit_count, size_t dirty_count) {
+  size_t *units = calloc(dirty_count + 1, sizeof *units), count = 0;
+  char *is_chosen = calloc(unit_count + 1, 1);
+  for (uint64_t seed = 0; count < dirty_count; seed++) {
+    size_t start = hash_word(2 * seed) % unit_count, end = start + (1 << hash_word(2 * seed + 1) % 8);
+    for (size_t unit = start; unit < end && unit < unit_count && count < dirty_count; unit++) {
+      if (!is_chosen[unit]) is_chosen[units[count++] = unit] = 1;
+    }
+  }
+  free(is_chosen);
+  return units;
+}
+
+// Returns the number of words that do not hold what write_counts implies.
+static size_t count_wrong_words(const uint64_t *memory, const uint32_t *write_counts, size_t unit_count) {
+  size_t wrong_count = 0;
+  for (size_t index = 0; index < unit_count * UNIT_WORD_COUNT; index++) {
+    wrong_count += memory[index] != hash_word(index) + write_counts[index / UNIT_WORD_COUNT] * INCREMENT;
+  }
+  return wrong_count;
+}
+
+int main(int argument_count, char **arguments) {
+  int rank = 0;
+  if (argument_count != 3) return 2;
+#ifndef WITHOUT_MPI
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+#endif
+  signal(SIGUSR1, request_stop);
+  size_t unit_count = rank == 0 ? strtoul(arguments[1], NULL, 10) * 16 : 0;
+  size_t dirty_count = unit_count * strtoul(arguments[2], NULL, 10) / 100;
+  size_t *dirty_units = choose_dirty_units(unit_count, dirty_count);
+  uint32_t *write_counts = calloc(unit_count + 1, sizeof *write_counts);
+  uint64_t *memory = malloc((unit_count * UNIT_WORD_COUNT + 1) * sizeof *memory);
+  for (size_t index = 0; index < unit_count * UNIT_WORD_COUNT; index++) memory[index] = hash_word(index);
+  if (rank == 0) puts("ready"), fflush(stdout);
+
+  int step = 0;
+  for (int stops = 0; !stops && step < MAX_STEP_COUNT; step++) {
+    compute_step();
+    size_t phase = step % SWEEP_STEP_COUNT;
+    for (size_t i = dirty_count * phase / SWEEP_STEP_COUNT; i < dirty_count * (phase + 1) / SWEEP_STEP_COUNT; i++) {
+      uint64_t *unit = memory + dirty_units[i] * UNIT_WORD_COUNT;
+      for (size_t index = 0; index < UNIT_WORD_COUNT; index++) unit[index] += INCREMENT;
+      write_counts[dirty_units[i]]++;
+    }
+    stops = is_stop_requested;
+#ifndef WITHOUT_MPI
+    MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+#endif
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    step_end_times[step] = now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+  }
+
+  size_t wrong_count = count_wrong_words(memory, write_counts, unit_count);
+  if (wrong_count > 0) fprintf(stderr, "%zu words are wrong\n", wrong_count);
+  for (int index = 0; rank == 0 && index < step; index++) printf("step %lld\n", (long long)step_end_times[index]);
+#ifndef WITHOUT_MPI
+  MPI_Finalize();
+#endif
+  return wrong_count > 0;
+}

@@ -1,0 +1,122 @@
+// Command speed measures checkpoints, migrations, restarts and quiet running through the gang
+// command, each beside its roofline. It needs 6 idle CPUs and MPICH. docs/performance.md has the
+// method and the current figures.
+package main
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gang-cluster/gang/internal/testcluster"
+)
+
+const (
+	kibibyte = 1 << 10
+	mebibyte = 1 << 20
+)
+
+//go:embed guests
+var guestSources embed.FS
+
+// benchmark holds the settings of a run.
+type benchmark struct {
+	binary string
+	// directory is temporary, and holds the guests and the clusters' data.
+	directory     string
+	logDirectory  string
+	mpiSuffix     string
+	repeatCount   int
+	sizes         []int
+	dirtyPercents []int
+	phases        []string
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func newCommand() *cobra.Command {
+	b := &benchmark{}
+	root := &cobra.Command{Use: "speed", SilenceUsage: true}
+	flags := root.PersistentFlags()
+	flags.StringVar(&b.binary, "gang", "bin/gang", "the gang executable")
+	flags.StringVar(&b.directory, "directory", os.TempDir(), "where checkpoints are written")
+	flags.StringVar(&b.logDirectory, "log-directory", "", "where the node logs of the last cluster are kept")
+	flags.StringVar(&b.mpiSuffix, "mpi-suffix", ".mpich", "the suffix of MPICH's mpicc and mpirun")
+	flags.IntVar(&b.repeatCount, "repeats", 3, "measurements of each figure")
+	flags.IntSliceVar(&b.sizes, "mebibytes", []int{64, 1024}, "sizes of the large rank")
+	flags.IntSliceVar(&b.dirtyPercents, "dirty-percent", []int{1, 40, 100}, "shares of its memory that change")
+	flags.StringSliceVar(&b.phases, "phases", []string{"checkpoint", "migration", "crash"}, "what the memory command measures")
+	addCommand := func(name, summary string, run func(context.Context) error) {
+		root.AddCommand(&cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			return b.runInDirectory(command.Context(), run)
+		}})
+	}
+	addCommand("memory", "Checkpoint, migrate and restart a rank", b.measureMemoryCases)
+	addCommand("quiet", "Compare step time, launch time and file output with mpirun", b.measureQuietRunning)
+	addCommand("criu", "Checkpoint the memory guest with the criu in PATH", b.measureCRIU)
+	addCommand("dmtcp", "Checkpoint the memory guest with the DMTCP in PATH", b.measureDMTCP)
+	return root
+}
+
+func (b *benchmark) runInDirectory(ctx context.Context, run func(context.Context) error) (err error) {
+	if b.repeatCount < 1 {
+		return fmt.Errorf("--repeats is %d, expected at least 1", b.repeatCount)
+	}
+	if b.directory, err = filepath.Abs(b.directory); err != nil {
+		return err
+	}
+	if b.directory, err = os.MkdirTemp(b.directory, "gang-speed-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(b.directory)) }()
+	if err := errors.Join(os.CopyFS(b.directory, guestSources), os.Mkdir(b.getJobDirectory(), 0o755)); err != nil {
+		return err
+	}
+	return run(ctx)
+}
+
+func (b *benchmark) getJobDirectory() string { return filepath.Join(b.directory, "job") }
+
+// compileGuest builds guests/NAME.c and returns the program's path.
+func (b *benchmark) compileGuest(ctx context.Context, compiler, name string, flags ...string) (string, error) {
+	program := filepath.Join(b.directory, "guests", name)
+	command := exec.CommandContext(ctx, compiler, append(flags, "-O3", "-o", program, program+".c")...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", command, err, output)
+	}
+	return program, nil
+}
+
+// runOnCluster calls run with a new cluster, which it removes afterwards.
+func (b *benchmark) runOnCluster(ctx context.Context, options testcluster.Options, run func(*testcluster.Cluster) error) error {
+	options.Binary, options.Directory = b.binary, filepath.Join(b.directory, "cluster")
+	cluster, err := testcluster.Up(ctx, options)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(run(cluster), cluster.Down())
+	if b.logDirectory != "" {
+		err = errors.Join(err, cluster.SaveLogs(b.logDirectory))
+	}
+	return errors.Join(err, os.RemoveAll(cluster.Directory))
+}
+
+// printFigure prints every measurement of a figure, then what it is compared with.
+func printFigure(subject, name, unit string, values []float64, comparison string) {
+	fmt.Printf("%-16s %-24s %-5s %-32s %s\n", subject, name, unit, fmt.Sprintf("%.5g", values), comparison)
+}
