@@ -67,6 +67,9 @@ func peekSendQueue(descriptor int, unacknowledgedBytes uint64) (data []byte, err
 	}
 	defer func() {
 		err = errors.Join(err, setOption(unix.TCP_REPAIR_QUEUE, repairNoQueue), setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
+		// Leaving repair mode clears SO_REUSEADDR. Without it, an accepted socket in TIME_WAIT would
+		// keep a restarted agent from binding its stream port for a minute.
+		err = errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 	}()
 	// The first buffer of the queue can start with acknowledged bytes. A short read gives EFAULT.
 	for _, slack := range []uint64{0, 1 << 20} {
