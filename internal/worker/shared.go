@@ -54,8 +54,13 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		Image:            image,
 		ScratchDirectory: filepath.Join(j.directory, "files"),
 		Logger:           j.logger,
-		OnFailure:        func(err error) { j.recordFailure(describeRestoreError(description, err)) },
-		OnFatal:          func(err error) { j.recordFailure(workerpb.NewFailure(workerpb.Fatal, err)) },
+		OnFailure: func(err error) {
+			if errors.Is(err, store.ErrLost) {
+				err = describeRestoreError(description, err)
+			}
+			j.recordFailure(err)
+		},
+		OnFatal: func(err error) { j.recordFailure(workerpb.NewFailure(workerpb.Fatal, err)) },
 	})
 	return err
 }
