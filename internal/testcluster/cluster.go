@@ -37,6 +37,8 @@ type Options struct {
 	HostCPUCount, ReservedCPUCount int
 	// ReservedMemory is a size, such as "2GiB".
 	ReservedMemory string
+	// CPUs, if set, confines all commands and nodes to these CPUs of the machine.
+	CPUs config.CPUList
 	// ExtraArguments are appended to `gang up`.
 	ExtraArguments []string
 	// Environment has further NAME=VALUE entries for all commands and nodes.

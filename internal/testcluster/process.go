@@ -49,9 +49,18 @@ func (b *lockedBuffer) String() string {
 	return b.buffer.String()
 }
 
+// ConfineCommand returns a command line that runs words on Options.CPUs.
+func (c *Cluster) ConfineCommand(words ...string) []string {
+	if len(c.CPUs) == 0 {
+		return words
+	}
+	return append([]string{"taskset", "--cpu-list", c.CPUs.String()}, words...)
+}
+
 // NewCommand returns a gang command for this cluster, which gets SIGTERM when ctx ends.
 func (c *Cluster) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, c.Binary, arguments...)
+	words := c.ConfineCommand(append([]string{c.Binary}, arguments...)...)
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Env = slices.Concat(os.Environ(), c.Environment, []string{"GANG_CONFIG=" + c.GetConfigPath()})
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = terminateTimeout

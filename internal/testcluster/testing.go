@@ -41,6 +41,9 @@ func RunTests(m *testing.M) int {
 	return m.Run()
 }
 
+// GetSharedDirectory returns a temporary directory that lasts until RunTests returns.
+func GetSharedDirectory() string { return binaryDirectory }
+
 // New starts a cluster that stops when the test ends, or skips the test under -short or if the
 // user lacks privileges. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
 // the events and node logs, and prints their directory.
