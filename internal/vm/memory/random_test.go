@@ -13,10 +13,9 @@ import (
 
 var seedCount = flag.Uint64("memory.seeds", 3, "number of seeds for each kernel mode of the randomized test")
 
-const (
-	mutatedBytes = 8 * chunkSize
-	roundCount   = 40
-)
+const mutatedBytes = 8 * chunkSize
+
+var roundCount = 40
 
 // mutator applies random operations to the first mutatedBytes of a child's arena.
 type mutator struct {
