@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
@@ -44,7 +43,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := b.prepare(*seed)
 	if err == nil {
-		err = b.runModes(ctx, strings.FieldsFunc(*modes, func(r rune) bool { return r == ',' }))
+		err = b.runModes(ctx, harness.SplitList(*modes))
 	}
 	stop()
 	if err != nil {
@@ -57,14 +56,9 @@ func (b *benchmark) prepare(seed uint64) (err error) {
 	if b.duration < 10*time.Second {
 		return fmt.Errorf("--duration is %s, expected at least 10s", b.duration)
 	}
-	for _, path := range []*string{&b.gang, &b.model, &b.directory} {
-		if *path, err = filepath.Abs(*path); err != nil {
-			return err
-		}
-	}
 	cpus, cpuError := machine.ListCPUs()
 	memoryBytes, memoryError := machine.GetMemoryBytes()
-	if err := errors.Join(cpuError, memoryError, os.MkdirAll(b.directory, 0o755), os.Chdir(b.directory)); err != nil {
+	if err := errors.Join(cpuError, memoryError, harness.EnterDirectory(&b.directory, &b.gang, &b.model)); err != nil {
 		return err
 	}
 	if b.layout, err = newLayout(cpus, memoryBytes); err != nil {
