@@ -660,8 +660,10 @@ type ReserveMigrationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// An empty destination lets the scheduler choose a quiet host with room for all the ranks.
-	Migration     *Migration `protobuf:"bytes,2,opt,name=migration,proto3" json:"migration,omitempty"`
-	AvoidHosts    []string   `protobuf:"bytes,3,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	Migration  *Migration `protobuf:"bytes,2,opt,name=migration,proto3" json:"migration,omitempty"`
+	AvoidHosts []string   `protobuf:"bytes,3,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	// The scheduler chooses no host with a higher HostLoad.noise. Zero means no limit.
+	MaxNoise      float64 `protobuf:"fixed64,4,opt,name=max_noise,json=maxNoise,proto3" json:"max_noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *ReserveMigrationRequest) GetAvoidHosts() []string {
 		return x.AvoidHosts
 	}
 	return nil
+}
+
+func (x *ReserveMigrationRequest) GetMaxNoise() float64 {
+	if x != nil {
+		return x.MaxNoise
+	}
+	return 0
 }
 
 type ReserveMigrationResponse struct {
@@ -1343,12 +1352,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"checkpoint\x18\x02 \x01(\v2\x13.gang.v1.CheckpointR\n" +
 	"checkpoint\x129\n" +
 	"\fcontinuation\x18\x03 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\x12*\n" +
-	"\x06result\x18\x04 \x01(\v2\x12.gang.v1.JobResultR\x06result\"\x97\x01\n" +
+	"\x06result\x18\x04 \x01(\v2\x12.gang.v1.JobResultR\x06result\"\xb4\x01\n" +
 	"\x17ReserveMigrationRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x120\n" +
 	"\tmigration\x18\x02 \x01(\v2\x12.gang.v1.MigrationR\tmigration\x12\x1f\n" +
 	"\vavoid_hosts\x18\x03 \x03(\tR\n" +
-	"avoidHosts\"l\n" +
+	"avoidHosts\x12\x1b\n" +
+	"\tmax_noise\x18\x04 \x01(\x01R\bmaxNoise\"l\n" +
 	"\x18ReserveMigrationResponse\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\"\x8d\x01\n" +

@@ -293,14 +293,17 @@ type HostLoad struct {
 	// Reserved resources that the agent has handed to VMs that it has not reaped.
 	ReservedCpusUsed        uint32 `protobuf:"varint,1,opt,name=reserved_cpus_used,json=reservedCpusUsed,proto3" json:"reserved_cpus_used,omitempty"`
 	ReservedMemoryBytesUsed uint64 `protobuf:"varint,2,opt,name=reserved_memory_bytes_used,json=reservedMemoryBytesUsed,proto3" json:"reserved_memory_bytes_used,omitempty"`
-	// From 0 (quiet) to 1: the share of reserved CPU time lost to other work.
+	// From 0 (quiet) to 1: the share of reserved CPU time lost to other work, on the free CPUs if
+	// that is more than on all.
 	Noise float64 `protobuf:"fixed64,3,opt,name=noise,proto3" json:"noise,omitempty"`
 	// Share of its capacity that the commodity zone may use: 1 when not throttled.
 	CommodityShare float64 `protobuf:"fixed64,4,opt,name=commodity_share,json=commodityShare,proto3" json:"commodity_share,omitempty"`
 	StoreFreeBytes uint64  `protobuf:"varint,5,opt,name=store_free_bytes,json=storeFreeBytes,proto3" json:"store_free_bytes,omitempty"`
 	StoreUsedBytes uint64  `protobuf:"varint,6,opt,name=store_used_bytes,json=storeUsedBytes,proto3" json:"store_used_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The mean of noise over about the last ten minutes.
+	AverageNoise  float64 `protobuf:"fixed64,7,opt,name=average_noise,json=averageNoise,proto3" json:"average_noise,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -371,6 +374,13 @@ func (x *HostLoad) GetStoreFreeBytes() uint64 {
 func (x *HostLoad) GetStoreUsedBytes() uint64 {
 	if x != nil {
 		return x.StoreUsedBytes
+	}
+	return 0
+}
+
+func (x *HostLoad) GetAverageNoise() float64 {
+	if x != nil {
+		return x.AverageNoise
 	}
 	return 0
 }
@@ -485,14 +495,15 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x88\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xad\x02\n" +
 	"\bHostLoad\x12,\n" +
 	"\x12reserved_cpus_used\x18\x01 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x02 \x01(\x04R\x17reservedMemoryBytesUsed\x12\x14\n" +
 	"\x05noise\x18\x03 \x01(\x01R\x05noise\x12'\n" +
 	"\x0fcommodity_share\x18\x04 \x01(\x01R\x0ecommodityShare\x12(\n" +
 	"\x10store_free_bytes\x18\x05 \x01(\x04R\x0estoreFreeBytes\x12(\n" +
-	"\x10store_used_bytes\x18\x06 \x01(\x04R\x0estoreUsedBytes\"\xa6\x02\n" +
+	"\x10store_used_bytes\x18\x06 \x01(\x04R\x0estoreUsedBytes\x12#\n" +
+	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\"\xa6\x02\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +

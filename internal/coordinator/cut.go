@@ -166,7 +166,7 @@ func (t *cut) end(cause error) {
 	}
 	t.mitigator.NoteCheckpoint(sizes, checkpoint.StoredBytes, duration, checkpoint.Pause.AsDuration())
 	t.recordCommittedCut(duration)
-	savedTime := t.freezeTime
+	savedTime := t.resumeTime
 	if t.wasHeld {
 		// Held ranks have not run since the cut.
 		savedTime = t.now

@@ -45,7 +45,7 @@ func (c *Coordinator) startMigration(task Task) {
 		Migration: &gangpb.Migration{Operation: m.number, Ranks: m.ranks, Destination: task.Migrate.Destination},
 	}
 	if task.remedy != nil {
-		request.AvoidHosts = task.remedy.AvoidHosts
+		request.AvoidHosts, request.MaxNoise = task.remedy.AvoidHosts, task.remedy.MaxNoise
 	}
 	c.askLeader(request, m.precopy)
 }

@@ -59,7 +59,7 @@ func (c *Coordinator) isCutDue() bool {
 func (c *Coordinator) estimateCutDuration() time.Duration {
 	estimate := slices.Max(append([]time.Duration{0}, c.schedule.durations...))
 	if len(c.schedule.durations) < 2 {
-		return max(estimate, c.getInterval()/4)
+		return max(estimate, c.getInterval()/8)
 	}
 	return estimate
 }

@@ -53,8 +53,9 @@ type Host struct {
 	CPUClass string
 	Capacity Resources
 	Used     Resources
-	// Noise is the share of reserved CPU time lost to other work.
+	// Noise is the share of reserved CPU time lost to other work, and AverageNoise its long-term mean.
 	Noise         float64
+	AverageNoise  float64
 	BatchJobCount int
 	// ReplicaCount is the number of second copies that running jobs send to this host.
 	ReplicaCount int
@@ -76,8 +77,21 @@ func (h *Host) countTotalSlots(demand Resources) int {
 	return (&Host{Capacity: h.Capacity}).CountFreeSlots(demand)
 }
 
-func (h *Host) isNoisy() bool {
-	return h.Noise > noiseThreshold
+// The values of getNoiseLevel, best first.
+const (
+	levelQuiet = iota
+	levelOftenNoisy
+	levelNoisy
+)
+
+func (h *Host) getNoiseLevel() int {
+	switch {
+	case h.Noise > noiseThreshold:
+		return levelNoisy
+	case h.AverageNoise > noiseThreshold:
+		return levelOftenNoisy
+	}
+	return levelQuiet
 }
 
 // Cluster is a working copy of the hosts, on which the caller tries out reservations.

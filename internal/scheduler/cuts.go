@@ -14,9 +14,10 @@ type Cut struct {
 }
 
 // ComputeLatestDelay returns how long a cut can wait and still commit within deadline. The slack
-// covers variance in the duration, which is relatively largest for short cuts, and a late timer.
+// covers variance in the duration, the hosts' early hold, and a late timer. It is small because a
+// late commit only holds the job for the excess, whereas every early cut costs a whole pause.
 func ComputeLatestDelay(deadline, expectedDuration time.Duration) time.Duration {
-	slack := expectedDuration/2 + min(2*expectedDuration, time.Second) + deadline/50 + 150*time.Millisecond
+	slack := expectedDuration/2 + deadline/40 + 50*time.Millisecond
 	return max(deadline-expectedDuration-slack, 0)
 }
 

@@ -130,9 +130,13 @@ func assignRanks(request Request, candidates []candidate) []string {
 	for rank, name := range request.PreviousHosts {
 		tryAssign(rank, name)
 	}
+	// Fetching an image costs less than running on a noisy host and then moving.
+	maxLevel := findSufficientNoiseLevel(candidates, remaining)
 	for rank, holders := range request.Holders {
 		for _, name := range holders {
-			tryAssign(rank, name)
+			if host := byName[name]; host != nil && host.getNoiseLevel() <= maxLevel {
+				tryAssign(rank, name)
+			}
 		}
 	}
 	slots := packSlots(candidates, remaining)
@@ -142,6 +146,20 @@ func assignRanks(request Request, candidates []candidate) []string {
 		}
 	}
 	return placement
+}
+
+// findSufficientNoiseLevel returns the lowest level up to which the candidates have slotCount slots.
+func findSufficientNoiseLevel(candidates []candidate, slotCount int) int {
+	var slotsByLevel [levelNoisy + 1]int
+	for _, host := range candidates {
+		slotsByLevel[host.getNoiseLevel()] += host.freeSlots
+	}
+	for level, count := range slotsByLevel {
+		if slotCount -= count; slotCount <= 0 {
+			return level
+		}
+	}
+	return levelNoisy
 }
 
 // packSlots returns the host of each of slotCount slots. It uses quiet hosts first, as few hosts as
@@ -160,7 +178,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 		return cmp.Or(cmp.Compare(rackSlots[b], rackSlots[a]), cmp.Compare(a, b))
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(preferTrue(!a.isNoisy(), !b.isNoisy()), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
+		return cmp.Or(cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
 	})
 	slots := make([]string, 0, slotCount)
 	for index := 0; len(slots) < slotCount; index++ {
@@ -180,7 +198,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 func findTightestFit(candidates []candidate, slotCount int) candidate {
 	best := candidates[0]
 	for _, host := range candidates[1:] {
-		if host.freeSlots >= slotCount && host.freeSlots < best.freeSlots && host.Rack == best.Rack && host.isNoisy() == best.isNoisy() {
+		if host.freeSlots >= slotCount && host.freeSlots < best.freeSlots && host.Rack == best.Rack && host.getNoiseLevel() == best.getNoiseLevel() {
 			best = host
 		}
 	}

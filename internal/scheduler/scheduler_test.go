@@ -106,6 +106,34 @@ func TestDestinationIsQuietAndPrefersHolders(t *testing.T) {
 	}
 }
 
+func TestDestinationIsQuietNowAndUsually(t *testing.T) {
+	cluster := newUniformCluster(3, 1)
+	cluster.FindHost("host-0").Noise = 0.3
+	cluster.FindHost("host-1").AverageNoise = 0.3
+	request := MigrationRequest{RankCount: 1, Demand: unitDemand, MaxNoise: 0.2, Holders: []string{"host-0", "host-1"}}
+	for _, expected := range []string{"host-2", "host-1"} {
+		if destination := cluster.SelectDestination(request); destination.Name != expected {
+			t.Fatalf("destination is %s, expected %s", destination.Name, expected)
+		}
+		request.ExcludedHosts = append(request.ExcludedHosts, expected)
+	}
+	if destination := cluster.SelectDestination(request); destination != nil {
+		t.Errorf("destination is %s with noise %v, expected none", destination.Name, destination.Noise)
+	}
+}
+
+func TestRecoveryPrefersAQuietHostToANoisyHolder(t *testing.T) {
+	cluster := newUniformCluster(3, 1)
+	cluster.FindHost("host-1").Noise = 0.3
+	request := Request{RankCount: 2, Demand: unitDemand, PreviousHosts: []string{"host-0", "crashed"}, Holders: [][]string{nil, {"host-1"}}}
+	for _, expected := range []string{"host-2", "host-1"} {
+		if hosts, err := cluster.Place(request); err != nil || hosts[1] != expected {
+			t.Fatalf("placement is %v, %v, expected rank 1 on %s", hosts, err, expected)
+		}
+		cluster.FindHost("host-2").Noise = 0.3
+	}
+}
+
 func BenchmarkAdmitNight(b *testing.B) {
 	var queue []*QueuedJob
 	for index := range 40 {

@@ -14,24 +14,36 @@ type MigrationRequest struct {
 	Demand        Resources
 	CPUClass      string
 	ExcludedHosts []string
+	// MaxNoise excludes the hosts with a higher Noise, unless it is 0.
+	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string
 }
 
-// SelectDestination returns the quietest host with room for all the ranks, or nil.
+// SelectDestination returns the quietest host with room for all the ranks, or nil. Noise recurs on
+// the same hosts, so among those that are quiet now it prefers those that have been.
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
-			!slices.Contains(request.ExcludedHosts, host.Name)
+			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.Noise <= request.MaxNoise)
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
-			cmp.Compare(max(a.Noise, noiseThreshold), max(b.Noise, noiseThreshold)),
+			compareNoise(a, b),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
 			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
 			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
 		)
 	})
+}
+
+// compareNoise orders hosts by their noise now, and then by its average. Values below
+// noiseThreshold are measurement error.
+func compareNoise(a, b *Host) int {
+	return cmp.Or(
+		cmp.Compare(max(a.Noise, noiseThreshold), max(b.Noise, noiseThreshold)),
+		cmp.Compare(max(a.AverageNoise, noiseThreshold), max(b.AverageNoise, noiseThreshold)),
+	)
 }
 
 // SelectBatchHost returns the least loaded host that takes another batch job, or nil. A name other

@@ -35,6 +35,8 @@ type Action struct {
 	// PredictedCost is the job time that the action is expected to lose.
 	PredictedCost time.Duration
 	AvoidHosts    []string
+	// MaxNoise is the most noise that the destination of a migration may have, or 0 for any.
+	MaxNoise float64
 	// Reason is one sentence for people.
 	Reason string
 }

@@ -36,6 +36,7 @@ type finding struct {
 	rates                 usage
 	// isConfirmed: every evaluation for a third of a window has had this finding.
 	isConfirmed bool
+	isDedicated bool
 }
 
 func (f finding) isStraggler() bool { return f.isConfirmed && f.stallShare >= minStallShare }
@@ -169,6 +170,7 @@ func (d *detector) evaluate(now time.Time) []finding {
 		if rank.cause != "" {
 			findings = append(findings, finding{
 				rank: rank.rank, host: rank.host, cause: rank.cause, lostShare: losses[whole].share, rates: rates,
+				isDedicated: rank.sample.GetDedicatedCpus(),
 				isConfirmed: rank.sampleTime.Sub(rank.findingTime).Seconds() >= 0.9*seconds/partCount,
 			})
 		}

@@ -46,6 +46,8 @@ type hostState struct {
 	name          string
 	episode       *episode // nil while the host is quiet
 	stragglerTime time.Time
+	// isNoiseMeasurable: the noise at stragglerTime also shows in the host's load.
+	isNoiseMeasurable bool
 
 	// throttle is the throttle that is not yet assessed, if any.
 	throttle        *Action
@@ -131,5 +133,5 @@ func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *h
 		}
 	}
 	e.stall += toDuration(e.worst.stallShare * interval.Seconds())
-	host.stragglerTime = now
+	host.stragglerTime, host.isNoiseMeasurable = now, e.worst.cause == CauseCPU && e.worst.isDedicated
 }

@@ -5,7 +5,8 @@
 // Invariants:
 //   - At most one Migrate or Restart action awaits its outcome.
 //   - An action that moves ranks is issued only after the noise has cost as much as that action is
-//     predicted to. This is the ski-rental rule: it loses at most twice the least possible time.
+//     predicted to, which is the ski-rental rule, or if the job's credit covers the difference.
+//     The credit grows by creditRate of the running time, which bounds the loss to early moves.
 //   - No rank moves on CauseCommodity unless two throttles have confirmed that cause.
 package straggler
 
@@ -43,15 +44,17 @@ type Mitigator struct {
 	move         *move // the migration or restart that is not yet assessed, if any
 	decideTime   time.Time
 	stallShare   float64
-	events       []*gangpb.Event // to be returned by the next Decide
-	summary      string
+	// credit is the job time that may be spent on migrations that the stall has not yet paid for.
+	credit  time.Duration
+	events  []*gangpb.Event // to be returned by the next Decide
+	summary string
 }
 
 // NewMitigator returns a Mitigator that ignores samples until SetPlacement is called.
 func NewMitigator(config Config) *Mitigator {
 	return &Mitigator{
 		config: config, detector: newDetector(config.RankCount), costs: newCostModel(config.MemoryBytesPerRank),
-		hosts: map[string]*hostState{}, rankBackoffs: make([]backoff, config.RankCount),
+		hosts: map[string]*hostState{}, rankBackoffs: make([]backoff, config.RankCount), credit: initialCredit,
 	}
 }
 
@@ -85,6 +88,7 @@ func (m *Mitigator) NoteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64,
 func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, []*gangpb.Event) {
 	interval := max(0, min(now.Sub(m.decideTime), maxSampleAge))
 	m.decideTime = now
+	m.credit = min(m.credit+toDuration(creditRate*interval.Seconds()), maxCredit)
 	findings := m.detector.evaluate(now)
 	m.updateEpisodes(now, interval, findings)
 	m.assessMove(now, findings)

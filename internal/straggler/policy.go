@@ -25,8 +25,17 @@ const (
 
 	// Ranks move only this long after they were named, so that a short burst ends by itself.
 	minEpisodeAge = time.Second
-	// A host with a straggler this recently is not a destination.
+	// Noise that has lasted minEpisodeAge usually lasts much longer, so a job may move before the
+	// stall has paid for it, for creditRate of its time.
+	creditRate    = 0.005
+	initialCredit = time.Second
+	maxCredit     = 15 * time.Second
+	// A host with a straggler this recently is not a destination, unless the cause was CPU noise,
+	// which a host also measures when it has no rank.
 	avoidanceTime = 15 * time.Second
+	// A destination may have maxNoiseRatio of the noise that the rank leaves, or minNoiseLimit.
+	maxNoiseRatio = 0.75
+	minNoiseLimit = 0.1
 	// A restart replaces migration after this many consecutive failures.
 	maxFailedMoves = 2
 
@@ -35,7 +44,7 @@ const (
 	uselessMoveDelay     = 30 * time.Second
 	failedMoveDelay      = 2 * time.Second
 	// A slot can become free at any time, and asking for one costs the job nothing.
-	noDestinationDelay = 3 * time.Second
+	noDestinationDelay = time.Second
 )
 
 // move is a migration or a restart, from its decision until its assessment.
@@ -44,6 +53,8 @@ type move struct {
 	// stall and stallShare are those of the episode at the decision.
 	stall      time.Duration
 	stallShare float64
+	// advance is the part of the predicted cost that the stall had not paid for.
+	advance time.Duration
 	// endTime and actualCost are set when the move has succeeded.
 	endTime    time.Time
 	actualCost time.Duration
@@ -114,13 +125,17 @@ func (m *Mitigator) assessThrottle(now time.Time, host *hostState) {
 	m.reportAssessment(now, action, resultIneffective, message, nil)
 }
 
-// chooseMove returns a migration or a restart, if the noise has already cost as much as that would.
+// chooseMove returns a migration or a restart, once the noise and the credit have paid for it.
 func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAtRisk time.Duration) []Action {
 	e := host.episode
 	if m.move != nil || host.moveBackoff.isActive(now) {
 		return nil
 	}
-	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listNoisyHosts(now, avoidanceTime)}
+	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
+	// Hosts that share CPUs measure each other's ranks as noise.
+	if e.worst.isDedicated {
+		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
+	}
 	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), e.worst.lostShare)
 	if refusal := m.findRefusal(now, e); refusal != "" {
 		m.reportRefusal(now, e, action, refusal)
@@ -130,12 +145,13 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 		(host.failedMoveCount >= maxFailedMoves && costSoFar >= restartCost || 2*restartCost < action.PredictedCost) {
 		action.Kind, action.PredictedCost = Restart, restartCost
 	}
-	if costSoFar < action.PredictedCost {
+	advance := max(0, action.PredictedCost-costSoFar)
+	if advance > 0 && (action.Kind == Restart || advance > m.credit) {
 		return nil
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
-	m.move, m.summary = &move{action: action, stall: e.stall, stallShare: e.worst.stallShare}, action.Reason
+	m.move, m.summary = &move{action: action, stall: e.stall, stallShare: e.worst.stallShare, advance: advance}, action.Reason
 	return []Action{action}
 }
 
@@ -144,17 +160,26 @@ func (m *Mitigator) findRefusal(now time.Time, e *episode) string {
 	if m.rankBackoffs[e.worst.rank].isActive(now) {
 		return "it was as slow after its last move"
 	}
-	if noisyCount := len(m.listNoisyHosts(now, 0)); noisyCount > 2 && 2*noisyCount > m.hostCount {
+	if noisyCount := m.countNoisyHosts(now); noisyCount > 2 && 2*noisyCount > m.hostCount {
 		return "most of the job's hosts are noisy"
 	}
 	return ""
 }
 
-// listNoisyHosts returns the hosts that had a straggler at most age ago.
-func (m *Mitigator) listNoisyHosts(now time.Time, age time.Duration) []string {
+func (m *Mitigator) countNoisyHosts(now time.Time) (count int) {
+	for _, host := range m.hosts {
+		if host.hasStraggler(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// listAvoidedHosts returns the hosts that the job's own ranks have shown to be noisy.
+func (m *Mitigator) listAvoidedHosts(now time.Time) []string {
 	var names []string
 	for name, host := range m.hosts {
-		if now.Sub(host.stragglerTime) <= age {
+		if age := now.Sub(host.stragglerTime); age <= episodeTimeout || age <= avoidanceTime && !host.isNoiseMeasurable {
 			names = append(names, name)
 		}
 	}
@@ -181,6 +206,9 @@ func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome)
 			m.costs.noteMigration(action.PredictedCost, outcome.JobTimeLost)
 		}
 		m.move.endTime, m.move.actualCost = now, outcome.JobTimeLost
+		if m.move.advance > 0 {
+			m.credit -= max(0, outcome.JobTimeLost-m.move.stall)
+		}
 		host.episode, host.failedMoveCount, host.moveBackoff = nil, 0, backoff{}
 	}
 }
@@ -188,6 +216,7 @@ func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome)
 func (m *Mitigator) noteFailedMove(now time.Time, host *hostState, outcome Outcome) {
 	failed := m.move
 	m.move, failed.actualCost = nil, outcome.JobTimeLost
+	m.credit -= min(failed.advance, outcome.JobTimeLost)
 	if host.episode != nil {
 		// The attempt spent what the stall had paid for.
 		host.episode.stall -= outcome.JobTimeLost

@@ -54,8 +54,8 @@ func TestForeignNoiseMovesTheHostsRanksTogether(t *testing.T) {
 	checkResults(t, s, "migrate effective")
 	numbers := s.events[len(s.events)-1].Numbers
 	if numbers["predicted_cost_seconds"] != action.PredictedCost.Seconds() || numbers["actual_cost_seconds"] != s.moveCost.Seconds() ||
-		numbers["stall_seconds"] < numbers["predicted_cost_seconds"] {
-		t.Errorf("numbers are %v, expected both costs and a stall above the predicted one", numbers)
+		numbers["stall_seconds"] <= 0 {
+		t.Errorf("numbers are %v, expected both costs and the stall", numbers)
 	}
 }
 
@@ -107,7 +107,7 @@ func TestHourOfImbalanceAndRandomBatchJobsMovesNothing(t *testing.T) {
 	}
 }
 
-func TestCostlyMigrationWaitsUntilTheStallEqualsIt(t *testing.T) {
+func TestCostlyMigrationWaitsUntilStallAndCreditEqualIt(t *testing.T) {
 	s := newSimulation(6, 4, 1, true)
 	// Each host stored 2 GB in 2 s.
 	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e9}, 4), 8e9, 2*time.Second, 0)
@@ -117,9 +117,39 @@ func TestCostlyMigrationWaitsUntilTheStallEqualsIt(t *testing.T) {
 		t.Fatalf("actions are %v, expected 1", s.actions)
 	}
 	action := s.actions[0]
-	stall := (action.time - onset) / 6
+	stall := (action.time-onset)/6 + initialCredit
 	if action.PredictedCost < 2*time.Second || (stall-action.PredictedCost).Abs() > action.PredictedCost/5 {
-		t.Errorf("moved after a stall of %s at a predicted cost of %s, expected equal values above 2 s", stall, action.PredictedCost)
+		t.Errorf("moved after a stall and credit of %s at a predicted cost of %s, expected equal values above 2 s", stall, action.PredictedCost)
+	}
+}
+
+func TestCreditMovesEarlyButBoundsTheLoss(t *testing.T) {
+	const duration = 20 * time.Minute
+	s := newSimulation(12, 4, 1, true)
+	s.moveCost = time.Second
+	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e8}, 4), 32e8, 800*time.Millisecond, 0)
+	// No move pays: each burst ends soon after the earliest move.
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		if rank == 1 && now%(10*time.Second) >= 8*time.Second {
+			return disturbance{cpu: 0.2}
+		}
+		return disturbance{}
+	}
+	s.run(duration)
+	if len(s.actions) == 0 || s.actions[0].time > 10*time.Second {
+		t.Fatalf("actions are %v, expected one in the first burst", s.actions)
+	}
+	if cost := time.Duration(len(s.actions)) * s.moveCost; cost > duration/100 {
+		t.Errorf("migrations cost %s in %s, expected at most 1%%", cost, duration)
+	}
+}
+
+func TestDestinationMustBeQuieterThanTheSource(t *testing.T) {
+	s := newSimulation(13, 4, 1, true)
+	s.disturbHost("host-1", onset, disturbance{cpu: 1})
+	s.run(2 * onset)
+	if len(s.actions) != 1 || s.actions[0].MaxNoise < 0.25 || s.actions[0].MaxNoise >= 0.5 {
+		t.Errorf("actions are %v, expected one whose MaxNoise is somewhat below the source's 0.5", s.actions)
 	}
 }
 

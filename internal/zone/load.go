@@ -19,6 +19,8 @@ const (
 	// minUpdateInterval lets the callers of several jobs share one reading.
 	minUpdateInterval = 30 * time.Millisecond
 	noiseTimeConstant = 700 * time.Millisecond
+	// averageTimeConstant spans several episodes, so it tells a host that is often noisy.
+	averageTimeConstant = 10 * time.Minute
 )
 
 // cpuTimes is part of one CPU's line in /proc/stat.
@@ -44,6 +46,7 @@ type loadMonitor struct {
 	// noiseByCPU is the smoothed share of each reserved CPU that went to work of neither zone. It
 	// can be slightly negative, so that the rounding errors of /proc/stat cancel.
 	noiseByCPU     map[int]float64
+	averageNoise   float64
 	elapsed, steal time.Duration
 	probe          memoryProbe
 }
@@ -52,17 +55,28 @@ type loadMonitor struct {
 func (z *Zones) GetLoad() *gangpb.HostLoad {
 	load := &gangpb.HostLoad{CommodityShare: z.throttle.getShare()}
 	noiseByCPU := z.monitor.getNoiseByCPU()
-	for _, noise := range noiseByCPU {
-		load.Noise += noise / float64(len(noiseByCPU))
-	}
-	load.Noise = max(0, min(load.Noise, 1))
+	load.AverageNoise = z.monitor.getAverageNoise()
 	z.mu.Lock()
 	defer z.mu.Unlock()
+	load.Noise = computeHostNoise(z.layout.reserved, z.isTaken, noiseByCPU)
 	for slot := range z.slots {
 		load.ReservedCpusUsed += uint32(len(slot.indexes))
 	}
 	load.ReservedMemoryBytesUsed = z.usedBytes
 	return load
+}
+
+// computeHostNoise returns the mean noise of the reserved CPUs, or that of the free ones if it is
+// higher: a CPU that a rank has just left for its noise is the one that the next rank would get.
+func computeHostNoise(reserved []int, isTaken []bool, noiseByCPU map[int]float64) float64 {
+	var sum, freeSum, freeCount float64
+	for index, cpu := range reserved {
+		sum += noiseByCPU[cpu]
+		if !isTaken[index] {
+			freeSum, freeCount = freeSum+noiseByCPU[cpu], freeCount+1
+		}
+	}
+	return min(1, max(0, sum/max(1, float64(len(reserved))), freeSum/max(1, freeCount)))
 }
 
 // GetSignals returns the counters with which the straggler detector explains a slow rank.
@@ -91,6 +105,12 @@ func (m *loadMonitor) getNoiseByCPU() map[int]float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return maps.Clone(m.noiseByCPU)
+}
+
+func (m *loadMonitor) getAverageNoise() float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(0, min(m.averageNoise, 1))
 }
 
 func (m *loadMonitor) close() {
@@ -155,6 +175,7 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 
 	weight := 1 - math.Exp(-float64(elapsed)/float64(noiseTimeConstant))
 	var steal time.Duration
+	var meanNoise float64
 	for _, cpu := range cpus {
 		if times, exists := current.cpus[cpu]; exists {
 			noise := float64(elapsed-(times.idle-previous.cpus[cpu].idle)-ownTime[cpu]) / float64(elapsed)
@@ -162,9 +183,11 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 				noise = m.noiseByCPU[cpu] // The agent's share of the CPU is unknown.
 			}
 			m.noiseByCPU[cpu] += weight * (noise - m.noiseByCPU[cpu])
+			meanNoise += noise / float64(len(cpus))
 			steal = max(steal, times.steal-previous.cpus[cpu].steal)
 		}
 	}
+	m.averageNoise += (1 - math.Exp(-float64(elapsed)/float64(averageTimeConstant))) * (meanNoise - m.averageNoise)
 	m.elapsed += elapsed
 	m.steal += steal
 }

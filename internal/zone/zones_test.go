@@ -291,6 +291,16 @@ func TestPinnedNoiseShowsOnAHostWithoutRanks(t *testing.T) {
 	waitUntil(t, "the noise is above 0.5", func() bool { return z.GetLoad().Noise > 0.5 })
 }
 
+func TestNoiseOnTheOnlyFreeCPUIsTheHostsNoise(t *testing.T) {
+	reserved, noiseByCPU := []int{0, 1, 2, 3}, map[int]float64{3: 0.5}
+	if noise := computeHostNoise(reserved, []bool{true, true, true, false}, noiseByCPU); noise != 0.5 {
+		t.Errorf("noise is %v, expected 0.5", noise)
+	}
+	if noise := computeHostNoise(reserved, []bool{true, true, true, true}, noiseByCPU); noise != 0.125 {
+		t.Errorf("noise without a free CPU is %v, expected 0.125", noise)
+	}
+}
+
 func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 	config := newConfig(t)
 	config.CPUs, config.ReservedCPUCount = []int{0, 1, 2, 3}, 3

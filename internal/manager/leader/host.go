@@ -144,6 +144,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			},
 			Used:           h.used,
 			Noise:          h.load.GetNoise(),
+			AverageNoise:   h.load.GetAverageNoise(),
 			BatchJobCount:  h.batchJobCount,
 			ReplicaCount:   h.replicaCount,
 			StoreFreeBytes: h.load.GetStoreFreeBytes(),

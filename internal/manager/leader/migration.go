@@ -23,7 +23,7 @@ func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationR
 		if migration.GetOperation() <= j.record.GetLastMigrationOperation() {
 			return nil, status.Errorf(codes.Aborted, "migration %d of job %s has ended or was replaced", migration.GetOperation(), j.GetId())
 		}
-		destination, err := c.selectDestination(j, migration.GetRanks(), migration.GetDestination(), request.GetAvoidHosts())
+		destination, err := c.selectDestination(j, migration.GetRanks(), migration.GetDestination(), request)
 		if err != nil {
 			return nil, status.Errorf(codes.Aborted, "migrate ranks %v of job %s: %v", migration.GetRanks(), j.GetId(), err)
 		}
@@ -36,12 +36,13 @@ func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationR
 }
 
 // selectDestination returns a host that has room for the ranks once the job's current reservation is
-// released. If requested is not "", it is the only candidate.
-func (c *Core) selectDestination(j *job, ranks []uint32, requested string, avoidHosts []string) (string, error) {
+// released. If requested is not "", it is the only candidate. limits has the hosts to avoid and the
+// most noise, and may be nil.
+func (c *Core) selectDestination(j *job, ranks []uint32, requested string, limits *gangpb.ReserveMigrationRequest) (string, error) {
 	if j.isBatch() || len(ranks) == 0 {
 		return "", errors.New("there is no MPI rank to move")
 	}
-	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass()}
+	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise()}
 	for index, rank := range ranks {
 		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
 			return "", fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
@@ -56,7 +57,7 @@ func (c *Core) selectDestination(j *job, ranks []uint32, requested string, avoid
 	if requested != "" {
 		return requested, c.checkDestination(cluster, request, requested)
 	}
-	request.ExcludedHosts = append(request.ExcludedHosts, avoidHosts...)
+	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
 	if destination := cluster.SelectDestination(request); destination != nil {
 		return destination.Name, nil
 	}
