@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	rankNetwork     = netip.MustParsePrefix("10.77.0.0/16")
+	rankNetwork     = netip.MustParsePrefix("198.18.0.0/16")
 	loopbackAddress = netip.MustParseAddr("127.0.0.1")
 )
 

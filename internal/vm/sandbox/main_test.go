@@ -45,7 +45,7 @@ func check(t testing.TB, err error) {
 }
 
 func newConfig(id uint32) Config {
-	return Config{Hostname: "rank-7", Address: netip.MustParseAddr("10.77.0.8"), UID: id, GID: id, TemporaryBytes: 1 << 20}
+	return Config{Hostname: "rank-7", Address: netip.MustParseAddr("198.18.0.8"), UID: id, GID: id, TemporaryBytes: 1 << 20}
 }
 
 // runForEachIdentity runs test for a guest that is root and for one that is not.
