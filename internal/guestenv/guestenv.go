@@ -38,7 +38,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 			return config, fmt.Errorf("mount %s: it holds the cluster's own data: %w", path, fs.ErrPermission)
 		}
 		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) {
-			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path})
+			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: true})
 		}
 	}
 	return config, nil
