@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// The checks use the models' state and the records in etcd, never a state machine's own accounting.
+// Each runs at every event that can change its outcome.
+
+// checkTransition runs before next replaces the job's record in etcd.
+func (s *simulation) checkTransition(j *job, next *gangpb.Job) {
+	previous := j.stored
+	if previous.GetState().IsFinal() && next.GetState() != previous.GetState() {
+		s.reportViolation("result: %s changed from %v to %v", j.name, previous.GetState(), next.GetState())
+	}
+	if checkpoint := next.GetCheckpoint(); checkpoint != nil && (j.committed == nil || checkpoint.Generation.Compare(j.committed.Generation) != 0) {
+		s.checkCommit(j, checkpoint)
+		j.committed = checkpoint
+	}
+	if next.GetState().IsFinal() && !previous.GetState().IsFinal() {
+		s.checkResult(j, next)
+	}
+}
+
+// checkCommit checks that checkpoint is one consistent cut of the placed incarnation, on two hosts (P1).
+func (s *simulation) checkCommit(j *job, checkpoint *gangpb.Checkpoint) {
+	if j.committed != nil && (checkpoint.Generation.Compare(j.committed.Generation) < 0 || !(incarnation{j, checkpoint.Generation.Incarnation}).isCurrent()) {
+		s.reportViolation("P1: %s commits checkpoint %d of an incarnation or operation that is over", j.name, checkpoint.Id)
+	}
+	for _, saved := range checkpoint.ListImages() {
+		if holders := saved.Holders; len(holders) < 2 || holders[0].Host == holders[1].Host {
+			s.reportViolation("P1: %s commits checkpoint %d with an image on fewer than two hosts", j.name, checkpoint.Id)
+		}
+		if s.getImage(saved).generation.Compare(checkpoint.Generation) != 0 {
+			s.reportViolation("P1: %s commits checkpoint %d with an image of another cut", j.name, checkpoint.Id)
+		}
+	}
+	for index, saved := range checkpoint.Ranks {
+		receiver, sender := s.getImage(saved).rank, s.getImage(checkpoint.Ranks[(index+j.rankCount-1)%j.rankCount]).rank
+		if accounted := max(receiver.step-messageLag, 0) + len(receiver.inbox); accounted != sender.step {
+			s.reportViolation("P3: checkpoint %d of %s has %d messages to rank %d, expected %d", checkpoint.Id, j.name, accounted, index, sender.step)
+		}
+		if written := s.getImage(checkpoint.Directory).output[index]; written != receiver.rankOutput {
+			s.reportViolation("P1: checkpoint %d of %s has rank %d at step %d and its output at step %d", checkpoint.Id, j.name, index, receiver.step, written.step)
+		}
+	}
+}
+
+// checkHolders checks that every store that a commit record names pins its image (P1).
+func (s *simulation) checkHolders() {
+	for _, j := range s.jobs {
+		for _, saved := range j.stored.GetCheckpoint().ListImages() {
+			for _, holder := range saved.Holders {
+				if !s.stores[holder.StoreId].isPinned(s.getImage(saved)) {
+					s.reportViolation("P1: %s does not pin an image of checkpoint %d of %s", holder.Host, j.stored.Checkpoint.Id, j.name)
+				}
+			}
+		}
+	}
+}
+
+// checkRestoredImage checks that an incarnation starts from the newest commit (P1).
+func (s *simulation) checkRestoredImage(target incarnation, restored *image) {
+	if committed := target.job.committed; target.isCurrent() && restored.generation.Compare(committed.Generation) != 0 {
+		s.reportViolation("P1: %v restores an image that is not of checkpoint %d", target, committed.Id)
+	}
+}
+
+// checkLostWork checks that a crash now would lose at most one interval of the rank's work (P2).
+func (s *simulation) checkLostWork(r *rank) {
+	j, atRisk := r.target.job, r.state.workTime
+	if images := j.committed.Ranks; len(images) > 0 {
+		atRisk -= s.getImage(images[r.index]).rank.workTime
+	}
+	if atRisk > j.interval && r.target.isCurrent() {
+		s.reportViolation("P2: rank %d of %v ran %v past checkpoint %d, expected at most %v", r.index, r.target, atRisk, j.committed.Id, j.interval)
+	}
+}
+
+// checkDelivery checks that a rank receives the next message of an undisturbed run (P3).
+func (s *simulation) checkDelivery(r *rank, received message) {
+	sequence := r.state.step - messageLag
+	if expected := (message{sequence, r.target.job.hashes[sequence+1][r.getNeighbor(-1)]}); received != expected {
+		s.reportViolation("P3: rank %d of %v received %v, expected %v", r.index, r.target, received, expected)
+	}
+}
+
+// checkPlacement checks that a copy that starts to run is the only one, and is the committed one (P3).
+func (s *simulation) checkPlacement(r *rank) {
+	if r.target.isCurrent() && r.target.job.stored.Ranks[r.index].Host != r.host.name {
+		s.reportViolation("P3: rank %d of %v runs on %s, but is placed on %s", r.index, r.target, r.host.name, r.target.job.stored.Ranks[r.index].Host)
+	}
+	for _, other := range s.listRanks() {
+		if other != r && other.isRunning && other.target == r.target && other.index == r.index {
+			s.reportViolation("P3: rank %d of %v runs on %s and on %s", r.index, r.target, r.host.name, other.host.name)
+		}
+	}
+}
+
+func (s *simulation) checkSingleCoordinator(target incarnation) {
+	if target.job.coordinatedIncarnations[target.number] {
+		s.reportViolation("fencing: %v has a second coordinator", target)
+	}
+	target.job.coordinatedIncarnations[target.number] = true
+}
+
+// checkReservedCapacity checks that ranks and migration destinations fit their hosts (P4).
+func (s *simulation) checkReservedCapacity() {
+	var counts [maxHostCount]int
+	for _, j := range s.jobs {
+		for _, placement := range j.stored.GetRanks() {
+			counts[s.hostsByName[placement.Host].index]++
+		}
+		if migration := j.stored.GetMigration(); migration != nil {
+			counts[s.hostsByName[migration.Destination].index] += len(migration.Ranks)
+		}
+	}
+	for _, h := range s.hosts {
+		if counts[h.index] > s.slotsPerHost {
+			s.reportViolation("P4: %s has %d reservations, expected at most %d", h.name, counts[h.index], s.slotsPerHost)
+		}
+	}
+}
+
+// checkResult accepts the undisturbed result, a requested cancellation, or a reported loss of every
+// disk that some image was committed to.
+func (s *simulation) checkResult(j *job, final *gangpb.Job) {
+	s.counts["result "+final.State.FormatName()]++
+	isLost := func(saved *gangpb.SavedImage) bool {
+		return !slices.ContainsFunc(saved.Holders, func(holder *gangpb.Holder) bool { return !s.stores[holder.StoreId].isWiped })
+	}
+	switch {
+	case final.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
+		for index, written := range s.getImage(final.Checkpoint.Directory).output {
+			if expected := (rankOutput{j.stepCount, j.hashes[j.stepCount][index]}); written != expected {
+				s.reportViolation("result: rank %d of %s wrote %v, expected %v", index, j.name, written, expected)
+			}
+		}
+	case final.State == gangpb.JobState_JOB_STATE_CANCELED && j.isCanceled:
+	case slices.ContainsFunc(j.stored.GetCheckpoint().ListImages(), isLost) &&
+		(strings.Contains(final.Reason, "is lost to wiped") || strings.Contains(final.Reason, "no intact copy")):
+	default:
+		s.reportViolation("result: %s %s: %s", j.name, final.State.FormatName(), final.Reason)
+	}
+}

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/state/statepb"
+)
+
+const (
+	maxHostCount = 6
+	// The hosts join during warmupPeriod. Faults and user requests begin during faultPeriod, and all
+	// jobs must have ended recoveryPeriod later.
+	warmupPeriod   = time.Second
+	faultPeriod    = 10 * time.Second
+	recoveryPeriod = 4 * time.Minute
+)
+
+// job is a job as its user and the checks know it.
+type job struct {
+	name, id             string
+	rankCount, stepCount int
+	interval             time.Duration
+	hashes               [][]uint64
+	// stored is the record in etcd, and committed the newest checkpoint as it was committed.
+	stored                  *gangpb.Job
+	committed               *gangpb.Checkpoint
+	coordinatedIncarnations map[uint64]bool
+	isCanceled, wasKilled   bool
+}
+
+// simulation is one schedule.
+type simulation struct {
+	engine
+	rates        faultRates
+	slotsPerHost int
+	maxDiskTime  time.Duration
+
+	hosts       []*host
+	hostsByName map[string]*host
+	leaderNode  node
+	// term is nil while no manager leads.
+	term    *term
+	stored  storage
+	jobs    []*job
+	stores  map[string]*imageStore
+	images  []*image
+	streams map[streamKey]*stream
+	// counts counts faults, events and results by kind.
+	counts map[string]int
+}
+
+func newSimulation(seed uint64, isTracing bool) *simulation {
+	s := &simulation{
+		engine:      engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
+		hostsByName: map[string]*host{},
+		leaderNode:  node{name: "leader", index: maxHostCount},
+		stored:      storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}},
+		stores:      map[string]*imageStore{},
+		streams:     map[streamKey]*stream{},
+		counts:      map[string]int{},
+	}
+	s.rates, s.slotsPerHost = s.drawFaultRates(), s.drawInteger(1, 3)
+	s.maxDiskTime = drawElement(&s.engine, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 600 * time.Millisecond})
+	s.startLeader()
+	for index := range s.drawInteger(3, maxHostCount) {
+		h := &host{node: node{name: fmt.Sprintf("host-%d", index), index: index}, store: s.newStore()}
+		s.hosts, s.hostsByName[h.name] = append(s.hosts, h), h
+		s.startAgent(h)
+	}
+	s.tracef("%d hosts with %d slots, rates %+v", len(s.hosts), s.slotsPerHost, s.rates)
+	return s
+}
+
+// addJob submits a job that fits on all hosts but two.
+func (s *simulation) addJob() {
+	j := &job{
+		name:      fmt.Sprintf("job-%d", len(s.jobs)),
+		rankCount: s.drawInteger(1, min(5, (len(s.hosts)-2)*s.slotsPerHost)), stepCount: s.drawInteger(8, 36),
+		interval: s.drawDuration(time.Second, 4*time.Second), coordinatedIncarnations: map[uint64]bool{},
+	}
+	j.hashes = computeHashes(j.rankCount, j.stepCount)
+	s.jobs = append(s.jobs, j)
+	s.tracef("%s has %d ranks, %d steps and an interval of %v", j.name, j.rankCount, j.stepCount, j.interval)
+	s.schedule(nil, s.drawDuration(warmupPeriod, warmupPeriod+faultPeriod/4), func() { s.submitJob(j) })
+}
+
+// scheduleRandomly runs action count times during the fault period.
+func (s *simulation) scheduleRandomly(count int, action func()) {
+	for range count {
+		s.schedule(nil, s.drawDuration(warmupPeriod, warmupPeriod+faultPeriod), action)
+	}
+}
+
+// runSchedule runs the schedule that seed determines.
+func runSchedule(seed uint64, isTracing bool) *simulation {
+	s := newSimulation(seed, isTracing)
+	for range s.drawInteger(1, 3) {
+		s.addJob()
+	}
+	s.scheduleRandomly(s.drawInteger(0, 16), s.sendUserRequest)
+	if len(s.hosts) >= 4 && s.drawBool(0.05) {
+		// The only fault is one that never heals, and that the leader cannot see.
+		s.rates = faultRates{}
+		s.scheduleRandomly(1, func() {
+			h := drawElement(&s.engine, s.hosts)
+			s.noteFault("permanent partition", "%s from other hosts", h.name)
+			s.isolateFromPeers(h, forever)
+		})
+	} else {
+		s.scheduleRandomly(s.drawInteger(1, 6), func() { s.injectFault(drawElement(&s.engine, s.hosts)) })
+	}
+	s.runUntilJobsEnd()
+	return s
+}
+
+func (s *simulation) runUntilJobsEnd() {
+	s.repeat(nil, time.Second, func() bool {
+		s.resumeSuspendedJobs()
+		return true
+	})
+	for s.violation == nil {
+		index := slices.IndexFunc(s.jobs, func(j *job) bool { return !j.stored.GetState().IsFinal() })
+		if index < 0 {
+			return
+		}
+		if j := s.jobs[index]; s.now > warmupPeriod+faultPeriod+recoveryPeriod {
+			s.reportViolation("liveness: %s is %s %v after the last fault: %s", j.name, j.stored.GetState().FormatName(), recoveryPeriod, j.stored.GetReason())
+		}
+		s.runNextEvent()
+	}
+}
+
+func (s *simulation) findJob(name string) *job {
+	return s.jobs[slices.IndexFunc(s.jobs, func(j *job) bool { return j.name == name })]
+}
+
+// listRanks returns the copies of ranks that are placed on hosts that run.
+func (s *simulation) listRanks() []*rank {
+	var ranks []*rank
+	for _, h := range s.hosts {
+		if h.agent != nil {
+			for _, w := range h.agent.workers {
+				ranks = append(ranks, w.members...)
+			}
+		}
+	}
+	return ranks
+}
+
+func (s *simulation) noteEvent(source string, event *gangpb.Event) {
+	s.counts[event.Type]++
+	s.tracef("%s: %s %s", source, event.Job, event.Message)
+}

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/manager/leader"
+	"github.com/gang-cluster/gang/internal/pki"
+)
+
+var admin = pki.Identity{Role: pki.RoleAdmin, Name: "admin"}
+
+// runOnLeader runs a user's request, unless no leader serves it now.
+func (s *simulation) runOnLeader(request func(*leader.Core)) bool {
+	t := s.term
+	return t != nil && t.process.pausedUntil <= s.now && t.apply(func() { request(t.core) })
+}
+
+// submitJob repeats the submission until the job's input has committed.
+func (s *simulation) submitJob(j *job) {
+	spec := &gangpb.JobSpec{
+		Name: j.name, Programs: []*gangpb.Program{{RankCount: uint32(j.rankCount), Path: "model"}},
+		WorkingDirectory: "/run", CheckpointInterval: durationpb.New(j.interval),
+	}
+	attempt := func() bool {
+		if j.stored.GetCheckpoint() != nil || j.stored.GetState().IsFinal() {
+			return false
+		}
+		var created *gangpb.CreateJobResponse
+		if s.runOnLeader(func(core *leader.Core) {
+			created, _ = core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec, RequestId: j.name})
+		}) && created != nil {
+			if uploader := s.hostsByName[drawElement(&s.engine, created.UploadHosts)].agent; uploader != nil {
+				uploader.uploadInput(j)
+			}
+		}
+		return true
+	}
+	attempt()
+	s.repeat(nil, time.Second, attempt)
+}
+
+func (a *agent) uploadInput(j *job) {
+	fence := &gangpb.JobIncarnation{JobId: j.id}
+	input := a.addImage(&image{job: j, generation: &gangpb.Generation{}, output: make([]rankOutput, j.rankCount)})
+	request := &gangpb.PlanCheckpointRequest{Job: fence, AvoidHosts: []string{drawElement(&a.engine, a.hosts).name}}
+	a.callLeader(request, new(bool), func(result response) {
+		if result.err != nil {
+			return
+		}
+		checkpoint := &gangpb.Checkpoint{Generation: input.generation}
+		checkpoint.Directory = a.pinOnTwoHosts(input, a.hostsByName[result.message.(*gangpb.CheckpointPlan).DirectoryReplica], func(err error) {
+			if err == nil {
+				a.callLeader(&gangpb.CommitCheckpointRequest{Job: fence, Checkpoint: checkpoint}, new(bool), func(response) {})
+			}
+		})
+	})
+}
+
+// sendUserRequest sends one random request. A refusal is a valid answer to each.
+func (s *simulation) sendUserRequest() {
+	j, h := drawElement(&s.engine, s.jobs), drawElement(&s.engine, s.hosts)
+	if j.id == "" {
+		return
+	}
+	fence := &gangpb.JobIncarnation{JobId: j.id, Incarnation: j.stored.Incarnation}
+	switch choice := s.random.IntN(24); {
+	case choice < 12:
+		destination := drawElement(&s.engine, []string{"", h.name})
+		s.sendTask(j, "migrate", &gangpb.MigrateRequest{Job: fence, Ranks: []uint32{uint32(s.random.IntN(j.rankCount))}, Destination: destination})
+	case choice < 15:
+		s.sendTask(j, "checkpoint", &gangpb.CheckpointRequest{Job: fence})
+	case choice < 17:
+		s.sendTask(j, "suspend", &gangpb.CheckpointRequest{Job: fence, Continuation: gangpb.Continuation_CONTINUATION_SUSPEND})
+	case choice < 20:
+		s.tracef("user: restart %s", j.name)
+		s.runOnLeader(func(core *leader.Core) { _ = core.RestartJob(admin, j.id) })
+	case choice < 23:
+		s.tracef("user: drain %s", h.name)
+		s.runOnLeader(func(core *leader.Core) { _ = core.SetDraining(h.name, true) })
+		s.schedule(nil, s.drawDuration(0, 6*time.Second), func() { s.endDrain(h) })
+	case s.drawBool(0.5):
+		s.tracef("user: cancel %s", j.name)
+		j.isCanceled = true
+		s.runOnLeader(func(core *leader.Core) { _ = core.CancelJob(admin, j.id) })
+	}
+}
+
+func (s *simulation) sendTask(j *job, verb string, request proto.Message) {
+	target := s.hostsByName[j.stored.Coordinator]
+	if s.term == nil || j.stored.State != gangpb.JobState_JOB_STATE_RUNNING {
+		return
+	}
+	s.tracef("user: %s %s", verb, j.name)
+	s.startCall(s.term.process, &target.node, 0, func(respond func(response)) { target.agent.serveLeader(request, respond) }, func(result response) {
+		s.tracef("user: %s %s: %v", verb, j.name, result.err)
+	})
+}
+
+func (s *simulation) endDrain(h *host) {
+	s.repeat(nil, heartbeatPeriod, func() bool {
+		return !s.runOnLeader(func(core *leader.Core) { _ = core.SetDraining(h.name, false) })
+	})
+}
+
+func (s *simulation) resumeSuspendedJobs() {
+	for _, j := range s.jobs {
+		if j.stored.GetState() == gangpb.JobState_JOB_STATE_SUSPENDED {
+			s.runOnLeader(func(core *leader.Core) { _ = core.ResumeJob(admin, j.id) })
+		}
+	}
+}
