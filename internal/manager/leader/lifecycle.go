@@ -58,7 +58,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 		j.Ranks = append(j.Ranks, &gangpb.RankPlacement{Host: name})
 	}
 	j.record.CpuClass = c.hostsByName[hosts[0]].record.GetDescription().GetCpuClass()
-	j.record.PreviousHosts, j.record.SuspectHosts = nil, nil
+	j.record.PreviousHosts = nil
 	j.record.LastMigrationOperation, j.record.CommittedMigrationOperation = 0, 0
 	recent := append(j.record.GetRecentCoordinators(), j.GetCoordinator())
 	j.record.RecentCoordinators = recent[max(len(recent)-maxRecentCoordinators, 0):]
@@ -103,10 +103,27 @@ func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
-		j.record.SuspectHosts = suspectHosts
+		j.record.SuspectHosts = mergeSuspects(j, suspectHosts)
 		c.releaseJob(j, stateRecovering, reason)
 		c.saveJob(j)
 	}
+}
+
+// mergeSuspects returns the suspects of all failures since the job's last commit, the likeliest first.
+// A coordinator that is cut off from the other hosts accuses each of them in turn, so one that
+// accuses hosts in two incarnations in a row is the first suspect.
+func mergeSuspects(j *job, accused []string) []string {
+	earlier, coordinators := j.record.GetSuspectHosts(), j.record.GetRecentCoordinators()
+	var merged []string
+	if len(accused) > 0 && len(earlier) > 0 && len(coordinators) > 1 && coordinators[len(coordinators)-2] == j.GetCoordinator() {
+		merged = append(merged, j.GetCoordinator())
+	}
+	for _, name := range slices.Concat(accused, earlier) {
+		if !slices.Contains(merged, name) {
+			merged = append(merged, name)
+		}
+	}
+	return merged
 }
 
 func computeRestartDelay(failureCount uint32) time.Duration {
@@ -198,8 +215,7 @@ func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartReque
 		return err
 	}
 	suspectHosts := slices.DeleteFunc(slices.Clone(request.GetSuspectHosts()), func(name string) bool { return c.hostsByName[name] == nil })
-	slices.Sort(suspectHosts)
-	c.interruptJob(j, request.GetReason(), slices.Compact(suspectHosts))
+	c.interruptJob(j, request.GetReason(), suspectHosts)
 	return nil
 }
 

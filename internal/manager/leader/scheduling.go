@@ -201,11 +201,6 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 		AvoidHosts:    j.record.GetSuspectHosts(),
 		KeepSpare:     j.GetState() == stateQueued,
 	}
-	// Successive restarts try first to do without a different suspect.
-	if count := uint64(len(request.AvoidHosts)); count > 1 {
-		first := j.GetIncarnation() % count
-		request.AvoidHosts = slices.Concat(request.AvoidHosts[first:], request.AvoidHosts[:first])
-	}
 	for _, image := range j.GetCheckpoint().GetRanks() {
 		request.Holders = append(request.Holders, listHolderHosts(image))
 	}

@@ -335,7 +335,7 @@ type JobRecord struct {
 	CpuClass string `protobuf:"bytes,5,opt,name=cpu_class,json=cpuClass,proto3" json:"cpu_class,omitempty"`
 	// Indexed by rank: where the previous incarnation ran. Set while the job holds no hosts.
 	PreviousHosts []string `protobuf:"bytes,6,rep,name=previous_hosts,json=previousHosts,proto3" json:"previous_hosts,omitempty"`
-	// Hosts that the next incarnation avoids if it can.
+	// Hosts that incarnations avoid if they can, until the next commit. The likeliest suspect is first.
 	SuspectHosts []string `protobuf:"bytes,7,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// The coordinators of the newest incarnations, newest last. They may still publish events.
 	RecentCoordinators []string `protobuf:"bytes,8,rep,name=recent_coordinators,json=recentCoordinators,proto3" json:"recent_coordinators,omitempty"`
