@@ -69,10 +69,12 @@ func (s *agentService) CopyImage(ctx context.Context, request *gangpb.CopyImageR
 		return nil, convertStoreError(err)
 	}
 	defer image.Close()
+	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
+	storeID := s.store.GetID()
 	if err := image.Pin(ctx, convertGeneration(request.Generation)); err != nil {
 		return nil, convertStoreError(err)
 	}
-	return &gangpb.Holder{Host: s.config.Name, StoreId: s.store.GetID()}, nil
+	return &gangpb.Holder{Host: s.config.Name, StoreId: storeID}, nil
 }
 
 // convertStoreError gives err the status code that tells the caller whether to try elsewhere.

@@ -100,9 +100,8 @@ func (t *cut) commit(saved results) {
 	}
 	checkpoint.CutTime = timestamppb.New(t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
-	t.active.interruptible = false
 	request := &gangpb.CommitCheckpointRequest{Job: t.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation}
-	t.askLeader(request, func(proto.Message) {
+	t.askLeaderToCommit(request, func() {
 		t.job.Checkpoint, t.savedOperation = checkpoint, t.active.number
 		maps.Copy(t.job.Addresses, t.plan.Addresses)
 		t.done = t.continuation != gangpb.Continuation_CONTINUATION_RUN

@@ -135,9 +135,9 @@ func (c *Coordinator) commitOutput(saved results) {
 		c.failOperation(workerpb.NewFailure(workerpb.Broken, err))
 		return
 	}
-	c.askLeader(&gangpb.CommitCheckpointRequest{
+	c.askLeaderToCommit(&gangpb.CommitCheckpointRequest{
 		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: c.ending.result,
-	}, func(proto.Message) { c.finish(ErrEnding) })
+	}, func() { c.finish(ErrEnding) })
 }
 
 // retrySavingOutput handles a failed save. A job that succeeded never ends without its output: it

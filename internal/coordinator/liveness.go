@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -17,6 +18,8 @@ const (
 	stallThreshold = 10 * TickInterval
 	// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
 	holdReportDelay = 500 * time.Millisecond
+	// unexplainedKillSuffix marks the reason of a restart, which the next incarnation receives.
+	unexplainedKillSuffix = ", which the cluster did not send"
 )
 
 // hostState is what the coordinator last heard from one host.
@@ -69,11 +72,12 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	}
 }
 
-// observeExit records an exit. An unexplained SIGKILL is usually the host's doing, so it restarts
-// the job, unless it recurs before a restarted job has saved any progress.
+// observeExit records an exit. An unexplained SIGKILL usually comes from the host, so it restarts
+// the job, unless one also ended the previous incarnation and no cut has committed since.
 func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
-	if exit.UnexplainedKill && c.ending.result == nil && (c.job.Incarnation == 1 || c.savedOperation != 0) {
-		c.requestRestart(fmt.Sprintf("rank %d %s", exit.Rank, exit.Description))
+	isRepeated := c.savedOperation == 0 && strings.Contains(c.job.Reason, unexplainedKillSuffix)
+	if exit.UnexplainedKill && c.ending.result == nil && !isRepeated {
+		c.requestRestart(fmt.Sprintf("rank %d %s%s", exit.Rank, exit.Description, unexplainedKillSuffix))
 	}
 	c.ending.recordExit(c.now, exit)
 }
@@ -112,6 +116,9 @@ func (c *Coordinator) discountStall(gap time.Duration) {
 	}
 	for _, state := range c.hosts {
 		state.lastReportTime = state.lastReportTime.Add(gap)
+	}
+	if c.active != nil {
+		c.active.candidateReportTime = c.active.candidateReportTime.Add(gap)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/straggler"
@@ -25,6 +24,8 @@ type migration struct {
 	number      uint64
 	source      string
 	destination string
+	// isRequested is set once the leader is asked for a reservation.
+	isRequested bool
 	committed   bool
 	startTime   time.Time
 	// freezeTime is zero until the gang is asked to freeze.
@@ -47,6 +48,7 @@ func (c *Coordinator) startMigration(task Task) {
 	if task.remedy != nil {
 		request.AvoidHosts, request.MaxNoise = task.remedy.AvoidHosts, task.remedy.MaxNoise
 	}
+	m.isRequested = true
 	c.askLeader(request, m.precopy)
 }
 
@@ -72,8 +74,7 @@ func (m *migration) precopy(reply proto.Message) {
 	reservation := reply.(*gangpb.ReserveMigrationResponse)
 	m.destination = reservation.Destination
 	m.job.Addresses[m.destination] = reservation.Address
-	m.active.candidate, m.active.candidateReportTime = m.destination, m.now
-	m.updateWatch()
+	m.watchCandidate(m.destination)
 	m.emitForEachRank(gangpb.EventMigrationStarted, "is moving", "", nil)
 	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: m.ranks}}}
 	m.runStep([]string{m.source}, transferTimeout, command, func(copied results) {
@@ -83,11 +84,14 @@ func (m *migration) precopy(reply proto.Message) {
 
 // receive has the destination load the images in copied.
 func (m *migration) receive(copied results, final bool, next func(results)) {
-	step := &workerpb.Receive{Job: m.describeJob(), Source: m.source, Final: final, WorkAtRisk: durationpb.New(m.getWorkAtRisk())}
+	step := &workerpb.Receive{Job: m.describeJob(), Source: m.source, Final: final}
 	m.lastStoredBytes = 0
 	for _, answer := range copied {
 		step.Images = append(step.Images, answer.Images...)
 		m.lastStoredBytes += answer.StoredBytes
+		if len(answer.Images) > 0 {
+			step.WorkAtRisk = answer.WorkAtRisk
+		}
 	}
 	m.runStep([]string{m.destination}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}}, next)
 }
@@ -121,8 +125,10 @@ func (m *migration) commit(received results) {
 			m.job.Ranks[rank].Host = m.destination
 		}
 		m.adoptPlacement()
+		m.watchCandidate(m.source)
 		place := &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: m.describeJob()}}}
 		m.runStep(m.active.involvedHosts, pauseTimeout, place, func(results) {
+			m.watchCandidate("")
 			m.runStep(m.listHosts(), pauseTimeout, newStartCommand(), func(results) { m.endOperation(nil) })
 		})
 	})
@@ -155,7 +161,8 @@ func (m *migration) end(cause error) {
 	case cause == nil || m.done:
 	case m.committed:
 		m.requestRestart(cause.Error(), getBlamedHost(cause))
-	case !refused:
+	case m.isRequested:
+		// A delayed duplicate of a refused request could still reserve slots.
 		m.callLeader(&gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number}, func(Reply) {})
 	}
 }

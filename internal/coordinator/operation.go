@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -28,8 +29,9 @@ type operation struct {
 	deadline time.Time
 	// interruptible is false once the operation must run to its end or restart the job.
 	interruptible bool
-	// candidate is a migration's destination that has no ranks yet, and candidateReportTime its
-	// latest report. Its silence aborts the operation and does not restart the job.
+	// candidate is a host that a migration needs and that may have no ranks: the destination before
+	// the commit, and the source after it. candidateReportTime is its latest report. Its silence
+	// fails the operation.
 	candidate           string
 	candidateReportTime time.Time
 	// onEnd runs once, with nil or the reason for which the operation did not succeed.
@@ -76,6 +78,26 @@ func (c *Coordinator) askLeader(request proto.Message, next func(proto.Message))
 			next(reply.Message)
 		}
 	})
+}
+
+// askLeaderToCommit is askLeader for a checkpoint. Its refusal counts as a failed save, not as
+// ErrRefused, which the job would wait out: a delayed duplicate of a refused request may still
+// commit, after which the leader refuses every commit of this incarnation.
+func (c *Coordinator) askLeaderToCommit(request *gangpb.CommitCheckpointRequest, next func()) {
+	c.active.interruptible = false
+	c.callLeader(request, func(reply Reply) {
+		if reply.Err != nil {
+			c.failOperation(workerpb.NewFailure(workerpb.Transient, reply.Err))
+			return
+		}
+		next()
+	})
+}
+
+// watchCandidate makes host, or no host if it is empty, the active operation's candidate.
+func (c *Coordinator) watchCandidate(host string) {
+	c.active.candidate, c.active.candidateReportTime = host, c.now
+	c.updateWatch()
 }
 
 // failOperation ends the active operation and applies what the failure means for the job.

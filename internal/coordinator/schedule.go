@@ -37,6 +37,8 @@ type cutSchedule struct {
 	heldAbortCount int
 	durations      []time.Duration
 	failedReplicas []failedReplica
+	// isRefusalReported is set once an event has said why the leader plans no cut.
+	isRefusalReported bool
 }
 
 type failedReplica struct {
@@ -98,7 +100,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 
 func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
-	s.abortCount, s.heldAbortCount = 0, 0
+	s.abortCount, s.heldAbortCount, s.isRefusalReported = 0, 0, false
 	s.durations = append(s.durations, duration)
 	s.durations = s.durations[max(0, len(s.durations)-durationHistoryLength):]
 }
@@ -111,9 +113,17 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	if host := getBlamedHost(cause); host != "" {
 		s.failedReplicas = append(s.failedReplicas, failedReplica{host: host, time: c.now})
 	}
+	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
+		s.isRefusalReported = true
+		c.emit(&gangpb.Event{
+			Type:    gangpb.EventCheckpointAborted,
+			Message: fmt.Sprintf("checkpoint %d waits: %v", c.getNextCheckpointID(), cause),
+			Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
+		})
+	}
 }
 
-// restartIfHoldCannotEnd restarts a held job whose cuts keep failing. A refusal by the leader, such
+// restartIfHoldCannotEnd restarts a held job whose cuts keep failing. A refused plan, such
 // as for lack of a second host, does not count: a restart would only lose the held work.
 func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
 	if !c.isHeld() || errors.Is(cause, ErrRefused) {

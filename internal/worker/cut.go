@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -58,6 +59,7 @@ func (j *job) capture(current *operation, result *workerpb.Result) error {
 	if j.stopped {
 		return nil
 	}
+	result.WorkAtRisk = durationpb.New(j.getWorkAtRisk())
 	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
 		snapshot, counters, err := m.FinishCapture(ctx)
 		if err != nil {
@@ -154,6 +156,8 @@ func (h *Host) PinOnTwoHosts(ctx context.Context, image *store.Image, generation
 func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
 	watchedCtx, stopWatching := c.watchPeer(ctx, replica, replicaAddress)
 	defer stopWatching()
+	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
+	storeID := c.Store.GetID()
 	var replicaStoreID string
 	tasks, ctx := errgroup.WithContext(watchedCtx)
 	tasks.Go(func() error { return image.Pin(ctx, generation) })
@@ -169,6 +173,6 @@ func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generati
 	return &gangpb.SavedImage{
 		Reference: image.GetReference(),
 		SizeBytes: image.GetSizeBytes(),
-		Holders:   []*gangpb.Holder{{Host: c.Name, StoreId: c.Store.GetID()}, {Host: replica, StoreId: replicaStoreID}},
+		Holders:   []*gangpb.Holder{{Host: c.Name, StoreId: storeID}, {Host: replica, StoreId: replicaStoreID}},
 	}, nil
 }

@@ -54,13 +54,14 @@ func (j *job) setPaused(ctx context.Context, paused bool) error {
 	}
 }
 
-// updateFreezeLocked begins or ends a hold, unless an operation has paused the ranks.
+// updateFreezeLocked begins a hold, or ends one unless an operation has paused the ranks. The clock
+// runs during a pause whose freeze failed, and the operation may never be settled.
 func (j *job) updateFreezeLocked(ctx context.Context) error {
 	j.mu.Lock()
 	isRunning := j.clock != nil && j.clock.IsRunning()
 	j.mu.Unlock()
 	switch mayRun := j.mayRun(); {
-	case j.paused || mayRun == isRunning:
+	case mayRun == isRunning || mayRun && j.paused:
 		return nil
 	case mayRun:
 		return j.resumeLocked()
@@ -74,6 +75,15 @@ func (j *job) mayRun() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.clock != nil && j.clock.GetRemaining(time.Now()) > 0
+}
+
+func (j *job) getWorkAtRisk() time.Duration {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.clock == nil {
+		return 0
+	}
+	return j.clock.GetWorkAtRisk(time.Now())
 }
 
 func (j *job) freezeLocked(ctx context.Context) error {

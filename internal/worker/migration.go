@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,9 +47,8 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	if err := j.openGroup(step.Job); err != nil {
 		return err
 	}
-	// A host without ranks has not taken part in the cuts that its clock would count from.
-	if step.Final && len(j.members) == 0 {
-		if err := j.resetClock(current.ctx, step.Job, step.WorkAtRisk.AsDuration()); err != nil {
+	if step.Final {
+		if err := j.adoptWorkAtRisk(current.ctx, step); err != nil {
 			return err
 		}
 	}
@@ -66,6 +66,18 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 		return workerpb.NewFailure(workerpb.Transient, getCause(watchedCtx, err))
 	}
 	result.Pids = listPIDs(slices.Collect(maps.Values(current.arriving)))
+	return nil
+}
+
+// adoptWorkAtRisk makes the hold cover the arriving ranks, which may have run longer than this host's.
+func (j *job) adoptWorkAtRisk(ctx context.Context, step *workerpb.Receive) error {
+	// A host without ranks has not taken part in the cuts that its clock would count from.
+	if len(j.members) == 0 {
+		return j.resetClock(ctx, step.Job, step.WorkAtRisk.AsDuration())
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.clock.RaiseWorkAtRisk(time.Now(), step.WorkAtRisk.AsDuration())
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker/guard"
@@ -191,7 +193,9 @@ func (t *step) finishCapture() error {
 			t.exportImage(r, r.capture.state)
 		}
 	}
-	//WORKATRISK
+	if t.clock != nil {
+		t.result.WorkAtRisk = durationpb.New(t.clock.GetWorkAtRisk(t.getTime()))
+	}
 	if t.failure != nil {
 		return t.failure
 	}
@@ -282,6 +286,8 @@ func (t *step) receiveRanks(command *workerpb.Receive) {
 	}
 	if command.Final && len(t.members) == 0 {
 		t.resetClock(command.WorkAtRisk.AsDuration())
+	} else if command.Final {
+		t.clock.RaiseWorkAtRisk(t.getTime(), command.WorkAtRisk.AsDuration())
 	}
 	t.reserveSlots(len(command.Images)-len(t.current.arriving), t.now+slotTimeout, func() {
 		for _, entry := range command.Images {

@@ -57,6 +57,11 @@ func (c *HoldClock) NoteSaved(operation uint64) {
 	}
 }
 
+// RaiseWorkAtRisk accounts for arriving ranks that are workAtRisk past the newest saved cut.
+func (c *HoldClock) RaiseWorkAtRisk(now time.Time, workAtRisk time.Duration) {
+	c.runTime += max(0, workAtRisk-c.GetWorkAtRisk(now))
+}
+
 // GrantSlack lets held ranks run a little further, still within the interval, so that they can
 // leave a state that cannot be saved.
 func (c *HoldClock) GrantSlack() {

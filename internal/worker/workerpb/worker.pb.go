@@ -741,7 +741,7 @@ type Receive struct {
 	Source string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// The images are from frozen ranks, not from Precopy.
 	Final bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
-	// Running time since the newest saved cut, for a host that is new to the job.
+	// With final: the ranks' running time since the newest saved cut.
 	WorkAtRisk    *durationpb.Duration `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1006,6 +1006,8 @@ type Result struct {
 	StoredBytes uint64             `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// From Throttle: the commodity zone was running something.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
+	// From Capture: the running time of the host's ranks since the newest saved cut.
+	WorkAtRisk    *durationpb.Duration `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1096,13 @@ func (x *Result) GetThrottledWork() bool {
 		return x.ThrottledWork
 	}
 	return false
+}
+
+func (x *Result) GetWorkAtRisk() *durationpb.Duration {
+	if x != nil {
+		return x.WorkAtRisk
+	}
+	return nil
 }
 
 type RankImage struct {
@@ -1622,7 +1631,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06Signal\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x05R\x06signal\"A\n" +
 	"\bThrottle\x125\n" +
-	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xbd\x03\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xfa\x03\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -1631,7 +1640,9 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\tdirectory\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
 	"\x04logs\x18\x06 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
-	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x1a7\n" +
+	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x12;\n" +
+	"\fwork_at_risk\x18\t \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"workAtRisk\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
@@ -1766,34 +1777,35 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	16, // 26: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
 	29, // 27: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
 	29, // 28: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	29, // 29: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 30: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	30, // 31: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	31, // 32: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	19, // 33: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	27, // 34: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	17, // 35: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	32, // 36: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	24, // 37: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 38: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	24, // 39: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 40: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	24, // 41: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 42: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	24, // 43: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	20, // 44: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	21, // 45: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	22, // 46: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	15, // 47: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	18, // 48: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	35, // 49: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	36, // 50: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	37, // 51: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	47, // [47:52] is the sub-list for method output_type
-	42, // [42:47] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 29: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
+	29, // 30: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 31: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	30, // 32: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	31, // 33: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	19, // 34: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	27, // 35: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	17, // 36: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	32, // 37: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	24, // 38: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 39: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	24, // 40: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	34, // 41: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	24, // 42: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 43: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	24, // 44: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	20, // 45: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	21, // 46: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	22, // 47: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	15, // 48: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	18, // 49: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	35, // 50: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	36, // 51: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	37, // 52: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	48, // [48:53] is the sub-list for method output_type
+	43, // [43:48] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
