@@ -32,5 +32,7 @@ two for good: a test found a thread with PID 543. With eight, 60 runs of that te
 `go test -bench Start` on 2 CPUs of a 32-vCPU AMD EPYC machine with a load average near 50: 32 ms for one
 sandbox, 6.1 s for 256 at once, and 1.3 MiB of anonymous memory for each init. That is the test binary.
 In one trace, the `gang` binary spent 50 ms in package initializers, which allocated 2 MB, and 32 ms of
-that came after this package's. Entering the init from a package initializer would save that part. It is
-not built.
+that came after this package's. In another, while many network namespaces were being created, one etcd
+initializer alone took 378 ms to dump the routing table. The init is therefore entered from this package's
+initializer, which also spares every `main` and `TestMain` a mandatory first call. On 4 busy CPUs the gain did
+not show: `gang run -n 64 /bin/true` took 1.58, 1.66 and 1.15 s before, and 1.68, 1.43 and 1.55 s after.

@@ -5,10 +5,8 @@ import (
 	"os"
 
 	"github.com/gang-cluster/gang/internal/cli"
-	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
 func main() {
-	sandbox.RunInitIfRequested()
 	os.Exit(cli.Main(os.Args[1:]))
 }

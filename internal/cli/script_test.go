@@ -20,13 +20,11 @@ import (
 	"github.com/gang-cluster/gang/internal/daemon"
 	"github.com/gang-cluster/gang/internal/localcluster"
 	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
 const scriptWaitTimeout = time.Minute
 
 func TestMain(m *testing.M) {
-	sandbox.RunInitIfRequested()
 	testscript.Main(m, map[string]func(){"gang": func() { os.Exit(Main(os.Args[1:])) }})
 }
 

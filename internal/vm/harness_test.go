@@ -38,7 +38,6 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	sandbox.RunInitIfRequested()
 	var directoryError, poolError error
 	programDirectory, directoryError = os.MkdirTemp("", "vm-programs")
 	stagingPool, poolError = memory.NewPool(stagingPoolSize)
@@ -85,7 +84,7 @@ func newConfig(t testing.TB) Config {
 	return Config{
 		Pool: stagingPool, JobDirectory: guestJobPath,
 		Sandbox: sandbox.Config{
-			Hostname: "rank-0", Address: netip.MustParseAddr("10.77.0.1"), UID: guestID, GID: guestID, WorkingDirectory: guestJobPath,
+			Hostname: "rank-0", Address: netip.MustParseAddr("198.18.0.1"), UID: guestID, GID: guestID, WorkingDirectory: guestJobPath,
 			Mounts: []sandbox.Mount{{Source: programDirectory, Target: guestPrograms}, {Source: jobDirectory, Target: guestJobPath, Writable: true}},
 		},
 	}

@@ -38,7 +38,6 @@ type guestCall struct {
 }
 
 func TestMain(m *testing.M) {
-	sandbox.RunInitIfRequested()
 	if os.Getenv(guestVariable) != "" {
 		runGuest()
 		return

@@ -26,20 +26,14 @@ const (
 // initEnvironment keeps the Go runtime of the init small and free of signals.
 var initEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1"}
 
+// init turns the process into a sandbox's init, if it was started as one, and then never returns.
+// Here the goroutine is on the main thread for certain, and the initializers of later packages do
+// not run. One of them, in etcd, dumps the routing table, which is slow while namespaces are created.
 func init() {
-	if isInit() {
-		runtime.LockOSThread() // Only during package initialization is this the main thread for certain.
-	}
-}
-
-func isInit() bool { return len(os.Args) == 1 && os.Args[0] == initName && os.Getpid() == 1 }
-
-// RunInitIfRequested must be the first call of main and of TestMain. In the init of a sandbox it
-// never returns.
-func RunInitIfRequested() {
-	if !isInit() {
+	if len(os.Args) != 1 || os.Args[0] != initName || os.Getpid() != 1 {
 		return
 	}
+	runtime.LockOSThread()
 	if err := runInit(); err != nil && !errors.Is(err, ErrExited) {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", initName, err)
 	}

@@ -26,7 +26,6 @@ var helpers = map[string]func() error{
 }
 
 func TestMain(m *testing.M) {
-	RunInitIfRequested()
 	if len(os.Args) >= 3 && os.Args[1] == helperArgument {
 		if err := helpers[os.Args[2]](); err != nil {
 			fmt.Println(err)

@@ -21,7 +21,7 @@ func TestProgramsFindTheUsualFiles(t *testing.T) {
 			echo $$ $(id -u) >/dev/stdout; getent hosts "$(uname -n)"
 			whoami >/dev/null; id -gn >/dev/null; head -c 1 /dev/urandom /proc/cpuinfo /sys/devices/system/cpu/online >/dev/null
 			cat /sys/class/net/eth0/operstate; ls /sys/bus/pci; touch /tmp/a /dev/shm/a; ls /tmp`,
-			fmt.Sprintf("%d %d 10.77.0.8 rank-7 up a", MainPID, config.UID))
+			fmt.Sprintf("%d %d 198.18.0.8 rank-7 up a", MainPID, config.UID))
 		expectOutput(t, config, `head -c 2000000 /dev/zero 2>/dev/null >/tmp/a || echo full`, "full")
 		config.Address = netip.Addr{}
 		expectOutput(t, config, `ls /sys/class/net; getent hosts rank-7`, "lo 127.0.1.1 rank-7")
