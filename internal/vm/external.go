@@ -48,14 +48,15 @@ func parseDescriptor(link procfs.DescriptorLink) descriptor {
 
 // registerExternalFile records a file that is about to be given to the guest.
 func (vm *VM) registerExternalFile(file *os.File) error {
+	var kind uint32
 	err := useHandle(file, func(h handle) error {
 		stat, err := h.stat()
-		if kind := stat.Mode & unix.S_IFMT; kind == unix.S_IFIFO || kind == unix.S_IFSOCK {
+		if kind = stat.Mode & unix.S_IFMT; kind == unix.S_IFIFO || kind == unix.S_IFSOCK {
 			vm.externalIDs[stat.Ino] = true
 		}
 		return err
 	})
-	if err == nil {
+	if kind == unix.S_IFIFO {
 		err = vm.sandbox.GrantPipe(file)
 	}
 	if err != nil {

@@ -43,15 +43,15 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, Quiesce: vm.interruptSystemCalls}
 	for _, p := range c.processes {
 		pages, err := p.tracker.Capture(ctx, listPrivateMappings(p.mappings), options)
-		if err != nil && (p.pid == vm.pid || ctx.Err() != nil) {
-			c.snapshot.Discard()
-			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
-		}
-		if err != nil {
-			// A child that exits leaves its region in an unknown state, which only a new tracker replaces.
+		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
+			// The process has exited or called execve. Only a new tracker replaces its whole region.
 			vm.closeTrackers(func(pid int32) bool { return pid == p.saved.Pid })
 			p.saved.Mappings = nil
 			continue
+		}
+		if err != nil {
+			c.snapshot.Discard()
+			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
 		}
 		c.snapshot.pages = append(c.snapshot.pages, pages)
 		p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())

@@ -193,6 +193,11 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 		if err := r.updateProcessTree(); err != nil {
 			return err
 		}
+		barrier, err := newForkBarrier()
+		if err != nil {
+			return err
+		}
+		defer barrier.release(hasEndOfFileState(state))
 		r.files = newFileRestore(state, r.root)
 		defer r.files.closeHandles()
 		return r.loadProcesses(ctx, image, uniteExtents(changed))
