@@ -3,6 +3,10 @@
 //
 // Each run is saved in the directory, and the report covers all runs there. So several instances
 // with different seeds and CPUs can run side by side.
+//
+// On separate machines, whose clocks must agree, start one instance on each host with the same
+// --seed, --duration and --start, one scenario, one --mitigation and its own --host. Give all but
+// one of them --noise-only.
 package main
 
 import (
@@ -27,6 +31,10 @@ type options struct {
 	gang, model, directory string
 	seed                   uint64
 	duration, interval     time.Duration
+	// The rest is set on separate machines.
+	host        string
+	startSecond int64
+	isNoiseOnly bool
 }
 
 // getPath returns the common prefix of a recording's files.
@@ -43,6 +51,9 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the episodes")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of each run")
 	flag.DurationVar(&o.interval, "checkpoint-interval", time.Minute, "checkpoint interval of the job")
+	flag.StringVar(&o.host, "host", "", "use the cluster in $GANG_CONFIG, and generate only the noise of the host with this `name`")
+	flag.Int64Var(&o.startSecond, "start", 0, "with --host: Unix time in `seconds` at which the job is submitted")
+	flag.BoolVar(&o.isNoiseOnly, "noise-only", false, "with --host: another instance runs and records the job")
 	names := flag.String("scenarios", strings.Join(slices.Sorted(maps.Keys(scenarios)), ","), "comma-separated `list`; empty only prints the report")
 	mitigations := flag.String("mitigation", "auto,off", "comma-separated `list` of the settings with which each scenario runs")
 	flag.Parse()
@@ -68,6 +79,9 @@ func runScenarios(ctx context.Context, o options, names, mitigations []string) e
 			record, err := recordScenario(ctx, o, name, mitigation)
 			if err != nil {
 				return fmt.Errorf("scenario %s with mitigation %s: %w", name, mitigation, err)
+			}
+			if o.isNoiseOnly {
+				continue
 			}
 			contents, err := json.Marshal(record)
 			if err != nil {

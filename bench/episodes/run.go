@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,9 +19,10 @@ import (
 )
 
 const (
-	jobName = "model"
 	// warmUpTime covers the job's start and its first checkpoint.
 	warmUpTime = 5 * time.Second
+	// lookupTime is how long before the noise its rank's host is looked up.
+	lookupTime = 400 * time.Millisecond
 	// followInterval is how often noise that follows a rank looks for it.
 	followInterval = 500 * time.Millisecond
 )
@@ -46,31 +48,36 @@ type recording struct {
 	Stdout               string
 }
 
-// runner runs a scenario on a new cluster.
+// runner runs a scenario once.
 type runner struct {
 	options
 	scenario scenario
 	cluster  harness.Cluster
 	hosts    map[string]harness.Host
+	jobName  string
 }
 
 func recordScenario(ctx context.Context, o options, name, mitigation string) (record recording, err error) {
 	record = recording{Scenario: name, Mitigation: mitigation, Seed: o.seed}
-	r := &runner{options: o, scenario: scenarios[name], cluster: harness.Cluster{Binary: o.gang, Directory: o.getPath(record) + "-cluster"}}
-	cpus, err := machine.ListCPUs()
-	if err != nil {
-		return record, err
+	r := &runner{options: o, scenario: scenarios[name], cluster: harness.Cluster{Binary: o.gang}, jobName: fmt.Sprint("episodes-", o.startSecond)}
+	submitTime := time.Unix(o.startSecond, 0)
+	if o.host == "" {
+		r.cluster.Directory = o.getPath(record) + "-cluster"
+		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
+		if err := r.startCluster(ctx); err != nil {
+			return record, err
+		}
+		submitTime = time.Now()
+	} else if time.Until(submitTime) < 0 {
+		return record, fmt.Errorf("--start is %d, expected a time in the future", o.startSecond)
 	}
-	hostCount, reservedCount := r.scenario.countHosts(), r.scenario.ranksPerHost
-	if len(cpus) < hostCount*reservedCount {
-		return record, fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), hostCount*reservedCount)
-	}
-	defer func() { err = errors.Join(err, r.cluster.Stop()) }()
-	if err := r.cluster.Start(ctx, hostCount, len(cpus)/hostCount, reservedCount); err != nil {
-		return record, err
-	}
+	harness.SleepUntil(ctx, submitTime)
 	if r.hosts, err = r.cluster.ListHosts(ctx); err != nil {
 		return record, err
+	}
+	record.Start = submitTime.Add(warmUpTime)
+	if o.isNoiseOnly {
+		return record, r.injectEpisodes(ctx, &record)
 	}
 	if err := r.runJob(ctx, &record); err != nil {
 		return record, err
@@ -79,15 +86,27 @@ func recordScenario(ctx context.Context, o options, name, mitigation string) (re
 	return record, err
 }
 
+func (r *runner) startCluster(ctx context.Context) error {
+	cpus, err := machine.ListCPUs()
+	if err != nil {
+		return err
+	}
+	hostCount, reservedCount := r.scenario.countHosts(), r.scenario.ranksPerHost
+	if len(cpus) < hostCount*reservedCount {
+		return fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), hostCount*reservedCount)
+	}
+	return r.cluster.Start(ctx, hostCount, len(cpus)/hostCount, reservedCount)
+}
+
 // runJob runs the model for as long as the episodes last.
 func (r *runner) runJob(ctx context.Context, record *recording) error {
 	var stdout, stderr bytes.Buffer
 	command := r.cluster.NewCommand(ctx, slices.Concat([]string{
-		"run", "-n", strconv.Itoa(r.scenario.rankCount), "--name", jobName, "--mitigation", record.Mitigation,
+		"run", "-n", strconv.Itoa(r.scenario.rankCount), "--name", r.jobName, "--mitigation", record.Mitigation,
 		"--checkpoint-interval", r.interval.String(), "--", r.model,
-		"--steps", "999999999", "--step-ms", "45", "--history-interval", "0", "--timestamps",
+		"--steps", "999999999", "--step-ms", "45", "--solver-iterations", "4", "--history-interval", "0", "--timestamps",
 	}, r.scenario.modelArguments)...)
-	command.Dir, command.Stdout, command.Stderr = r.cluster.Directory+"-input", &stdout, &stderr
+	command.Dir, command.Stdout, command.Stderr = r.getPath(*record)+"-input", &stdout, &stderr
 	if err := os.MkdirAll(command.Dir, 0o755); err != nil {
 		return err
 	}
@@ -96,7 +115,7 @@ func (r *runner) runJob(ctx context.Context, record *recording) error {
 		return err
 	}
 	err := r.injectEpisodes(ctx, record)
-	_, cancelError := r.cluster.Run(ctx, "cancel", jobName)
+	_, cancelError := r.cluster.Run(ctx, "cancel", r.jobName)
 	if cancelError != nil {
 		_ = command.Process.Kill() // It may have exited.
 	}
@@ -106,10 +125,9 @@ func (r *runner) runJob(ctx context.Context, record *recording) error {
 }
 
 func (r *runner) injectEpisodes(ctx context.Context, record *recording) error {
-	if _, err := r.cluster.WaitUntilRunning(ctx, jobName); err != nil {
+	if _, err := r.cluster.WaitUntilRunning(ctx, r.jobName); err != nil {
 		return err
 	}
-	record.Start = time.Now().Add(warmUpTime)
 	record.End = record.Start
 	for _, e := range r.scenario.drawEpisodes(r.seed, r.duration) {
 		next := injection{episode: e, Start: record.End.Add(e.Gap)}
@@ -126,16 +144,15 @@ func (r *runner) injectEpisodes(ctx context.Context, record *recording) error {
 	return ctx.Err()
 }
 
-// inject generates the noise of i and sets its Ranks.
+// inject generates the noise of i, sets its Ranks, and corrects its Start if the noise began late.
 func (r *runner) inject(ctx context.Context, i *injection) error {
-	const lookupTime = 200 * time.Millisecond
 	sliceDuration := i.Duration
 	if i.Target == followingRank {
 		sliceDuration = followInterval
 	}
-	var loads errgroup.Group
+	var loads loadGroup
 	for start := i.Start; start.Before(i.getEnd()) && harness.SleepUntil(ctx, start.Add(-lookupTime)); start = start.Add(sliceDuration) {
-		job, err := r.cluster.WaitUntilRunning(ctx, jobName)
+		job, err := r.cluster.WaitUntilRunning(ctx, r.jobName)
 		if err != nil {
 			return errors.Join(err, loads.Wait())
 		}
@@ -150,24 +167,44 @@ func (r *runner) inject(ctx context.Context, i *injection) error {
 		}
 		load := harness.Load{Kind: i.Kind, Slowdown: i.Slowdown, Start: start, End: start.Add(sliceDuration)}
 		for _, name := range names {
-			r.startLoads(ctx, &loads, r.hosts[name], i.Target, load)
+			if r.host == "" || r.host == name {
+				r.startLoads(ctx, &loads, r.hosts[name], i.Target, load)
+			}
 		}
 	}
-	return loads.Wait()
+	err := loads.Wait()
+	if !loads.start.IsZero() {
+		i.Start, i.Duration = loads.start, i.getEnd().Sub(loads.start)
+	}
+	return err
 }
 
-func (r *runner) startLoads(ctx context.Context, loads *errgroup.Group, host harness.Host, where target, load harness.Load) {
+// loadGroup is the loads of one episode.
+type loadGroup struct {
+	errgroup.Group
+	mu sync.Mutex
+	// start is that of the first load.
+	start time.Time
+}
+
+func (r *runner) startLoads(ctx context.Context, loads *loadGroup, host harness.Host, where target, load harness.Load) {
 	cpus := host.CPUs[:r.scenario.ranksPerHost]
 	if where == inCommodityZone && len(host.CPUs) > len(cpus) {
 		cpus = host.CPUs[len(cpus):]
 	}
 	for _, cpu := range cpus {
 		loads.Go(func() (err error) {
+			var result harness.LoadResult
 			load := load
 			if load.CPU = cpu; where == inCommodityZone {
-				_, err = r.cluster.RunBatch(ctx, host.Name, load)
+				result, err = r.cluster.RunBatch(ctx, host.Name, load)
 			} else {
-				_, err = load.Run(ctx)
+				result, err = load.Run(ctx)
+			}
+			loads.mu.Lock()
+			defer loads.mu.Unlock()
+			if loads.start.IsZero() || result.Start.Before(loads.start) {
+				loads.start = result.Start
 			}
 			return err
 		})

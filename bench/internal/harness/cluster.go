@@ -17,9 +17,10 @@ import (
 
 const pollInterval = 50 * time.Millisecond
 
-// Cluster is a local cluster of the binary under test.
+// Cluster is a cluster of the binary under test.
 type Cluster struct {
-	Binary    string
+	Binary string
+	// Directory is the data directory of a local cluster, or "" for the cluster in $GANG_CONFIG.
 	Directory string
 }
 
@@ -71,7 +72,9 @@ func (c Cluster) Stop() error {
 // NewCommand returns a gang command for this cluster.
 func (c Cluster) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.Binary, arguments...)
-	command.Env = append(os.Environ(), "GANG_CONFIG="+filepath.Join(c.Directory, "client.yaml"))
+	if c.Directory != "" {
+		command.Env = append(os.Environ(), "GANG_CONFIG="+filepath.Join(c.Directory, "client.yaml"))
+	}
 	return command
 }
 

@@ -54,6 +54,8 @@ func (l Load) GetShare() float64 { return l.Slowdown / (1 + l.Slowdown) }
 // LoadResult is the CPU time that a load received, and what it would have received undisturbed.
 type LoadResult struct {
 	ReceivedSeconds, RequestedSeconds float64
+	// Start is when the load began, which can be after Load.Start.
+	Start time.Time
 }
 
 // Run generates the load in this process, which is outside the manager's control.
@@ -102,6 +104,7 @@ func (l Load) runPeriods(ctx context.Context, work func() error) (LoadResult, er
 	return LoadResult{
 		ReceivedSeconds:  (getThreadCPUTime() - startCPUTime).Seconds(),
 		RequestedSeconds: l.GetShare() * time.Since(start).Seconds(),
+		Start:            start,
 	}, nil
 }
 
