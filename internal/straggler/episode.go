@@ -25,6 +25,8 @@ type episode struct {
 	namedRanks []int
 	// stall is the job time lost so far.
 	stall time.Duration
+	// lacksDestination: no spare host was quiet enough.
+	lacksDestination bool
 	// refusal is the reason for not moving that was last reported.
 	refusal string
 }

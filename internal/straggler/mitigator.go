@@ -41,6 +41,7 @@ type Mitigator struct {
 	hosts     map[string]*hostState
 	// rankBackoffs delay further moves of ranks that were as slow after a move.
 	rankBackoffs []backoff
+	trialBackoff backoff
 	move         *move // the migration or restart that is not yet assessed, if any
 	decideTime   time.Time
 	stallShare   float64

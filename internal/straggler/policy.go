@@ -36,12 +36,16 @@ const (
 	// A destination may have maxNoiseRatio of the noise that the rank leaves, or minNoiseLimit.
 	maxNoiseRatio = 0.75
 	minNoiseLimit = 0.1
+	// Unpinned work gathers on idle CPUs, and would leave them to a rank. So once the stall is this
+	// many times the cost of a move, a trial goes to the quietest host whatever its noise.
+	trialStallRatio = 4
 	// A restart replaces migration after this many consecutive failures.
 	maxFailedMoves = 2
 
 	// The first delays after a remedy that did not work.
 	uselessThrottleDelay = 15 * time.Second
 	uselessMoveDelay     = 30 * time.Second
+	uselessTrialDelay    = 2 * time.Minute
 	failedMoveDelay      = 2 * time.Second
 	// A slot can become free at any time, and asking for one costs the job nothing.
 	noDestinationDelay = time.Second
@@ -55,6 +59,8 @@ type move struct {
 	stallShare float64
 	// advance is the part of the predicted cost that the stall had not paid for.
 	advance time.Duration
+	// isTrial: the destination may seem noisy.
+	isTrial bool
 	// endTime and actualCost are set when the move has succeeded.
 	endTime    time.Time
 	actualCost time.Duration
@@ -132,11 +138,12 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 		return nil
 	}
 	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
+	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), e.worst.lostShare)
+	isTrial := e.lacksDestination && e.stall >= trialStallRatio*action.PredictedCost && !m.trialBackoff.isActive(now)
 	// Hosts that share CPUs measure each other's ranks as noise.
-	if e.worst.isDedicated {
+	if e.worst.isDedicated && !isTrial {
 		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
 	}
-	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), e.worst.lostShare)
 	if refusal := m.findRefusal(now, e); refusal != "" {
 		m.reportRefusal(now, e, action, refusal)
 		return nil
@@ -151,7 +158,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
-	m.move, m.summary = &move{action: action, stall: e.stall, stallShare: e.worst.stallShare, advance: advance}, action.Reason
+	m.move, m.summary = &move{action: action, stall: e.stall, stallShare: e.worst.stallShare, advance: advance, isTrial: isTrial}, action.Reason
 	return []Action{action}
 }
 
@@ -224,6 +231,7 @@ func (m *Mitigator) noteFailedMove(now time.Time, host *hostState, outcome Outco
 	if errors.Is(outcome.Err, ErrNoDestination) || status.Code(outcome.Err) == codes.ResourceExhausted {
 		host.moveBackoff, host.failedMoveCount = backoff{end: now.Add(noDestinationDelay)}, 0
 		if host.episode != nil {
+			host.episode.lacksDestination = failed.action.MaxNoise > 0 || failed.isTrial
 			m.reportRefusal(now, host.episode, failed.action, ErrNoDestination.Error())
 		}
 		return
@@ -244,15 +252,27 @@ func (m *Mitigator) assessMove(now time.Time, findings []finding) {
 	action := finished.action
 	result, effect := resultEffective, "restored the step time"
 	isStillSlow := slices.ContainsFunc(findings, func(f finding) bool { return f.isStraggler() && slices.Contains(action.Ranks, f.rank) })
-	for _, rank := range action.Ranks {
-		if isStillSlow {
-			result, effect = resultIneffective, "had no effect"
+	if isStillSlow {
+		result, effect = resultIneffective, "had no effect"
+	}
+	m.updateBackoffs(now, finished, isStillSlow)
+	message := fmt.Sprintf("moving %s from %s %s, and cost %.2f s (predicted: %.2f s)",
+		formatRanks(action.Ranks), action.Host, effect, finished.actualCost.Seconds(), action.PredictedCost.Seconds())
+	m.reportAssessment(now, action, result, message, finished)
+}
+
+// updateBackoffs blames a useless move on the destination if it was a trial, so that the ranks can
+// leave again, and otherwise on the ranks.
+func (m *Mitigator) updateBackoffs(now time.Time, finished *move, isUseless bool) {
+	if isUseless && finished.isTrial {
+		m.trialBackoff.extend(now, uselessTrialDelay)
+		return
+	}
+	for _, rank := range finished.action.Ranks {
+		if isUseless {
 			m.rankBackoffs[rank].extend(now, uselessMoveDelay)
 		} else {
 			m.rankBackoffs[rank] = backoff{}
 		}
 	}
-	message := fmt.Sprintf("moving %s from %s %s, and cost %.2f s (predicted: %.2f s)",
-		formatRanks(action.Ranks), action.Host, effect, finished.actualCost.Seconds(), action.PredictedCost.Seconds())
-	m.reportAssessment(now, action, result, message, finished)
 }

@@ -153,6 +153,27 @@ func TestDestinationMustBeQuieterThanTheSource(t *testing.T) {
 	}
 }
 
+func TestSpareHostThatOnlySeemsNoisyGetsATrial(t *testing.T) {
+	s := newSimulation(14, 4, 1, true)
+	s.spareNoise = 1
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	s.run(3 * onset)
+	checkResults(t, s, "migrate skipped", "migrate effective")
+}
+
+func TestUselessTrialIsNotRepeatedSoon(t *testing.T) {
+	s := newSimulation(15, 4, 1, true)
+	s.spareNoise = 1
+	s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
+		if rank == 1 {
+			return disturbance{cpu: 0.5}
+		}
+		return disturbance{}
+	}
+	s.run(uselessTrialDelay)
+	checkResults(t, s, "migrate skipped", "migrate ineffective", "migrate skipped")
+}
+
 func TestOneSecondBurstsMoveNothing(t *testing.T) {
 	s := newSimulation(7, 4, 1, true)
 	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {

@@ -52,6 +52,8 @@ type simulation struct {
 	idleWriterCount int
 	moveErr         error
 	moveCost        time.Duration
+	// spareNoise is the noise that the spare hosts report.
+	spareNoise float64
 
 	mitigator    *Mitigator
 	random       *rand.Rand
@@ -240,6 +242,8 @@ func (s *simulation) decide() {
 			s.mitigator.ReportOutcome(now, action, Outcome{})
 		case action.Kind == Migrate && s.moveErr != nil:
 			s.mitigator.ReportOutcome(now, action, Outcome{Err: s.moveErr})
+		case action.MaxNoise > 0 && s.spareNoise > action.MaxNoise:
+			s.mitigator.ReportOutcome(now, action, Outcome{Err: ErrNoDestination})
 		default:
 			for _, rank := range action.Ranks {
 				s.ranks[rank].host = "spare-" + strconv.Itoa(len(s.actions))
