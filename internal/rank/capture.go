@@ -13,9 +13,15 @@ import (
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// maxUnsupportedCount attempts span about 11 s of the coordinator's back-off. They end before it
+	// restarts a held job, which would only lead to the same state.
+	maxUnsupportedCount = 12
+)
 
 // stateRegion holds a rankpb.State. Package vm uses the other regions.
 var stateRegion = sparse.GetRegion(0)
@@ -85,8 +91,22 @@ func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer spars
 	case r.frozen == nil:
 		return errors.New("the VM is neither frozen nor exited")
 	default:
-		return classifyError(r.captureFrozen(ctx, scope, writer))
+		err := r.captureFrozen(ctx, scope, writer)
+		if err == nil && writer != nil {
+			r.unsupportedCount = 0
+		}
+		return r.classifyCaptureError(err)
 	}
+}
+
+// classifyCaptureError makes state that is usually transient fatal once it has persisted.
+func (r *Rank) classifyCaptureError(err error) error {
+	if unsupported, ok := errors.AsType[*vm.UnsupportedError](err); ok && unsupported.Transient && !unsupported.External {
+		if r.unsupportedCount++; r.unsupportedCount >= maxUnsupportedCount {
+			return workerpb.NewFailure(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
+		}
+	}
+	return classifyError(err)
 }
 
 func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {

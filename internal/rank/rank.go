@@ -56,6 +56,8 @@ type Rank struct {
 	frozen *vm.Frozen
 	// capture is set from BeginCapture to EndCapture.
 	capture *capture
+	// unsupportedCount counts the captures in a row that found state that cannot be saved.
+	unsupportedCount int
 
 	// exited is closed once the VM has ended and its output is flushed, or it is abandoned.
 	exited chan struct{}

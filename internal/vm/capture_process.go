@@ -51,7 +51,7 @@ func (c *capture) checkResourceSharing(p *capturedProcess) error {
 func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err error) {
 	if p.saved.IsStopped = p.threads[0].IsGroupStopped; p.saved.IsStopped && p.pid == c.vm.pid {
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
-		return newTransientError("a main process that a signal has stopped")
+		return newExternalError("a main process that a signal has stopped")
 	}
 	if p.saved.WorkingDirectory, err = c.files.describeLink(ctx, p.pid, "cwd"); err != nil {
 		return err

@@ -175,7 +175,7 @@ func (f *freezer) seizeThread(tid int) error {
 	case status.IsZombie || status.TracerTID == unix.Gettid():
 		return nil
 	case status.TracerTID != 0:
-		return newTransientError("thread %d, which a debugger traces", status.GuestTID)
+		return newExternalError("thread %d, which a debugger traces", status.GuestTID)
 	}
 	// execve gives the leader's ID to another thread, so the failure may concern a thread that is gone.
 	if thread, err = f.tracer.Seize(tid); err == nil {

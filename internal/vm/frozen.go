@@ -80,7 +80,7 @@ func (f *Frozen) explainFailure(operation string, err error) error {
 			if index == 0 {
 				return ErrExited
 			}
-			return newTransientError("process %d, which was killed while it was frozen", p.getGuestPID())
+			return newExternalError("process %d, which was killed while it was frozen", p.getGuestPID())
 		}
 		return err
 	})

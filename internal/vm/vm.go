@@ -39,6 +39,8 @@ type UnsupportedError struct {
 	Feature string
 	// Transient says that such state usually lasts only briefly, so a later attempt may succeed.
 	Transient bool
+	// External says that the cause is usually outside the program, so a restart would remove it.
+	External bool
 }
 
 func (e *UnsupportedError) Error() string { return "cannot checkpoint " + e.Feature }
@@ -49,6 +51,10 @@ func newUnsupportedError(format string, arguments ...any) error {
 
 func newTransientError(format string, arguments ...any) error {
 	return &UnsupportedError{Feature: fmt.Sprintf(format, arguments...), Transient: true}
+}
+
+func newExternalError(format string, arguments ...any) error {
+	return &UnsupportedError{Feature: fmt.Sprintf(format, arguments...), Transient: true, External: true}
 }
 
 // Config describes a VM.
