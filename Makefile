@@ -1,12 +1,26 @@
-PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
-SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
+SHELL := /bin/bash
+# Holds Go if the system's is too old.
+GO_DIRECTORY := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/gang/go
+export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
+
+# Debian packages that the examples need, and the further ones that tests need.
+EXAMPLE_PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
+PACKAGES := scalapack-mpi-test netpipe-mpich2
+SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.
 RACE_PACKAGES := ./api/... ./internal/...
 
-.PHONY: night build test test-race lint generate setup clean
+.PHONY: demo examples setup-go setup-examples night build test test-race lint generate setup clean
 
-build: ## Write bin/gang
+build: setup-go ## Write bin/gang
 	CGO_ENABLED=0 go build -trimpath -o bin/gang ./cmd/gang
+
+examples: setup-examples ## Write build/examples
+	$(MAKE) --no-print-directory -C examples
+
+demo: build examples ## Show a model surviving a noisy neighbor and a host crash; takes DEMO_FLAGS
+	CGO_ENABLED=0 go build -o bin/demo ./demo
+	$(SUDO) bin/demo $(DEMO_FLAGS)
 
 test: setup build ## Run all tests; those that start VMs need root
 	go test -timeout 12m ./...
@@ -28,14 +42,16 @@ generate: ## Regenerate protobuf code; needs buf, protoc-gen-go and protoc-gen-g
 	buf generate
 	go generate ./...
 
-setup: ## Install the missing Debian packages that examples and tests need
-	@missing=$$(for package in $(PACKAGES); do \
-		dpkg-query --show --showformat '$${db:Status-Status}' $$package 2>/dev/null | grep -qx installed || echo $$package; \
-	done); \
-	if [ -z "$$missing" ]; then exit 0; fi; \
-	if ! command -v apt-get >/dev/null; then echo "no apt-get: make sure that the equivalents of these are installed:" $$missing; exit 0; fi; \
-	$(SUDO) apt-get update -qq && \
-	$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends $$missing
+setup: setup-examples ## Install what examples and tests need and the machine lacks
+	@scripts/setup-packages $(PACKAGES)
+
+# It follows setup-go, because apt-get runs only once at a time.
+setup-examples: setup-go
+	@scripts/setup-packages $(EXAMPLE_PACKAGES)
+
+setup-go:
+	@command -v go >/dev/null || scripts/setup-packages golang-go ca-certificates
+	@scripts/setup-go $(GO_DIRECTORY)
 
 clean:
 	rm -rf bin build dist
