@@ -465,7 +465,9 @@ type Job struct {
 	// Held in the leader's memory, not in etcd.
 	Progress *JobProgress `protobuf:"bytes,17,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Addresses of the hosts named in this record. Filled in replies, not stored.
-	Addresses     map[string]*HostAddress `protobuf:"bytes,18,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Addresses map[string]*HostAddress `protobuf:"bytes,18,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only rollback and recovery are stored. Replies add the rest from progress or checkpoint.
+	TimeAccount   *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *Job) GetProgress() *JobProgress {
 func (x *Job) GetAddresses() map[string]*HostAddress {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Job) GetTimeAccount() *TimeAccount {
+	if x != nil {
+		return x.TimeAccount
 	}
 	return nil
 }
@@ -925,7 +934,9 @@ type Checkpoint struct {
 	CutTime     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
 	CommitTime  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// How long the ranks stood still for the cut.
-	Pause         *durationpb.Duration `protobuf:"bytes,9,opt,name=pause,proto3" json:"pause,omitempty"`
+	Pause *durationpb.Duration `protobuf:"bytes,9,opt,name=pause,proto3" json:"pause,omitempty"`
+	// The time up to this cut, without rollbacks and recovery.
+	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1030,13 @@ func (x *Checkpoint) GetCommitTime() *timestamppb.Timestamp {
 func (x *Checkpoint) GetPause() *durationpb.Duration {
 	if x != nil {
 		return x.Pause
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetTimeAccount() *TimeAccount {
+	if x != nil {
+		return x.TimeAccount
 	}
 	return nil
 }
@@ -1150,7 +1168,9 @@ type JobProgress struct {
 	// The ranks are held because they ran one whole interval past the newest saved cut.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// One sentence on the latest mitigation decision.
-	Mitigation    string `protobuf:"bytes,5,opt,name=mitigation,proto3" json:"mitigation,omitempty"`
+	Mitigation string `protobuf:"bytes,5,opt,name=mitigation,proto3" json:"mitigation,omitempty"`
+	// The time up to now, without rollbacks and recovery.
+	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1240,112 @@ func (x *JobProgress) GetMitigation() string {
 	return ""
 }
 
+func (x *JobProgress) GetTimeAccount() *TimeAccount {
+	if x != nil {
+		return x.TimeAccount
+	}
+	return nil
+}
+
+// TimeAccount divides a job's time since its ranks first ran. Suspensions are not counted.
+type TimeAccount struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ProductiveSeconds float64                `protobuf:"fixed64,1,opt,name=productive_seconds,json=productiveSeconds,proto3" json:"productive_seconds,omitempty"`
+	// The ranks stood still for a cut.
+	CheckpointSeconds float64 `protobuf:"fixed64,2,opt,name=checkpoint_seconds,json=checkpointSeconds,proto3" json:"checkpoint_seconds,omitempty"`
+	// The ranks stood still for a migration.
+	MigrationSeconds float64 `protobuf:"fixed64,3,opt,name=migration_seconds,json=migrationSeconds,proto3" json:"migration_seconds,omitempty"`
+	// The detector's estimate of the time lost to slow ranks.
+	StragglerSeconds float64 `protobuf:"fixed64,4,opt,name=straggler_seconds,json=stragglerSeconds,proto3" json:"straggler_seconds,omitempty"`
+	// The ranks waited for an overdue checkpoint.
+	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
+	// From the newest saved cut until a failure was noticed.
+	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds,proto3" json:"rollback_seconds,omitempty"`
+	// From then until the ranks ran again.
+	RecoverySeconds float64 `protobuf:"fixed64,7,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TimeAccount) Reset() {
+	*x = TimeAccount{}
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeAccount) ProtoMessage() {}
+
+func (x *TimeAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
+func (*TimeAccount) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TimeAccount) GetProductiveSeconds() float64 {
+	if x != nil {
+		return x.ProductiveSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetCheckpointSeconds() float64 {
+	if x != nil {
+		return x.CheckpointSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetMigrationSeconds() float64 {
+	if x != nil {
+		return x.MigrationSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetStragglerSeconds() float64 {
+	if x != nil {
+		return x.StragglerSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetHoldSeconds() float64 {
+	if x != nil {
+		return x.HoldSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetRollbackSeconds() float64 {
+	if x != nil {
+		return x.RollbackSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetRecoverySeconds() float64 {
+	if x != nil {
+		return x.RecoverySeconds
+	}
+	return 0
+}
+
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -1241,7 +1367,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1379,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1392,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1364,7 +1490,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xe6\x06\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x9f\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -1388,7 +1514,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fstop_request\x18\x0f \x01(\v2\x12.gang.v1.JobResultR\vstopRequest\x12%\n" +
 	"\x0enetwork_secret\x18\x10 \x01(\fR\rnetworkSecret\x120\n" +
 	"\bprogress\x18\x11 \x01(\v2\x14.gang.v1.JobProgressR\bprogress\x129\n" +
-	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x1aR\n" +
+	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
+	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
@@ -1409,7 +1536,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xa0\x03\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xd9\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -1423,7 +1550,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bcut_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12;\n" +
 	"\vcommit_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12/\n" +
-	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\"t\n" +
+	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"t\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
@@ -1432,7 +1560,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xf9\x01\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xb2\x02\n" +
 	"\vJobProgress\x126\n" +
 	"\tstep_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bstepTime\x12A\n" +
 	"\x0fquiet_step_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rquietStepTime\x12;\n" +
@@ -1441,7 +1569,16 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1e\n" +
 	"\n" +
 	"mitigation\x18\x05 \x01(\tR\n" +
-	"mitigation\"\xab\x03\n" +
+	"mitigation\x127\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\xbe\x02\n" +
+	"\vTimeAccount\x12-\n" +
+	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
+	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
+	"\x11migration_seconds\x18\x03 \x01(\x01R\x10migrationSeconds\x12+\n" +
+	"\x11straggler_seconds\x18\x04 \x01(\x01R\x10stragglerSeconds\x12!\n" +
+	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12)\n" +
+	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
+	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\"\xab\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -1486,7 +1623,7 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_gangpb_job_proto_goTypes = []any{
 	(JobKind)(0),                  // 0: gang.v1.JobKind
 	(JobState)(0),                 // 1: gang.v1.JobState
@@ -1503,51 +1640,55 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	(*SavedImage)(nil),            // 12: gang.v1.SavedImage
 	(*Holder)(nil),                // 13: gang.v1.Holder
 	(*JobProgress)(nil),           // 14: gang.v1.JobProgress
-	(*Event)(nil),                 // 15: gang.v1.Event
-	nil,                           // 16: gang.v1.Job.AddressesEntry
-	nil,                           // 17: gang.v1.Event.NumbersEntry
-	nil,                           // 18: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*TimeAccount)(nil),           // 15: gang.v1.TimeAccount
+	(*Event)(nil),                 // 16: gang.v1.Event
+	nil,                           // 17: gang.v1.Job.AddressesEntry
+	nil,                           // 18: gang.v1.Event.NumbersEntry
+	nil,                           // 19: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
 	3,  // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	19, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	19, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	20, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	20, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
 	2,  // 4: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
 	4,  // 5: gang.v1.Job.owner:type_name -> gang.v1.Owner
 	1,  // 6: gang.v1.Job.state:type_name -> gang.v1.JobState
 	6,  // 7: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
 	11, // 8: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
 	8,  // 9: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	20, // 10: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	20, // 11: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	20, // 12: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	21, // 10: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	21, // 11: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	21, // 12: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
 	9,  // 13: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
 	14, // 14: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	16, // 15: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	1,  // 16: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	10, // 17: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	12, // 18: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	12, // 19: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	12, // 20: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	20, // 21: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	20, // 22: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	19, // 23: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	13, // 24: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	19, // 25: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	19, // 26: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	19, // 27: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	20, // 28: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	17, // 29: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	18, // 30: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	7,  // 31: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 15: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	15, // 16: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	1,  // 17: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	10, // 18: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	12, // 19: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	12, // 20: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	12, // 21: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	21, // 22: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	21, // 23: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	20, // 24: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	15, // 25: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	13, // 26: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 27: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	20, // 28: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	20, // 29: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	15, // 30: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	21, // 31: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	18, // 32: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	19, // 33: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	7,  // 34: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -1555,14 +1696,14 @@ func file_api_gangpb_job_proto_init() {
 	if File_api_gangpb_job_proto != nil {
 		return
 	}
-	file_api_gangpb_job_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_gangpb_job_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -505,7 +505,7 @@ var File_api_gangpb_job_data_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x1bgoogle/protobuf/empty.proto\"?\n" +
+	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"?\n" +
 	"\x12UploadInputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\".\n" +
@@ -533,13 +533,14 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile*9\n" +
 	"\tLogStream\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x00\x12\x15\n" +
-	"\x11LOG_STREAM_STDERR\x10\x012\x95\x02\n" +
+	"\x11LOG_STREAM_STDERR\x10\x012\xd4\x02\n" +
 	"\aJobData\x12D\n" +
 	"\vUploadInput\x12\x1b.gang.v1.UploadInputRequest\x1a\x16.google.protobuf.Empty(\x01\x12B\n" +
 	"\x0eDownloadOutput\x12\x1e.gang.v1.DownloadOutputRequest\x1a\x0e.gang.v1.Chunk0\x01\x129\n" +
 	"\bReadLogs\x12\x18.gang.v1.ReadLogsRequest\x1a\x11.gang.v1.LogBatch0\x01\x12E\n" +
 	"\n" +
-	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponseB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12=\n" +
+	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_job_data_proto_rawDescOnce sync.Once
@@ -565,24 +566,28 @@ var file_api_gangpb_job_data_proto_goTypes = []any{
 	(*LogBatch)(nil),              // 6: gang.v1.LogBatch
 	(*WriteStdinRequest)(nil),     // 7: gang.v1.WriteStdinRequest
 	(*WriteStdinResponse)(nil),    // 8: gang.v1.WriteStdinResponse
-	(*emptypb.Empty)(nil),         // 9: google.protobuf.Empty
+	(*GetTimelineRequest)(nil),    // 9: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),         // 10: google.protobuf.Empty
+	(*Timeline)(nil),              // 11: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
-	0, // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
-	5, // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
-	1, // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	2, // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	4, // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	7, // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	9, // 6: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	3, // 7: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	6, // 8: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	8, // 9: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
+	5,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
+	1,  // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
+	2,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	4,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	7,  // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	9,  // 6: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	10, // 7: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	3,  // 8: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	6,  // 9: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	8,  // 10: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	11, // 11: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_data_proto_init() }
@@ -590,6 +595,7 @@ func file_api_gangpb_job_data_proto_init() {
 	if File_api_gangpb_job_data_proto != nil {
 		return
 	}
+	file_api_gangpb_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -24,6 +24,7 @@ const (
 	JobData_DownloadOutput_FullMethodName = "/gang.v1.JobData/DownloadOutput"
 	JobData_ReadLogs_FullMethodName       = "/gang.v1.JobData/ReadLogs"
 	JobData_WriteStdin_FullMethodName     = "/gang.v1.JobData/WriteStdin"
+	JobData_GetTimeline_FullMethodName    = "/gang.v1.JobData/GetTimeline"
 )
 
 // JobDataClient is the client API for JobData service.
@@ -43,6 +44,8 @@ type JobDataClient interface {
 	ReadLogs(ctx context.Context, in *ReadLogsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(ctx context.Context, in *WriteStdinRequest, opts ...grpc.CallOption) (*WriteStdinResponse, error)
+	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
+	GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error)
 }
 
 type jobDataClient struct {
@@ -114,6 +117,16 @@ func (c *jobDataClient) WriteStdin(ctx context.Context, in *WriteStdinRequest, o
 	return out, nil
 }
 
+func (c *jobDataClient) GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Timeline)
+	err := c.cc.Invoke(ctx, JobData_GetTimeline_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // JobDataServer is the server API for JobData service.
 // All implementations must embed UnimplementedJobDataServer
 // for forward compatibility.
@@ -131,6 +144,8 @@ type JobDataServer interface {
 	ReadLogs(*ReadLogsRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error)
+	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
+	GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error)
 	mustEmbedUnimplementedJobDataServer()
 }
 
@@ -152,6 +167,9 @@ func (UnimplementedJobDataServer) ReadLogs(*ReadLogsRequest, grpc.ServerStreamin
 }
 func (UnimplementedJobDataServer) WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteStdin not implemented")
+}
+func (UnimplementedJobDataServer) GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTimeline not implemented")
 }
 func (UnimplementedJobDataServer) mustEmbedUnimplementedJobDataServer() {}
 func (UnimplementedJobDataServer) testEmbeddedByValue()                 {}
@@ -221,6 +239,24 @@ func _JobData_WriteStdin_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _JobData_GetTimeline_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTimelineRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JobDataServer).GetTimeline(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: JobData_GetTimeline_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JobDataServer).GetTimeline(ctx, req.(*GetTimelineRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // JobData_ServiceDesc is the grpc.ServiceDesc for JobData service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -231,6 +267,10 @@ var JobData_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteStdin",
 			Handler:    _JobData_WriteStdin_Handler,
+		},
+		{
+			MethodName: "GetTimeline",
+			Handler:    _JobData_GetTimeline_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

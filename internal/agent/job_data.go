@@ -127,3 +127,16 @@ func (s *jobDataService) WriteStdin(ctx context.Context, request *gangpb.WriteSt
 	}
 	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
 }
+
+func (s *jobDataService) GetTimeline(ctx context.Context, request *gangpb.GetTimelineRequest) (*gangpb.Timeline, error) {
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if running := s.coordinators.find(getIncarnation(job)); running != nil {
+		if timeline, err := running.GetTimeline(request); err == nil {
+			return timeline, nil
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
+}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/straggler"
+	"github.com/gang-cluster/gang/internal/timeline"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -48,6 +49,9 @@ type Coordinator struct {
 	schedule  cutSchedule
 	ending    ending
 	mitigator *straggler.Mitigator
+	timeline  *timeline.Recorder
+	// account continues that of the checkpoint from which the incarnation started.
+	account *gangpb.TimeAccount
 }
 
 // New returns a coordinator for the incarnation in job. Its first effects start the ranks.
@@ -58,6 +62,8 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		continuations: map[uint64]func(Reply){},
 		hosts:         map[string]*hostState{},
 		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
+		timeline:      timeline.NewRecorder(len(job.Ranks)),
+		account:       job.Checkpoint.GetTimeAccount().Add(nil),
 		mitigator: straggler.NewMitigator(straggler.Config{
 			RankCount:          len(job.Ranks),
 			Enabled:            !job.Spec.MitigationDisabled,
@@ -72,6 +78,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 // Apply handles one event that happened at now, which never decreases.
 func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	c.discountStall(now.Sub(c.now))
+	c.accountTime(now.Sub(c.now))
 	c.now = now
 	event.applyTo(c)
 	c.runDueTimers()
@@ -89,6 +96,7 @@ func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress := c.mitigator.GetProgress()
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
 	progress.Held = c.isHeld()
+	progress.TimeAccount = proto.CloneOf(c.account)
 	return progress
 }
 

@@ -30,6 +30,8 @@ type cut struct {
 	// freezeTime is zero until the ranks are asked to freeze, and resumeTime until they may resume.
 	freezeTime time.Time
 	resumeTime time.Time
+	// resumeAccount is the job's time account at resumeTime.
+	resumeAccount *gangpb.TimeAccount
 }
 
 func (c *Coordinator) startCut() {
@@ -54,7 +56,10 @@ func (t *cut) freeze(plan proto.Message) {
 		Numbers: map[string]float64{"checkpoint": float64(t.getNextCheckpointID())},
 	})
 	t.freezeAndCapture(nil, func(captured results) {
-		t.resumeTime = t.now
+		t.resumeTime, t.resumeAccount = t.now, proto.CloneOf(t.account)
+		if t.continuation == gangpb.Continuation_CONTINUATION_RUN {
+			t.active.pause = noPause
+		}
 		t.mitigator.NotePause(t.freezeTime, t.resumeTime)
 		save := &workerpb.Save{Plan: t.plan, KeepFrozen: t.continuation != gangpb.Continuation_CONTINUATION_RUN}
 		t.runStep(t.listHosts(), transferTimeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, func(saved results) {
@@ -68,6 +73,9 @@ func (t *cut) freeze(plan proto.Message) {
 
 // freezeAndCapture stops the whole gang, then captures the streams of movingRanks, or all streams.
 func (c *Coordinator) freezeAndCapture(movingRanks []uint32, next func(results)) {
+	if c.active.pause = checkpointPause; len(movingRanks) > 0 {
+		c.active.pause = migrationPause
+	}
 	freeze := &workerpb.Command{Step: &workerpb.Command_Freeze{Freeze: &workerpb.Freeze{MovingRanks: movingRanks}}}
 	c.runStep(c.listHosts(), pauseTimeout, freeze, func(results) {
 		c.runStep(c.listHosts(), pauseTimeout, newCaptureCommand(), next)
@@ -100,6 +108,9 @@ func (t *cut) commit(saved results) {
 	}
 	checkpoint.CutTime = timestamppb.New(t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
+	if t.continuation == gangpb.Continuation_CONTINUATION_RUN {
+		checkpoint.TimeAccount = t.resumeAccount
+	}
 	request := &gangpb.CommitCheckpointRequest{Job: t.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation}
 	t.askLeaderToCommit(request, func() {
 		t.job.Checkpoint, t.savedOperation = checkpoint, t.active.number
@@ -119,10 +130,11 @@ func (c *Coordinator) getNextCheckpointID() uint64 {
 // assembleCheckpoint builds the active operation's commit record, which has rankCount rank images.
 func (c *Coordinator) assembleCheckpoint(saved results, rankCount int) (*gangpb.Checkpoint, error) {
 	checkpoint := &gangpb.Checkpoint{
-		Id:         c.getNextCheckpointID(),
-		Generation: &gangpb.Generation{Incarnation: c.job.Incarnation, Operation: c.active.number},
-		Ranks:      make([]*gangpb.SavedImage, rankCount),
-		CutTime:    timestamppb.New(c.now),
+		Id:          c.getNextCheckpointID(),
+		Generation:  &gangpb.Generation{Incarnation: c.job.Incarnation, Operation: c.active.number},
+		Ranks:       make([]*gangpb.SavedImage, rankCount),
+		CutTime:     timestamppb.New(c.now),
+		TimeAccount: proto.CloneOf(c.account),
 	}
 	for _, answer := range saved {
 		checkpoint.StoredBytes += answer.StoredBytes

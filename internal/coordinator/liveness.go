@@ -55,6 +55,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		c.mitigator.NotePause(c.now.Add(-holdReportDelay), c.now)
 	}
 	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
+	c.recordSamples(host, report.Samples)
 	for _, exit := range report.Exits {
 		if int(exit.Rank) < len(c.job.Ranks) && c.job.Ranks[exit.Rank].Host == host {
 			c.observeExit(exit)

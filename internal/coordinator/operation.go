@@ -22,6 +22,8 @@ const (
 
 // operation is a start, a cut, a migration or an end.
 type operation struct {
+	// pause is why the ranks stand still now, if they do.
+	pause  pauseCause
 	number uint64
 	// involvedHosts have received a command of this operation, and must be told when it ends.
 	involvedHosts []string

@@ -107,6 +107,9 @@ func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, [
 	return actions, events
 }
 
+// GetStallShare returns the share of its running time that the job now loses to stragglers.
+func (m *Mitigator) GetStallShare() float64 { return m.stallShare }
+
 // GetProgress returns the step times and the latest decision. The other fields are the caller's.
 func (m *Mitigator) GetProgress() *gangpb.JobProgress {
 	progress := &gangpb.JobProgress{Mitigation: m.summary}

@@ -40,6 +40,9 @@ type Driver struct {
 	tasks  sync.WaitGroup
 	events chan coordinator.Event
 
+	// inspections run on the goroutine that owns the coordinator.
+	inspections chan func(*coordinator.Coordinator)
+
 	progress   atomic.Pointer[gangpb.JobProgress]
 	lastTaskID atomic.Uint64
 
@@ -57,7 +60,8 @@ func Start(config Config) *Driver {
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &Driver{
 		config: config, ctx: ctx, cancel: cancel, events: make(chan coordinator.Event, 256),
-		waiters: map[uint64]chan error{}, watches: map[string]context.CancelFunc{},
+		inspections: make(chan func(*coordinator.Coordinator)),
+		waiters:     map[uint64]chan error{}, watches: map[string]context.CancelFunc{},
 	}
 	d.tasks.Go(d.run)
 	return d
@@ -77,6 +81,17 @@ func (d *Driver) GetIncarnation() *gangpb.JobIncarnation {
 // GetProgress returns a recent summary of the job, or nil.
 func (d *Driver) GetProgress() *gangpb.JobProgress {
 	return d.progress.Load()
+}
+
+// GetTimeline returns the ranks' recent timings, or coordinator.ErrStale after Close.
+func (d *Driver) GetTimeline(request *gangpb.GetTimelineRequest) (*gangpb.Timeline, error) {
+	result := make(chan *gangpb.Timeline, 1)
+	select {
+	case d.inspections <- func(core *coordinator.Coordinator) { result <- core.GetTimeline(request) }:
+		return <-result, nil
+	case <-d.ctx.Done():
+		return nil, coordinator.ErrStale
+	}
 }
 
 // RequestStop asks the coordinator to end the job with result.
@@ -123,6 +138,9 @@ func (d *Driver) run() {
 			effects = core.Apply(time.Now(), event)
 		case <-ticker.C:
 			effects = core.Apply(time.Now(), coordinator.Tick{})
+		case inspect := <-d.inspections:
+			effects = coordinator.Effects{}
+			inspect(core)
 		case <-progressTicker.C:
 			effects = coordinator.Effects{}
 			d.progress.Store(core.GetProgress())

@@ -119,6 +119,7 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 // saveJob stores the working copy, with events about the job in the same transaction.
 func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	j.record.RunTime = durationpb.New(c.getRunTime(j))
+	c.accountStateChange(j)
 	if j.GetCheckpoint().GetGeneration().Compare(j.saved.GetJob().GetCheckpoint().GetGeneration()) != 0 {
 		c.markStoringHostsStale(j.GetId())
 	}

@@ -25,7 +25,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		if activeOnly && j.GetState().IsFinal() {
 			continue
 		}
-		view := buildBaseView(j)
+		view := c.buildBaseView(j)
 		hideSecrets(view)
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
@@ -50,7 +50,7 @@ func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
 }
 
 func (c *Core) buildFullView(j *job) *gangpb.Job {
-	view := buildBaseView(j)
+	view := c.buildBaseView(j)
 	names := append(listRankHosts(view), view.GetCoordinator(), view.GetMigration().GetDestination())
 	for _, image := range iterateImages(view.GetCheckpoint()) {
 		names = append(names, listHolderHosts(image)...)
@@ -59,9 +59,9 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 	return view
 }
 
-func buildBaseView(j *job) *gangpb.Job {
+func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	view := copyShallow(j.saved.GetJob())
-	view.Progress = j.progress
+	view.Progress, view.TimeAccount = j.progress, c.buildTimeAccount(j)
 	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
 	if directory := view.GetCheckpoint().GetDirectory(); view.GetState().IsFinal() && directory != nil && len(directory.GetHolders()) == 0 {
 		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")

@@ -347,8 +347,10 @@ type JobRecord struct {
 	LastMigrationOperation uint64 `protobuf:"varint,11,opt,name=last_migration_operation,json=lastMigrationOperation,proto3" json:"last_migration_operation,omitempty"`
 	// The highest operation of this incarnation that committed a migration.
 	CommittedMigrationOperation uint64 `protobuf:"varint,12,opt,name=committed_migration_operation,json=committedMigrationOperation,proto3" json:"committed_migration_operation,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// When the job entered its state.
+	StateTime     *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=state_time,json=stateTime,proto3" json:"state_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -465,6 +467,13 @@ func (x *JobRecord) GetCommittedMigrationOperation() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetStateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StateTime
+	}
+	return nil
+}
+
 type JoinToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the secret, in hexadecimal.
@@ -556,7 +565,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xfc\x03\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xb7\x04\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -571,7 +580,9 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\brun_time\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\arunTime\x128\n" +
 	"\x18last_migration_operation\x18\v \x01(\x04R\x16lastMigrationOperation\x12B\n" +
-	"\x1dcommitted_migration_operation\x18\f \x01(\x04R\x1bcommittedMigrationOperation\"p\n" +
+	"\x1dcommitted_migration_operation\x18\f \x01(\x04R\x1bcommittedMigrationOperation\x129\n" +
+	"\n" +
+	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\"p\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12;\n" +
@@ -623,12 +634,13 @@ var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	0,  // 9: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
 	8,  // 10: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
 	9,  // 11: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	10, // 12: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 12: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	10, // 13: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }

@@ -1,0 +1,45 @@
+package gangpb
+
+// Loss is the time that a job lost to one cause.
+type Loss struct {
+	// Cause is checkpoint, migration, straggler, hold, rollback or recovery.
+	Cause   string  `json:"cause"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Add returns a new account with the sums of x and other. Either may be nil.
+func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
+	return &TimeAccount{
+		ProductiveSeconds: x.GetProductiveSeconds() + other.GetProductiveSeconds(),
+		CheckpointSeconds: x.GetCheckpointSeconds() + other.GetCheckpointSeconds(),
+		MigrationSeconds:  x.GetMigrationSeconds() + other.GetMigrationSeconds(),
+		StragglerSeconds:  x.GetStragglerSeconds() + other.GetStragglerSeconds(),
+		HoldSeconds:       x.GetHoldSeconds() + other.GetHoldSeconds(),
+		RollbackSeconds:   x.GetRollbackSeconds() + other.GetRollbackSeconds(),
+		RecoverySeconds:   x.GetRecoverySeconds() + other.GetRecoverySeconds(),
+	}
+}
+
+// ListLosses returns every cause, in a fixed order.
+func (x *TimeAccount) ListLosses() []Loss {
+	return []Loss{
+		{"checkpoint", x.GetCheckpointSeconds()},
+		{"migration", x.GetMigrationSeconds()},
+		{"straggler", x.GetStragglerSeconds()},
+		{"hold", x.GetHoldSeconds()},
+		{"rollback", x.GetRollbackSeconds()},
+		{"recovery", x.GetRecoverySeconds()},
+	}
+}
+
+// GetGoodput returns the productive share of the time. isKnown is false if no time has passed.
+func (x *TimeAccount) GetGoodput() (goodput float64, isKnown bool) {
+	totalSeconds := x.GetProductiveSeconds()
+	for _, loss := range x.ListLosses() {
+		totalSeconds += loss.Seconds
+	}
+	if totalSeconds <= 0 {
+		return 0, false
+	}
+	return x.GetProductiveSeconds() / totalSeconds, true
+}

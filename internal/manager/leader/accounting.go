@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// accountStateChange adds what the job lost in the state that it leaves, if it leaves one. The
+// coordinator accounts for all other time, and saves its totals with each checkpoint.
+func (c *Core) accountStateChange(j *job) {
+	previous := j.saved.GetJob()
+	if previous.GetState() == j.GetState() {
+		return
+	}
+	checkpoint := j.GetCheckpoint()
+	switch {
+	case j.record.GetStateTime() == nil:
+	case previous.GetState() == stateRecovering:
+		j.TimeAccount = j.GetTimeAccount().Add(&gangpb.TimeAccount{RecoverySeconds: c.getSecondsInState(j)})
+	case previous.GetState() == stateRunning && j.GetState() == stateRecovering && previous.GetCheckpoint().GetId() == checkpoint.GetId():
+		sinceCut := c.now.Sub(checkpoint.GetCutTime().AsTime().Add(checkpoint.GetPause().AsDuration())).Seconds()
+		j.TimeAccount = j.GetTimeAccount().Add(&gangpb.TimeAccount{RollbackSeconds: min(max(sinceCut, 0), c.getSecondsInState(j))})
+	}
+	j.record.StateTime = timestamppb.New(c.now)
+}
+
+func (c *Core) getSecondsInState(j *job) float64 {
+	return max(c.now.Sub(j.record.GetStateTime().AsTime()).Seconds(), 0)
+}
+
+// buildTimeAccount joins the leader's totals with the newest ones of a coordinator.
+func (c *Core) buildTimeAccount(j *job) *gangpb.TimeAccount {
+	saved := j.saved.GetJob()
+	if j.isBatch() || saved.GetIncarnation() == 0 {
+		return nil
+	}
+	account := saved.GetTimeAccount().Add(cmp.Or(j.progress.GetTimeAccount(), saved.GetCheckpoint().GetTimeAccount()))
+	if saved.GetState() == stateRecovering && j.record.GetStateTime() != nil {
+		account.RecoverySeconds += c.getSecondsInState(j)
+	}
+	return account
+}
