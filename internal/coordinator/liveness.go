@@ -44,7 +44,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	wasHeld := c.isHeld()
 	state.lastReportTime, state.workAtRisk = c.now, report.WorkAtRisk.AsDuration()
 	state.held = report.Held && c.now.Sub(state.releaseTime) > holdReportDelay
-	if !wasHeld && c.isHeld() {
+	if !wasHeld && c.isHeld() && c.ending.result == nil {
 		c.emit(&gangpb.Event{
 			Type:    gangpb.EventJobHeld,
 			Host:    host,

@@ -55,8 +55,8 @@ type session struct {
 	// isClosed is set once the agent knows that the session is over, and isBroken after a loss.
 	isClosed, isBroken bool
 	heardTime          time.Duration
-	// sentCount and appliedCount number the directives. Each supersedes the earlier ones.
-	sentCount, appliedCount int
+	// The arrival times are those of the newest message in each direction.
+	reportArrivalTime, directiveArrivalTime time.Duration
 }
 
 func (s *simulation) startAgent(h *host) {
@@ -88,7 +88,16 @@ func (a *agent) sendHeartbeat() {
 }
 
 func (open *session) send(from *node, receiver *process, deliver func()) {
-	open.isBroken = open.isBroken || !open.agent.transmit(from, receiver, deliver)
+	s, arrivalTime := open.agent.simulation, &open.reportArrivalTime
+	if from == &s.leaderNode {
+		arrivalTime = &open.directiveArrivalTime
+	}
+	delay, isLost := s.drawTransit(from, receiver.node)
+	if open.isBroken = open.isBroken || isLost; !open.isBroken {
+		// The last nanosecond keeps the message behind those that a pause of receiver has deferred.
+		*arrivalTime = max(*arrivalTime, s.now+delay, receiver.pausedUntil) + 1
+		s.schedule(receiver, *arrivalTime-s.now, deliver)
+	}
 }
 
 func (a *agent) openSession() {
@@ -127,11 +136,10 @@ func (a *agent) closeSession() {
 }
 
 func (open *session) sendDirective(directive *gangpb.HostDirective) {
-	open.sentCount++
-	a, number := open.agent, open.sentCount
+	a := open.agent
 	open.send(&a.leaderNode, a.process, func() {
-		if a.session == open && number > open.appliedCount {
-			open.appliedCount, open.heardTime = number, a.now
+		if a.session == open {
+			open.heardTime = a.now
 			a.applyDirective(directive)
 		}
 	})

@@ -54,6 +54,9 @@ func (s *simulation) checkHolders() {
 	for _, j := range s.jobs {
 		for _, saved := range j.stored.GetCheckpoint().ListImages() {
 			for _, holder := range saved.Holders {
+				if s.stored.hosts[holder.Host].GetDescription().GetStoreId() != holder.StoreId {
+					s.reportViolation("P1: checkpoint %d of %s counts a copy in a wiped store of %s", j.stored.Checkpoint.Id, j.name, holder.Host)
+				}
 				if !s.stores[holder.StoreId].isPinned(s.getImage(saved)) {
 					s.reportViolation("P1: %s does not pin an image of checkpoint %d of %s", holder.Host, j.stored.Checkpoint.Id, j.name)
 				}
@@ -125,13 +128,39 @@ func (s *simulation) checkReservedCapacity() {
 	}
 }
 
+// describePendingWork returns what keeps the schedule from being complete, or "": a job that has not
+// ended, output that needs repair, or a pin that needs release.
+func (s *simulation) describePendingWork() string {
+	for _, j := range s.jobs {
+		if state := j.stored.GetState(); !state.IsFinal() {
+			return j.name + " is " + state.FormatName()
+		}
+		if slices.ContainsFunc(j.stored.GetCheckpoint().ListImages(), func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 1 }) {
+			return j.name + " has only one copy of its output"
+		}
+	}
+	for _, h := range s.hosts {
+		if slices.ContainsFunc(h.store.pins, func(p pin) bool { return p.generation.Compare(p.image.job.committed.GetGeneration()) < 0 }) {
+			return h.name + " pins a superseded image"
+		}
+	}
+	return ""
+}
+
+func (s *simulation) countCopies(saved *gangpb.SavedImage) (count int) {
+	for _, holder := range saved.Holders {
+		if !s.stores[holder.StoreId].isWiped {
+			count++
+		}
+	}
+	return count
+}
+
 // checkResult accepts the undisturbed result, a requested cancellation, or a reported loss of every
 // disk that some image was committed to.
 func (s *simulation) checkResult(j *job, final *gangpb.Job) {
 	s.counts["result "+final.State.FormatName()]++
-	isLost := func(saved *gangpb.SavedImage) bool {
-		return !slices.ContainsFunc(saved.Holders, func(holder *gangpb.Holder) bool { return !s.stores[holder.StoreId].isWiped })
-	}
+	isLost := func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 0 }
 	switch {
 	case final.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
 		for index, written := range s.getImage(final.Checkpoint.Directory).output {

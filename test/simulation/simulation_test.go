@@ -113,23 +113,21 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 	} else {
 		s.scheduleRandomly(s.drawInteger(1, 6), func() { s.injectFault(drawElement(&s.engine, s.hosts)) })
 	}
-	s.runUntilJobsEnd()
+	s.runToCompletion()
 	return s
 }
 
-func (s *simulation) runUntilJobsEnd() {
-	s.repeat(nil, time.Second, func() bool {
+func (s *simulation) runToCompletion() {
+	isComplete := false
+	s.repeat(nil, heartbeatPeriod, func() bool {
 		s.resumeSuspendedJobs()
+		pending := s.describePendingWork()
+		if isComplete = pending == ""; !isComplete && s.now > warmupPeriod+faultPeriod+recoveryPeriod {
+			s.reportViolation("liveness: %s %v after the last fault", pending, recoveryPeriod)
+		}
 		return true
 	})
-	for s.violation == nil {
-		index := slices.IndexFunc(s.jobs, func(j *job) bool { return !j.stored.GetState().IsFinal() })
-		if index < 0 {
-			return
-		}
-		if j := s.jobs[index]; s.now > warmupPeriod+faultPeriod+recoveryPeriod {
-			s.reportViolation("liveness: %s is %s %v after the last fault: %s", j.name, j.stored.GetState().FormatName(), recoveryPeriod, j.stored.GetReason())
-		}
+	for s.violation == nil && !isComplete {
 		s.runNextEvent()
 	}
 }

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"flag"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/gang-cluster/gang/internal/mutation"
+)
+
+var runsBrokenBuilds = flag.Bool("broken-builds", false, "check that the schedules catch each deliberately broken build")
+
+const (
+	leaderDirectory      = "internal/manager/leader/"
+	coordinatorDirectory = "internal/coordinator/"
+	guardDirectory       = "internal/worker/guard/"
+)
+
+var brokenBuilds = []struct {
+	name string
+	// violation is a regular expression for the check that must catch the build.
+	violation     string
+	substitutions []mutation.Substitution
+}{
+	{"commit with one replica", "P1: .* fewer than two hosts", []mutation.Substitution{
+		{File: leaderDirectory + "commit.go", Old: "len(hosts) < requiredCopyCount", New: "len(hosts) < 1"},
+		{File: coordinatorDirectory + "cut.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
+			New: "checkpoint.Ranks[image.Rank], image.Image.Holders = image.Image, image.Image.Holders[:1]"},
+	}},
+	{"commit to a wiped store", "P1: .* wiped store", []mutation.Substitution{
+		{File: leaderDirectory + "commit.go", Old: "if !c.isCurrentStore(holder) {", New: "if false {"},
+	}},
+	{"skip incarnation fencing", "P1: .* that is over", []mutation.Substitution{
+		{File: leaderDirectory + "job.go", Old: " || j.GetIncarnation() != incarnation.GetIncarnation()", New: ""},
+		{File: leaderDirectory + "commit.go", Old: "generation.GetIncarnation() != j.GetIncarnation() || ", New: ""},
+	}},
+	{"skip the operation fence", "(P[123]|result):", []mutation.Substitution{
+		{File: guardDirectory + "fence.go", Old: "case command.Operation < f.operation || (command.Operation == f.operation && f.settled):", New: "case false:"},
+		{File: guardDirectory + "fence.go", Old: "case command.Sequence <= f.sequence:", New: "case false:"},
+	}},
+	{"release pins before the commit", "P1: .* does not pin", []mutation.Substitution{
+		{File: leaderDirectory + "session.go", Old: "Floor: j.saved.GetJob().GetCheckpoint().GetGeneration()", New: "Floor: &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
+	}},
+	{"never release pins", "liveness: .* superseded", []mutation.Substitution{
+		{File: leaderDirectory + "session.go", Old: ", Floor: j.saved.GetJob().GetCheckpoint().GetGeneration()", New: ""},
+	}},
+	{"never repair", "liveness: .* one copy", []mutation.Substitution{
+		{File: leaderDirectory + "core.go", Old: "c.repairImages()", New: ""},
+	}},
+	{"no hold", "P2:", []mutation.Substitution{
+		{File: guardDirectory + "hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},
+	}},
+	{"count the hold from the commit", "P2:", []mutation.Substitution{
+		{File: guardDirectory + "hold.go", Old: "= c.cutRunTime, 0, 0", New: "= -1, 0, 0"},
+		{File: guardDirectory + "hold.go", Old: "return c.getRunTime(now) - c.savedRunTime",
+			New: "if c.savedRunTime < 0 { c.savedRunTime = c.getRunTime(now) }; return c.getRunTime(now) - c.savedRunTime"},
+	}},
+	{"forget the work at risk of a migrated rank", "P2:", []mutation.Substitution{
+		{File: guardDirectory + "hold.go", Old: "c.runTime += max(0, workAtRisk-c.GetWorkAtRisk(now))", New: ""},
+	}},
+	{"resume the source after a committed migration", "P3: .* runs on", []mutation.Substitution{
+		{File: coordinatorDirectory + "migration.go", Old: "case m.committed:", New: "case false:"},
+	}},
+	{"skip the counter check", "P3:", []mutation.Substitution{
+		{File: coordinatorDirectory + "cut.go", Old: "err := vnet.VerifyCounters(counters)", New: "err := vnet.VerifyCounters(counters[:0])"},
+	}},
+	{"admit onto migration destinations", "P4:", []mutation.Substitution{
+		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},
+	}},
+	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
+		{File: coordinatorDirectory + "ending.go", Old: "c.requestRestart(cause.Error(), getBlamedHost(cause))", New: "c.ending.stopped = true"},
+	}},
+}
+
+func TestBrokenBuildsAreCaught(t *testing.T) {
+	if !*runsBrokenBuilds {
+		t.Skip("needs -broken-builds, because it compiles the simulation once for each")
+	}
+	for _, build := range brokenBuilds {
+		t.Run(build.name, func(t *testing.T) {
+			overlayPath, err := mutation.WriteOverlay(t.TempDir(), build.substitutions)
+			if err != nil {
+				t.Fatal(err)
+			}
+			// The expected outcome is a failure, so only the output matters.
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+: ` + build.violation + `.*`).Find(output)
+			if caught == nil {
+				t.Fatalf("no violation matches %q:\n%s", build.violation, output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
