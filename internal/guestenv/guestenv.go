@@ -38,7 +38,8 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 			return config, fmt.Errorf("mount %s: it holds the cluster's own data: %w", path, fs.ErrPermission)
 		}
 		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) {
-			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: true})
+			// A guest has no capabilities, but root may name any path, such as one in a user's home under sudo.
+			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: config.UID != 0})
 		}
 	}
 	return config, nil

@@ -125,6 +125,9 @@ func resolveHiddenPaths(paths []string) []string {
 func openMount(mount Mount, hiddenPaths []string, isOwn bool) (tree, error) {
 	// The checks apply to an open descriptor, so that replacing a symlink cannot bypass them.
 	descriptor, err := unix.Open(mount.Source, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if mount.AsGuest && errors.Is(err, unix.EACCES) {
+		return tree{}, fmt.Errorf("%w the job: open mount source %s: %w", ErrCannotExecute, mount.Source, err)
+	}
 	if err != nil {
 		return tree{}, fmt.Errorf("open mount source %s: %w", mount.Source, err)
 	}
