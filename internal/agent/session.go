@@ -15,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/atomicfile"
 	"github.com/gang-cluster/gang/internal/retry"
+	"github.com/gang-cluster/gang/internal/timedcall"
 )
 
 const (
@@ -73,16 +74,21 @@ func (a *agent) runSession() error {
 	}
 }
 
-// sendReports ends with the stream, whose error Recv returns. It touches no disk, so that a slow
-// one is not taken for a dead host.
+// sendReports ends with the stream, whose error Recv returns. It touches no disk and does not
+// wait long for cgroup files, so that a busy host is not taken for a dead one.
 func (a *agent) sendReports(ctx context.Context, stream session, cancel context.CancelCauseFunc) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	var reportedJobs []string
 	description := proto.CloneOf(a.description)
+	var loadReading timedcall.Call[*gangpb.HostLoad]
+	load := &gangpb.HostLoad{}
 	for isFirst := true; ; isFirst = false {
 		inventory := a.retention.getInventory()
-		report := &gangpb.HostReport{Load: a.zones.GetLoad(), Progress: a.coordinators.getProgress()}
+		if current, ok := loadReading.Run(heartbeatInterval, a.zones.GetLoad); ok {
+			load = current
+		}
+		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress()}
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID

@@ -159,11 +159,12 @@ func (r *Rank) GetPID() int {
 // Sample implements worker.Rank.
 func (r *Rank) Sample() *stragglerpb.RankSample {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.machine == nil || r.stopping {
+	pid, isRunning := r.pid, r.machine != nil && !r.stopping && r.exit == nil
+	r.mu.Unlock()
+	if !isRunning {
 		return nil
 	}
-	sample := r.timing.Sample(r.pid)
+	sample := r.timing.Sample(pid)
 	sample.Rank = uint32(r.index)
 	return sample
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/timedcall"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -47,6 +48,7 @@ type job struct {
 	// clockChanged wakes the hold timer, and reportDue the coordinator's Watch.
 	clockChanged chan struct{}
 	reportDue    chan struct{}
+	sampling     timedcall.Call[*workerpb.Report]
 
 	// stepMu is held during a step. It guards operation and stopped.
 	stepMu    sync.Mutex

@@ -15,6 +15,10 @@ import (
 // reportInterval is the period of timing samples and heartbeats.
 const reportInterval = 100 * time.Millisecond
 
+// samplingTimeout is how long a report waits for its samples. Reading /proc and cgroup files can
+// wait for seconds on kernel locks while many VMs start or stop, and the host must not fall silent.
+const samplingTimeout = 400 * time.Millisecond
+
 // Watch implements workerpb.WorkerServer. It sends empty reports while the previous incarnation is
 // still being killed, because the host is alive.
 func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingServer[workerpb.Report]) error {
@@ -42,14 +46,24 @@ func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingS
 	}
 }
 
-func (j *job) buildReport() *workerpb.Report {
+// sampleRanks returns a report that has only signals and samples.
+func (j *job) sampleRanks() *workerpb.Report {
 	report := &workerpb.Report{Signals: j.config.Zones.GetSignals()}
+	for _, m := range j.listMembers() {
+		if sample := m.Sample(); sample != nil {
+			report.Samples = append(report.Samples, sample)
+		}
+	}
+	return report
+}
+
+func (j *job) buildReport() *workerpb.Report {
+	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
+	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples()}
 	members := j.listMembers()
 	for _, m := range members {
 		if exit := m.GetExit(); exit != nil {
 			report.Exits = append(report.Exits, exit)
-		} else if sample := m.Sample(); sample != nil {
-			report.Samples = append(report.Samples, sample)
 		}
 	}
 	j.mu.Lock()

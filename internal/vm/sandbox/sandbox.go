@@ -75,7 +75,12 @@ func startInit(uid, gid uint32) (*Sandbox, error) {
 	}
 	defer initEnd.Close()
 	// CLONE_NEWUSER also keeps Go from using vfork, which can deadlock a FUSE server.
-	attributes := &syscall.SysProcAttr{Cloneflags: namespaceFlags, Setsid: true, AmbientCaps: initCapabilities}
+	// Creating a network namespace can wait for seconds on a global kernel lock. The child does it,
+	// because a thread inside clone blocks Go's garbage collector, and with it this whole process.
+	attributes := &syscall.SysProcAttr{
+		Cloneflags: namespaceFlags &^ unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNET,
+		Setsid: true, AmbientCaps: initCapabilities,
+	}
 	identity.configureMappings(attributes)
 	command := &exec.Cmd{
 		Path:        "/proc/self/exe",
