@@ -130,9 +130,10 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", current.number))
 	}
 	j.operation = current
-	startTime := time.Now()
+	startTime, stepName := time.Now(), fmt.Sprintf("%T", command.Step)
+	j.logger.Debug("step starts", "operation", current.number, "step", stepName)
 	err = j.executeStep(current, command, result)
-	j.logger.Debug("step", "operation", current.number, "step", fmt.Sprintf("%T", command.Step), "duration", time.Since(startTime), "error", err)
+	j.logger.Debug("step", "operation", current.number, "step", stepName, "duration", time.Since(startTime), "error", err)
 	return err
 }
 

@@ -24,6 +24,11 @@ func (d *Driver) send(request coordinator.Request) coordinator.Reply {
 		reply.Message, reply.Err = d.execute(request.Address, command)
 		return reply
 	}
+	startTime, stepName := time.Now(), proto.MessageName(request.Message).Name()
+	d.config.Logger.Debug("step starts", "step", stepName)
+	defer func() {
+		d.config.Logger.Debug("step", "step", stepName, "duration", time.Since(startTime), "error", reply.Err)
+	}()
 	reply.Err = retry.Until(d.ctx, retryDelay, func() (bool, error) {
 		var err error
 		reply.Message, err = d.callLeader(request.Message)

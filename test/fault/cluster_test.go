@@ -1,0 +1,285 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/pki"
+)
+
+const (
+	hostCount    = 5
+	managerCount = 3
+	slotCount    = 2
+	streamPort   = 7411
+)
+
+var lastClusterNumber atomic.Int64
+
+// cluster is a set of nodes on one bridge, with a workload, observers and a history.
+type cluster struct {
+	t *testing.T
+	// name is that of the bridge and of its nftables table.
+	name string
+	// directory is in memory. recordDirectory is on disk, and is kept if the test fails.
+	directory, recordDirectory string
+	gangPath                   string
+	authority                  *pki.Authority
+	managers, hosts            []*node
+	logs                       *logServer
+	history                    *History
+	workload                   *Workload
+	shapes                     []Shape
+	random                     *rand.Rand
+
+	// ctx ends the observers and clients, and tasks waits for them.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// lastCorruptedJob is the highest job number that may have an unrepaired corrupted copy.
+	lastCorruptedJob int
+	// stepFaultCount is the position in the walk through all step faults.
+	stepFaultCount int
+
+	mu sync.Mutex
+	// lastSteps has the newest step of each job's rank 0.
+	lastSteps map[int]Record
+}
+
+// startCluster starts the nodes and observers. It submits no job.
+func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *cluster {
+	number := lastClusterNumber.Add(1)
+	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
+	stepperPath, shapes := prepareShapes(t, shapes)
+	c.directory, c.shapes = getSharedPath(c.name), shapes
+	c.createDirectories(seed)
+	subnet := fmt.Sprintf("10.%d.%d.", number/256, number%256)
+	requireSuccess(t, runCommand("ip", "link", "add", "name", c.name, "up", "type", "bridge"))
+	requireSuccess(t, runCommand("ip", "link", "set", c.name, "address", "02:00:00:00:00:01"))
+	requireSuccess(t, runCommand("ip", "address", "add", subnet+"1/24", "dev", c.name))
+	t.Cleanup(func() { _ = runCommand("ip", "link", "delete", c.name) })
+	c.createNodes(subnet)
+
+	api, err := client.Open(filepath.Join(c.directory, config.ClientFileName))
+	requireSuccess(t, err)
+	startTime := time.Now()
+	c.history, err = OpenHistory(filepath.Join(c.recordDirectory, "history.jsonl"), func() time.Duration { return time.Since(startTime) })
+	requireSuccess(t, err)
+	c.logs.appendLine("test", "the history starts at "+startTime.Format(time.RFC3339Nano))
+	c.workload = &Workload{History: c.history, Client: api, GangPath: gangPath, StepperPath: stepperPath, Directory: filepath.Join(c.recordDirectory, "jobs")}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	t.Cleanup(func() {
+		c.cancel()
+		c.tasks.Wait()
+		api.Close()
+		c.history.Close()
+	})
+	for _, host := range c.hosts {
+		observer := &Observer{
+			History: c.history, Host: host.name, SlotCount: slotCount, StoreDirectory: host.getDiskPath("store"),
+			ListProcesses: host.listProcesses, OnStep: c.noteStep,
+		}
+		c.tasks.Go(func() { observer.Run(c.ctx) })
+	}
+	c.waitForRecovery()
+	return c
+}
+
+func (c *cluster) createDirectories(seed uint64) {
+	var err error
+	c.recordDirectory, err = os.MkdirTemp("", fmt.Sprintf("gang-fault-seed-%d-", seed))
+	requireSuccess(c.t, err)
+	c.t.Cleanup(func() {
+		os.RemoveAll(c.directory)
+		if c.t.Failed() {
+			c.t.Logf("seed %d; the history and the nodes' logs are in %s", seed, c.recordDirectory)
+		} else {
+			os.RemoveAll(c.recordDirectory)
+		}
+	})
+	c.logs = startLogServer(c.t, filepath.Join(c.directory, "logs"), filepath.Join(c.recordDirectory, "nodes.log"))
+}
+
+func (c *cluster) createNodes(subnet string) {
+	authorityDirectory := filepath.Join(c.directory, "authority")
+	var err error
+	c.authority, err = pki.CreateAuthority(authorityDirectory)
+	requireSuccess(c.t, err)
+	var addresses, peers []string
+	for index := range managerCount {
+		n := &node{cluster: c, name: fmt.Sprintf("manager-%d", index), role: pki.RoleManager, address: subnet + strconv.Itoa(10+index)}
+		c.managers, addresses, peers = append(c.managers, n), append(addresses, n.address+":7400"), append(peers, n.name+"="+n.address+":7401")
+	}
+	for _, n := range c.managers {
+		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory}
+	}
+	requireSuccess(c.t, daemon.WriteAdminConfig(c.authority, c.directory, addresses, 0, 0))
+	cpus, err := machine.ListCPUs()
+	requireSuccess(c.t, err)
+	for index := range hostCount {
+		n := &node{cluster: c, name: fmt.Sprintf("host-%d", index), role: pki.RoleAgent, address: subnet + strconv.Itoa(20+index)}
+		var hostCPUs config.CPUList
+		for offset := range max(slotCount+1, min(len(cpus), 8)) {
+			hostCPUs = append(hostCPUs, cpus[(int(lastClusterNumber.Load())+index*slotCount+offset)%len(cpus)])
+		}
+		n.arguments = []string{
+			"agent", "--managers", strings.Join(addresses, ","), "--advertise-host", n.address, "--cpus", hostCPUs.String(), "--shared-cpus",
+			"--reserved-cpus", strconv.Itoa(slotCount), "--reserved-memory", "512MiB", "--staging-memory", "32MiB",
+		}
+		c.hosts = append(c.hosts, n)
+	}
+	for _, n := range c.listNodes() {
+		n.create()
+	}
+}
+
+func (c *cluster) listNodes() []*node {
+	return slices.Concat(c.managers, c.hosts)
+}
+
+func (c *cluster) getNode(name string) *node {
+	nodes := c.listNodes()
+	return nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.name == name })]
+}
+
+func (c *cluster) noteStep(step Step) {
+	if step.Rank == 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.lastSteps[step.Job] = Record{Time: c.history.GetTime(), Step: &step}
+	}
+}
+
+// getLastStep returns the newest step of a job's rank 0, and its time.
+func (c *cluster) getLastStep(job int) (step int, stepTime time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if record := c.lastSteps[job]; record.Step != nil {
+		return record.Step.Current, record.Time
+	}
+	return 0, 0
+}
+
+// areJobsAdvancing reports whether every started job has just made a step, away from the given hosts.
+func (c *cluster) areJobsAdvancing(since time.Duration, avoidedHosts ...string) bool {
+	for number, job := range c.workload.ListJobs() {
+		if job.Incarnation == 0 || job.State.IsFinal() {
+			continue
+		}
+		_, stepTime := c.getLastStep(number)
+		isOnAvoidedHost := slices.ContainsFunc(ListJobHosts(job), func(host string) bool { return slices.Contains(avoidedHosts, host) })
+		if job.State != gangpb.JobState_JOB_STATE_RUNNING || isOnAvoidedHost || stepTime < max(since, c.history.GetTime()-time.Second) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForRecovery starts the nodes that are down, as a service manager would. It returns when all
+// nodes serve, all jobs advance, and every image has two holders again.
+func (c *cluster) waitForRecovery() {
+	c.t.Helper()
+	var obstacle string
+	since := c.history.GetTime() + 100*time.Millisecond
+	isRecovered := pollUntil(waitTimeout, func() bool {
+		obstacle = c.findObstacle(since)
+		return obstacle == ""
+	})
+	if !isRecovered {
+		c.dumpState()
+		c.t.Fatalf("no recovery after %v, at %v: %s", waitTimeout, c.history.GetTime(), obstacle)
+	}
+}
+
+func (c *cluster) startStoppedNodes() {
+	for _, n := range c.listNodes() {
+		if !n.isRunning() {
+			n.start()
+		}
+	}
+}
+
+func (c *cluster) findObstacle(since time.Duration) string {
+	c.startStoppedNodes()
+	for _, manager := range c.managers {
+		if !daemon.IsReady(manager.getDiskPath(".")) {
+			return manager.name + " is not ready"
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	response, err := c.workload.Client.ListHosts(ctx, &emptypb.Empty{})
+	storeIDs := map[string]string{}
+	for _, host := range response.GetHosts() {
+		if n := c.getNode(host.Description.Name); host.State == gangpb.HostState_HOST_STATE_READY && int(host.Description.AgentPid) == n.process.Pid {
+			storeIDs[n.name] = host.Description.StoreId
+		}
+	}
+	if len(storeIDs) < hostCount {
+		return fmt.Sprintf("the ready hosts are %v (error: %v)", storeIDs, err)
+	}
+	for _, job := range c.workload.ListJobs() {
+		for _, image := range ListImages(job) {
+			if holders := slices.DeleteFunc(slices.Clone(image.Holders), func(h *gangpb.Holder) bool { return storeIDs[h.Host] != h.StoreId }); len(holders) < 2 {
+				return fmt.Sprintf("an image of %s has the intact holders %v", job.Spec.Name, holders)
+			}
+		}
+	}
+	if !c.areJobsAdvancing(since) {
+		return "a job makes no steps"
+	}
+	return ""
+}
+
+// dumpState writes the jobs and the nodes' goroutines to the log. It ends the nodes.
+func (c *cluster) dumpState() {
+	for number, job := range c.workload.ListJobs() {
+		step, stepTime := c.getLastStep(number)
+		c.t.Logf("job %d (%s): %v, incarnation %d on %v, step %d at %v: %s", number, job.Id, job.State, job.Incarnation, ListJobHosts(job), step, stepTime, job.Reason)
+	}
+	for _, n := range c.listNodes() {
+		c.logs.appendLine("test", "goroutines of "+n.name)
+		n.sendSignal(syscall.SIGQUIT)
+		pollUntil(2*time.Second, func() bool { return !n.isRunning() })
+	}
+}
+
+// checkHistory stops the clients and observers, and judges what they recorded.
+func (c *cluster) checkHistory() *Report {
+	c.cancel()
+	c.tasks.Wait()
+	records, err := ReadHistories(filepath.Join(c.recordDirectory, "history.jsonl"))
+	requireSuccess(c.t, err)
+	c.logs.mu.Lock()
+	defer c.logs.mu.Unlock()
+	if c.logs.hasPanics {
+		c.t.Error("a node panicked")
+	}
+	return Check(records)
+}
+
+func requireNoViolations(t *testing.T, report *Report) {
+	t.Helper()
+	for _, violation := range report.Violations {
+		t.Error(violation)
+	}
+}

@@ -1,0 +1,162 @@
+// Package fault records what a cluster's clients and ranks do while faults occur, and checks the
+// record against the promises of docs/guarantees.md.
+//
+// The recorder and the checker inject no fault, so they also serve a cluster on separate machines
+// (see the recorder command). The tests of this package inject faults on one machine.
+package fault
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Record is one entry of a history. Exactly one of its pointers is set.
+type Record struct {
+	// Time is on a clock that all recorders of the history share.
+	Time      time.Duration `json:"time"`
+	Submit    *Submit       `json:"submit,omitempty"`
+	Status    *Status       `json:"status,omitempty"`
+	Exit      *Exit         `json:"exit,omitempty"`
+	Operation *Operation    `json:"operation,omitempty"`
+	Step      *Step         `json:"step,omitempty"`
+	Usage     *Usage        `json:"usage,omitempty"`
+	Fault     *Fault        `json:"fault,omitempty"`
+}
+
+// Submit is the start of an attached `gang run`. Jobs are identified by the recorder's own numbers.
+type Submit struct {
+	Job   int   `json:"job"`
+	Shape Shape `json:"shape"`
+}
+
+// Status is a state of a job that the cluster sent to a client.
+type Status struct {
+	Job         int    `json:"job"`
+	State       string `json:"state"`
+	Reason      string `json:"reason,omitempty"`
+	Incarnation uint64 `json:"incarnation"`
+	// Hosts run the job's ranks or its coordinator, or are the destination of its migration.
+	Hosts []string `json:"hosts,omitempty"`
+	// MinHolderCount is the fewest distinct hosts that hold an image of the newest checkpoint.
+	MinHolderCount int    `json:"min_holder_count"`
+	Checkpoint     uint64 `json:"checkpoint"`
+}
+
+// Exit is the end of an attached `gang run`.
+type Exit struct {
+	Job      int    `json:"job"`
+	Code     int    `json:"code"`
+	Stderr   string `json:"stderr,omitempty"`
+	Actual   Output `json:"actual"`
+	Expected Output `json:"expected"`
+}
+
+// Output maps each rank's standard output, and each file of the job directory, to its digest.
+type Output map[string]string
+
+// The names of operations.
+const (
+	OperationCheckpoint = "checkpoint"
+	OperationMigrate    = "migrate"
+	OperationRestart    = "restart"
+)
+
+// Operation is a client's request. The record's time is that of the reply.
+type Operation struct {
+	Job  int    `json:"job"`
+	Name string `json:"name"`
+	// Rank and Destination apply to a migration. An empty destination is the scheduler's choice.
+	Rank        int           `json:"rank,omitempty"`
+	Destination string        `json:"destination,omitempty"`
+	StartTime   time.Duration `json:"start_time"`
+	Error       string        `json:"error,omitempty"`
+}
+
+// Step is a change of the step count of a rank's process, as read from /proc.
+type Step struct {
+	Job      int    `json:"job"`
+	Rank     int    `json:"rank"`
+	Host     string `json:"host"`
+	PID      int    `json:"pid"`
+	Previous int    `json:"previous"`
+	Current  int    `json:"current"`
+}
+
+// Usage is what a host really uses.
+type Usage struct {
+	Host       string `json:"host"`
+	VMCount    int    `json:"vm_count"`
+	SlotCount  int    `json:"slot_count"`
+	StoreBytes int64  `json:"store_bytes"`
+}
+
+// Fault is an injected fault. The record's time is its start.
+type Fault struct {
+	Kind   string `json:"kind"`
+	Detail string `json:"detail,omitempty"`
+	// Hosts are the hosts whose jobs the fault may restart.
+	Hosts []string `json:"hosts,omitempty"`
+	// EndTime is when the fault was removed.
+	EndTime time.Duration `json:"end_time"`
+}
+
+// History appends records to a file, one JSON object a line. It is safe for concurrent use.
+type History struct {
+	// GetTime reads the history's clock.
+	GetTime func() time.Duration
+
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// OpenHistory opens the file at path for appending.
+func OpenHistory(path string, getTime func() time.Duration) (*History, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	return &History{GetTime: getTime, file: file}, err
+}
+
+// Append writes record, with the current time unless it has one. Close returns the first error.
+func (h *History) Append(record Record) {
+	record.Time = cmp.Or(record.Time, h.GetTime())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.err = cmp.Or(h.err, json.NewEncoder(h.file).Encode(record))
+}
+
+// Close closes the file.
+func (h *History) Close() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return errors.Join(h.err, h.file.Close())
+}
+
+// ReadHistories merges the files at paths in the order of time.
+func ReadHistories(paths ...string) ([]Record, error) {
+	var records []Record
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		for decoder := json.NewDecoder(file); err == nil; {
+			var record Record
+			if err = decoder.Decode(&record); err == nil {
+				records = append(records, record)
+			}
+		}
+		file.Close()
+		if !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("read history %s: %w", path, err)
+		}
+	}
+	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.Time, b.Time) })
+	return records, nil
+}

@@ -1,0 +1,108 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// logRecord holds the fields of a node's log record that triggers use.
+type logRecord struct {
+	Node    string `json:"node"`
+	Message string `json:"msg"`
+	Job     string `json:"job"`
+	Step    string `json:"step"`
+	Event   string `json:"event"`
+}
+
+// logServer is a FUSE file system with one log file for each node. A node's write returns only
+// after the trigger has run, so a trigger kills or pauses an unmodified executable at an exact
+// step of a protocol.
+type logServer struct {
+	fs.Inode
+	mountPoint string
+
+	mu sync.Mutex
+	// file receives the lines of all nodes.
+	file *os.File
+	// trigger must not wait for a node.
+	trigger   func(logRecord)
+	leader    string
+	hasPanics bool
+}
+
+type logFile struct {
+	fs.Inode
+	server *logServer
+}
+
+func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
+	file, err := os.Create(outputPath)
+	requireSuccess(t, err)
+	requireSuccess(t, os.MkdirAll(mountPoint, 0o755))
+	s := &logServer{mountPoint: mountPoint, file: file}
+	_, err = fs.Mount(mountPoint, s, &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, DisableXAttrs: true}})
+	requireSuccess(t, err)
+	t.Cleanup(func() {
+		_ = syscall.Unmount(mountPoint, syscall.MNT_DETACH)
+		file.Close()
+	})
+	return s
+}
+
+func (s *logServer) getPath(nodeName string) string {
+	return filepath.Join(s.mountPoint, nodeName)
+}
+
+func (s *logServer) setTrigger(trigger func(logRecord)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trigger = trigger
+}
+
+// getLeader returns the manager that last logged its election.
+func (s *logServer) getLeader() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leader
+}
+
+func (s *logServer) appendLine(source, text string) {
+	fmt.Fprintf(s.file, "%s: %s\n", source, text)
+}
+
+func (s *logServer) Lookup(ctx context.Context, _ string, entry *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	entry.Mode = 0o666
+	return s.NewInode(ctx, &logFile{server: s}, fs.StableAttr{Mode: syscall.S_IFREG}), 0
+}
+
+func (f *logFile) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	return nil, fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH, 0
+}
+
+func (f *logFile) Write(_ context.Context, _ fs.FileHandle, data []byte, _ int64) (uint32, syscall.Errno) {
+	s := f.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, _ = s.file.Write(data)
+	var record logRecord
+	if json.Unmarshal(data, &record) != nil {
+		s.hasPanics = s.hasPanics || bytes.HasPrefix(data, []byte("panic: ")) || bytes.HasPrefix(data, []byte("fatal error: "))
+	}
+	if record.Event == "leader_elected" {
+		s.leader = record.Node
+	}
+	if s.trigger != nil {
+		s.trigger(record)
+	}
+	return uint32(len(data)), 0
+}

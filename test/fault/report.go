@@ -1,0 +1,125 @@
+package fault
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// Report is the verdict on a history, with its measurements.
+type Report struct {
+	Violations []Violation
+	// JobCount counts the jobs that succeeded, and RefusedJobCount the submissions that failed.
+	JobCount, RefusedJobCount int
+	RollbackCount             int
+	// OperationCounts counts the successful operations by name.
+	OperationCounts map[string]int
+	// MaxLostIntervals is the most steps that a rollback lost, as a share of the steps in an interval.
+	MaxLostIntervals float64
+	PeakStoreBytes   int64
+	// Faults is indexed by kind.
+	Faults map[string]*FaultStatistics
+}
+
+// FaultStatistics describes the faults of one kind.
+type FaultStatistics struct {
+	Count int
+	// Details counts the faults by their detail, such as the step of a protocol.
+	Details map[string]int
+	// RecoveryTimes has, for each job that a fault restarted, the time from the fault to its next step.
+	// It omits jobs that had to wait for slots.
+	RecoveryTimes []time.Duration
+	// Stalls has, for each other running job, the longest time without a step during the fault.
+	Stalls []time.Duration
+}
+
+func (r *Report) getStatistics(kind string) *FaultStatistics {
+	if r.Faults[kind] == nil {
+		r.Faults[kind] = &FaultStatistics{Details: map[string]int{}}
+	}
+	return r.Faults[kind]
+}
+
+func (c *checker) measureFaults() {
+	for _, fault := range c.faults {
+		statistics := c.getStatistics(fault.Fault.Kind)
+		statistics.Count++
+		statistics.Details[fault.Fault.Detail]++
+		for _, job := range c.jobs {
+			stall, stallEnd := job.findLongestStall(fault.Time, fault.Fault.EndTime)
+			switch {
+			case stall == 0 || job.hasWaitedForSlots(fault.Time, stallEnd):
+			case job.getStatus(fault.Time).Incarnation != job.getStatus(stallEnd).Incarnation:
+				statistics.RecoveryTimes = append(statistics.RecoveryTimes, stallEnd-fault.Time)
+			default:
+				statistics.Stalls = append(statistics.Stalls, stall)
+			}
+		}
+	}
+}
+
+func (j *jobHistory) hasWaitedForSlots(startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(j.statuses, func(record Record) bool {
+		return startTime <= record.Time && record.Time <= endTime && strings.Contains(record.Status.Reason, "placeable ranks")
+	})
+}
+
+// findLongestStall returns the longest time between two steps that overlaps the given period.
+func (j *jobHistory) findLongestStall(startTime, endTime time.Duration) (stall, stallEnd time.Duration) {
+	for index := 1; index < len(j.steps); index++ {
+		previous, next := j.steps[index-1].Time, j.steps[index].Time
+		if next >= startTime && previous <= endTime && next-previous > stall {
+			stall, stallEnd = next-previous, next
+		}
+	}
+	return stall, stallEnd
+}
+
+// Add merges other into the report.
+func (r *Report) Add(other *Report) {
+	r.Violations = append(r.Violations, other.Violations...)
+	r.JobCount += other.JobCount
+	r.RefusedJobCount += other.RefusedJobCount
+	r.RollbackCount += other.RollbackCount
+	r.MaxLostIntervals = max(r.MaxLostIntervals, other.MaxLostIntervals)
+	r.PeakStoreBytes = max(r.PeakStoreBytes, other.PeakStoreBytes)
+	for name, count := range other.OperationCounts {
+		r.OperationCounts[name] += count
+	}
+	for kind, added := range other.Faults {
+		statistics := r.getStatistics(kind)
+		statistics.Count += added.Count
+		for detail, count := range added.Details {
+			statistics.Details[detail] += count
+		}
+		statistics.RecoveryTimes = append(statistics.RecoveryTimes, added.RecoveryTimes...)
+		statistics.Stalls = append(statistics.Stalls, added.Stalls...)
+	}
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "fault\tcount\tvariants\trestarted jobs\trecovery: median, 90%, max\tother jobs' stall: median, 90%, max")
+	faultCount := 0
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		s := r.Faults[kind]
+		faultCount += s.Count
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\n", kind, s.Count, len(s.Details), len(s.RecoveryTimes), formatQuantiles(s.RecoveryTimes), formatQuantiles(s.Stalls))
+	}
+	table.Flush()
+	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v; largest store %d MiB",
+		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.PeakStoreBytes>>20)
+	return text.String()
+}
+
+func formatQuantiles(durations []time.Duration) string {
+	if len(durations) == 0 {
+		return "-"
+	}
+	sorted := slices.Sorted(slices.Values(durations))
+	return fmt.Sprintf("%.2f, %.2f, %.2f s", sorted[len(sorted)/2].Seconds(), sorted[len(sorted)*9/10].Seconds(), sorted[len(sorted)-1].Seconds())
+}

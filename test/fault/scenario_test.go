@@ -1,0 +1,116 @@
+package fault
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// scenarioJob is the number of a scenario's first job.
+const scenarioJob = 1
+
+var scenarioShape = Shape{RankCount: 3, Seed: 5, StepCount: 250, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second}
+
+// runScenario injects one fault into a cluster that runs one job, and judges the history.
+func runScenario(t *testing.T, gangPath string, shape Shape, inject func(*injection)) (*Report, *Exit) {
+	c := startCluster(t, gangPath, 1, []Shape{shape})
+	exits := make(chan *Exit, 1)
+	c.tasks.Go(func() {
+		exit, err := c.workload.RunJob(c.ctx, c.shapes[0])
+		if err != nil {
+			t.Error(err)
+		}
+		exits <- exit
+	})
+	c.waitForStep(scenarioJob, 20)
+	c.injectFault("scenario", inject)
+	// The checker reports a job that has not ended.
+	pollUntil(waitTimeout, func() bool {
+		c.startStoppedNodes()
+		return len(exits) > 0
+	})
+	return c.checkHistory(), <-exits
+}
+
+func (i *injection) getScenarioJob() *gangpb.Job {
+	return i.workload.ListJobs()[scenarioJob]
+}
+
+// getLastRankHost returns the host of the scenario's last rank, and blames it.
+func (i *injection) getLastRankHost() *node {
+	ranks := i.getScenarioJob().Ranks
+	host := i.getNode(ranks[len(ranks)-1].Host)
+	i.blameHosts(host)
+	return host
+}
+
+// requestOperation ignores a failure, which a broken build may cause and the history records.
+func (i *injection) requestOperation(name string) {
+	_ = i.workload.RequestOperation(i.ctx, Operation{Job: scenarioJob, Name: name})
+}
+
+func (i *injection) waitForMoreSteps(stepCount int) {
+	step, _ := i.getLastStep(scenarioJob)
+	i.waitForStep(scenarioJob, step+stepCount)
+}
+
+// TestLossOfBothCopies requires a job to fail with a reason, rather than run from a mix of
+// checkpoints, when one rank's image is gone and the others' images are not.
+func TestLossOfBothCopies(t *testing.T) {
+	gangPath := getGangPath(t)
+	t.Parallel()
+	for name, destroy := range map[string]func(*injection, *node){
+		"wiped":     (*injection).replaceDisk,
+		"corrupted": (*injection).corruptSegments,
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := scenarioShape
+			shape.Interval = time.Hour
+			var suspendedStep int
+			var c *cluster
+			_, exit := runScenario(t, gangPath, shape, func(i *injection) {
+				request := &gangpb.JobRequest{Job: i.getScenarioJob().Id}
+				job, err := i.workload.Client.SuspendJob(i.ctx, request)
+				requireSuccess(t, err)
+				holders := job.Checkpoint.Ranks[shape.RankCount-1].Holders
+				for _, holder := range holders {
+					// Stopping both first keeps the cluster from repairing one copy from the other.
+					i.getNode(holder.Host).kill()
+				}
+				for _, holder := range holders {
+					requireSuccess(t, i.getNode(holder.Host).waitForExit())
+					destroy(i, i.getNode(holder.Host))
+				}
+				c = i.cluster
+				suspendedStep, _ = c.getLastStep(scenarioJob)
+				c.startStoppedNodes()
+				// The job may have failed already.
+				_, _ = i.workload.Client.ResumeJob(i.ctx, request)
+			})
+			if exit.Code <= 0 || !strings.Contains(exit.Stderr, "lost") {
+				t.Errorf("gang run exited with code %d and %q, expected a failure that names the lost checkpoint", exit.Code, exit.Stderr)
+			}
+			if step, _ := c.getLastStep(scenarioJob); step != suspendedStep {
+				t.Errorf("the job went from step %d to step %d without the image of its last rank", suspendedStep, step)
+			}
+		})
+	}
+}
+
+// TestStepsContinueWithoutManagers requires steps while no manager runs at all, so that no
+// election can be what lets them continue.
+func TestStepsContinueWithoutManagers(t *testing.T) {
+	gangPath := getGangPath(t)
+	t.Parallel()
+	shape := scenarioShape
+	shape.Interval = time.Hour
+	report, _ := runScenario(t, gangPath, shape, func(i *injection) {
+		for _, manager := range i.managers {
+			manager.kill()
+		}
+		i.waitForMoreSteps(160)
+	})
+	requireNoViolations(t, report)
+}

@@ -1,0 +1,154 @@
+// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS
+//
+// Its output depends only on SEED, STEP_COUNT and the rank count. Every message, memory page and
+// file that a step reads feeds a digest, so state that is lost or applied twice changes the output.
+// Messages are in flight during each step's sleep, where most cuts fall.
+//
+// The process name is "@JJJJJRRSSSSSS": job number, rank and completed steps in hexadecimal. An
+// observer reads it from /proc, and so sees work that is later rolled back.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/prctl.h>
+#include <time.h>
+#include <unistd.h>
+
+enum {
+  MAX_RANKS = 32,
+  PAGE_WORDS = 512,
+  PAGE_COUNT = 1024,
+  SMALL_MESSAGE_WORDS = 31,
+  LARGE_MESSAGE_WORDS = 16384,
+};
+
+static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
+static uint64_t outgoing[MAX_RANKS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
+static uint64_t seed, digest;
+static int rank, rank_count, step;
+
+static void require(int condition, const char *description) {
+  if (!condition) {
+    fprintf(stderr, "stepper: rank %d step %d: %s failed (errno %d)\n", rank, step, description, errno);
+    exit(1);
+  }
+}
+
+static uint64_t mix(uint64_t a, uint64_t b) {
+  uint64_t x = (a ^ (b + 0x9e3779b97f4a7c15u)) * 0xbf58476d1ce4e5b9u;
+  return x ^ (x >> 29);
+}
+
+static uint64_t get_message_key(int source, int destination) {
+  return mix(mix(seed, step), source * MAX_RANKS + destination);
+}
+
+// Rank 0 sends most of the bytes.
+static int get_message_words(int source, int destination) {
+  int is_large = get_message_key(source, destination) % (source == 0 ? 4 : 64) == 0;
+  return is_large ? LARGE_MESSAGE_WORDS : SMALL_MESSAGE_WORDS;
+}
+
+static void send_messages(MPI_Request *requests) {
+  for (int peer = 0; peer < rank_count; peer++) {
+    int word_count = get_message_words(rank, peer);
+    uint64_t key = get_message_key(rank, peer);
+    for (int index = 0; index < word_count; index++) outgoing[peer][index] = key + index;
+    MPI_Isend(outgoing[peer], word_count, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &requests[peer]);
+  }
+}
+
+static void receive_messages(void) {
+  for (int peer = 0; peer < rank_count; peer++) {
+    MPI_Status status;
+    int word_count;
+    MPI_Recv(incoming, LARGE_MESSAGE_WORDS, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &status);
+    MPI_Get_count(&status, MPI_UINT64_T, &word_count);
+    require(word_count == get_message_words(peer, rank), "check of the message length");
+    uint64_t key = get_message_key(peer, rank);
+    for (int index = 0; index < word_count; index++) require(incoming[index] == key + index, "check of the message order");
+  }
+}
+
+// Most pages are written once or never, so later images inherit them.
+static void update_memory(void) {
+  for (int count = 0; count < (rank == 0 ? 4 : 1); count++) {
+    uint64_t *page = &memory[mix(digest, count) % PAGE_COUNT * PAGE_WORDS];
+    for (int index = 0; index < PAGE_WORDS; index++) page[index] = digest = mix(digest, page[index]);
+  }
+}
+
+// Neither an append nor a read-modify-write is idempotent.
+static void update_files(int log_descriptor, int shared_descriptor) {
+  require(dprintf(log_descriptor, "%d %016" PRIx64 "\n", step, digest) > 0, "append");
+  uint64_t value = 0;
+  off_t offset = rank * sizeof value;
+  require(pread(shared_descriptor, &value, sizeof value, offset) >= 0, "pread");
+  value = digest = mix(digest, value);
+  require(pwrite(shared_descriptor, &value, sizeof value, offset) == sizeof value, "pwrite");
+}
+
+static void create_history_file(void) {
+  char name[64];
+  snprintf(name, sizeof name, "history-%d.dat", step);
+  int descriptor = open("history.tmp", O_WRONLY | O_CREAT | O_EXCL, 0644);
+  require(descriptor >= 0 && write(descriptor, memory, 65536) == 65536, "write of history.tmp");
+  require(close(descriptor) == 0 && rename("history.tmp", name) == 0, "rename of history.tmp");
+}
+
+static void sleep_milliseconds(int milliseconds) {
+  struct timespec remaining = {milliseconds / 1000, milliseconds % 1000 * 1000000L};
+  while (nanosleep(&remaining, &remaining) != 0 && errno == EINTR) {
+  }
+}
+
+static void publish_step(int job_number) {
+  char name[32];
+  snprintf(name, sizeof name, "@%05x%02x%06x", job_number, rank, step);
+  prctl(PR_SET_NAME, name);
+}
+
+int main(int argc, char **argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  require(argc == 5 && rank_count <= MAX_RANKS, "check of the arguments");
+  int job_number = atoi(argv[1]), step_count = atoi(argv[3]), step_milliseconds = atoi(argv[4]);
+  seed = strtoull(argv[2], NULL, 10);
+  digest = mix(seed, rank);
+  for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) memory[index] = mix(digest, index);
+
+  char name[32];
+  snprintf(name, sizeof name, "rank-%d.log", rank);
+  int log_descriptor = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644);
+  int shared_descriptor = open("shared.dat", O_RDWR | O_CREAT, 0644);
+  require(log_descriptor >= 0 && shared_descriptor >= 0, "open");
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  publish_step(job_number);
+
+  for (step = 1; step <= step_count; step++) {
+    MPI_Request requests[MAX_RANKS];
+    MPI_Status statuses[MAX_RANKS];
+    send_messages(requests);
+    sleep_milliseconds(step_milliseconds);
+    receive_messages();
+    MPI_Waitall(rank_count, requests, statuses);
+    update_memory();
+    if (step % 4 == 0) update_files(log_descriptor, shared_descriptor);
+    if (step % 100 == 0 && rank == 0) create_history_file();
+    uint64_t combined;
+    MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
+    digest = mix(digest, combined);
+    printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
+    publish_step(job_number);
+  }
+
+  for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) digest = mix(digest, memory[index]);
+  printf("%d memory %016" PRIx64 "\n", rank, digest);
+  require(close(log_descriptor) == 0 && close(shared_descriptor) == 0, "close");
+  MPI_Finalize();
+  return 0;
+}

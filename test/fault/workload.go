@@ -1,0 +1,209 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const (
+	operationTimeout = 30 * time.Second
+	retryDelay       = 20 * time.Millisecond
+)
+
+// Workload acts as the users of a cluster, and records what they send and get.
+type Workload struct {
+	History *History
+	Client  *client.Client
+	// GangPath and StepperPath are executables. Directory receives a directory for each job.
+	GangPath, StepperPath, Directory string
+
+	lastJobNumber atomic.Int64
+	mu            sync.Mutex
+	// jobs holds the newest status of each job whose `gang run` has not exited.
+	jobs map[int]*gangpb.Job
+}
+
+// ListJobs returns the newest status of the jobs whose `gang run` has not exited, by job number.
+func (w *Workload) ListJobs() map[int]*gangpb.Job {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maps.Clone(w.jobs)
+}
+
+// RunJob runs one job through an attached `gang run`, and removes it afterward.
+func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
+	number := int(w.lastJobNumber.Add(1))
+	name := fmt.Sprintf("job-%d", number)
+	directory := filepath.Join(w.Directory, name)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, w.GangPath, append([]string{
+		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
+		"--checkpoint-interval", shape.Interval.String(), "--mitigation", "off", "--", w.StepperPath,
+	}, shape.formatArguments(number)...)...)
+	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
+	exit := &Exit{Job: number, Expected: shape.Expected}
+	shape.Expected = nil
+	w.History.Append(Record{Submit: &Submit{Job: number, Shape: shape}})
+
+	stopFollowing := w.followJob(ctx, number, name)
+	err := command.Run()
+	stopFollowing()
+	if command.ProcessState == nil {
+		return nil, err
+	}
+	exit.Code, exit.Stderr, exit.Actual = command.ProcessState.ExitCode(), stderr.String(), digestOutput(stdout.Bytes(), directory)
+	w.History.Append(Record{Exit: exit})
+	// A removal that a fault defeats leaves a finished job, which the disk limit allows for.
+	_, _ = w.Client.RemoveJob(ctx, &gangpb.JobRequest{Job: name})
+	if maps.Equal(exit.Actual, exit.Expected) {
+		return exit, os.RemoveAll(directory)
+	}
+	return exit, os.WriteFile(directory+".stdout", stdout.Bytes(), 0o644)
+}
+
+// followJob records each status of a job until stop is called.
+func (w *Workload) followJob(ctx context.Context, number int, name string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		for ctx.Err() == nil {
+			// The job is unknown until `gang run` has created it.
+			if _, err := w.Client.FollowJob(ctx, name, func(job *gangpb.Job) { w.recordStatus(number, job) }); err == nil {
+				return
+			}
+			time.Sleep(retryDelay)
+		}
+	})
+	return func() {
+		cancel()
+		follower.Wait()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.jobs, number)
+	}
+}
+
+func (w *Workload) recordStatus(number int, job *gangpb.Job) {
+	status := &Status{
+		Job: number, State: job.State.String(), Reason: job.Reason, Incarnation: job.Incarnation,
+		Hosts: ListJobHosts(job), Checkpoint: job.Checkpoint.GetId(),
+	}
+	for index, image := range ListImages(job) {
+		hosts := map[string]bool{}
+		for _, holder := range image.Holders {
+			hosts[holder.Host] = true
+		}
+		if index == 0 || len(hosts) < status.MinHolderCount {
+			status.MinHolderCount = len(hosts)
+		}
+	}
+	w.History.Append(Record{Status: status})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.jobs == nil {
+		w.jobs = map[int]*gangpb.Job{}
+	}
+	w.jobs[number] = job
+}
+
+// ListJobHosts returns the hosts of a job's ranks, coordinator and migration, sorted.
+func ListJobHosts(job *gangpb.Job) []string {
+	hosts := []string{job.Coordinator, job.Migration.GetDestination()}
+	for _, rank := range job.Ranks {
+		hosts = append(hosts, rank.Host)
+	}
+	slices.Sort(hosts)
+	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
+}
+
+// ListImages returns the images of a job's newest checkpoint.
+func ListImages(job *gangpb.Job) []*gangpb.SavedImage {
+	images := append(slices.Clone(job.Checkpoint.GetRanks()), job.Checkpoint.GetDirectory(), job.Checkpoint.GetLogs())
+	return slices.DeleteFunc(images, func(image *gangpb.SavedImage) bool { return image == nil })
+}
+
+// PickRunningJob returns a random running job, or nil.
+func (w *Workload) PickRunningJob(random *rand.Rand) (number int, job *gangpb.Job) {
+	jobs := w.ListJobs()
+	maps.DeleteFunc(jobs, func(_ int, job *gangpb.Job) bool { return job.State != gangpb.JobState_JOB_STATE_RUNNING })
+	if len(jobs) == 0 {
+		return 0, nil
+	}
+	number = slices.Sorted(maps.Keys(jobs))[random.IntN(len(jobs))]
+	return number, jobs[number]
+}
+
+// RequestOperation requests an operation and records the reply.
+func (w *Workload) RequestOperation(ctx context.Context, operation Operation) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	operation.StartTime = w.History.GetTime()
+	request := &gangpb.JobRequest{Job: fmt.Sprintf("job-%d", operation.Job)}
+	switch operation.Name {
+	case OperationCheckpoint:
+		_, err = w.Client.CheckpointJob(ctx, request)
+	case OperationMigrate:
+		_, err = w.Client.MigrateRank(ctx, &gangpb.MigrateRankRequest{Job: request.Job, Rank: uint32(operation.Rank), Destination: operation.Destination})
+	case OperationRestart:
+		_, err = w.Client.RestartJob(ctx, request)
+	default:
+		err = errors.ErrUnsupported
+	}
+	if err != nil {
+		operation.Error = err.Error()
+	}
+	w.History.Append(Record{Operation: &operation})
+	return err
+}
+
+// RunLoad keeps one job of each shape submitted, and migrates and checkpoints them at random, until
+// stop is closed. It returns when those jobs have ended, or ctx has.
+func (w *Workload) RunLoad(ctx context.Context, shapes []Shape, random *rand.Rand, stop <-chan struct{}) error {
+	var tasks sync.WaitGroup
+	errs := make([]error, len(shapes))
+	for index, shape := range shapes {
+		tasks.Go(func() {
+			for errs[index] == nil && sleepUnlessStopped(ctx, stop, 100*time.Millisecond) {
+				_, errs[index] = w.RunJob(ctx, shape)
+			}
+		})
+	}
+	for sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(2*time.Second)))) {
+		if number, job := w.PickRunningJob(random); job != nil {
+			name := []string{OperationMigrate, OperationMigrate, OperationCheckpoint}[random.IntN(3)]
+			operation := Operation{Job: number, Name: name, Rank: random.IntN(len(job.Ranks))}
+			// The history has the error. An operation may fail under faults.
+			tasks.Go(func() { _ = w.RequestOperation(ctx, operation) })
+		}
+	}
+	tasks.Wait()
+	return errors.Join(errs...)
+}
+
+func sleepUnlessStopped(ctx context.Context, stop <-chan struct{}, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-stop:
+	case <-ctx.Done():
+	}
+	return false
+}
