@@ -1,0 +1,85 @@
+package fault
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+// script builds the history of one job with one rank, whose interval has 10 steps.
+type script struct {
+	records []Record
+}
+
+func newScript() *script {
+	s := &script{}
+	s.add(Record{Submit: &Submit{Job: 1, Shape: Shape{RankCount: 1, StepDuration: time.Second, Interval: 10 * time.Second}}})
+	return s.place(1, "a")
+}
+
+func (s *script) getTime() time.Duration {
+	return time.Duration(len(s.records)) * time.Second
+}
+
+func (s *script) add(record Record) *script {
+	record.Time = s.getTime()
+	s.records = append(s.records, record)
+	return s
+}
+
+func (s *script) place(incarnation uint64, host string) *script {
+	return s.add(Record{Status: &Status{Job: 1, Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
+}
+
+func (s *script) run(host string, firstStep, lastStep int) *script {
+	for step := firstStep; step < lastStep; step++ {
+		s.add(Record{Step: &Step{Job: 1, Host: host, Previous: step, Current: step + 1}})
+	}
+	return s
+}
+
+func (s *script) fail(hosts ...string) *script {
+	return s.add(Record{Fault: &Fault{Hosts: hosts, EndTime: s.getTime()}})
+}
+
+func (s *script) checkpoint() *script {
+	return s.add(Record{Operation: &Operation{Job: 1, Name: OperationCheckpoint, StartTime: s.getTime()}})
+}
+
+func (s *script) exit(output string) *script {
+	return s.add(Record{Exit: &Exit{Job: 1, Actual: Output{output: "digest"}, Expected: Output{"result": "digest"}}})
+}
+
+func TestCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		script   *script
+		expected []Promise
+	}{
+		"undisturbed":              {newScript().run("a", 0, 20).exit("result"), nil},
+		"migration":                {newScript().run("a", 0, 20).place(1, "b").run("b", 20, 30).exit("result"), nil},
+		"loss of one interval":     {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
+		"loss of one more step":    {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
+		"stale process":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
+		"loss of a confirmed step": {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
+		"fault of another host":    {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"rollback without restart": {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"other file":               {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
+		"no end":                   {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
+		"no observer":              {newScript().exit("result"), []Promise{PromiseOutput}},
+		"too many VMs":             {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
+		"large store":              {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violations := Check(test.script.records).Violations
+			var promises []Promise
+			for _, violation := range violations {
+				promises = append(promises, violation.Promise)
+			}
+			if difference := cmp.Diff(test.expected, slices.Compact(promises)); difference != "" {
+				t.Errorf("the violations are %v (-expected +actual):\n%s", violations, difference)
+			}
+		})
+	}
+}
