@@ -39,42 +39,6 @@ type snapshot struct {
 	machine *vm.Snapshot
 }
 
-// Freeze implements worker.Rank.
-func (r *Rank) Freeze(ctx context.Context) error {
-	machine := r.getMachine()
-	if machine == nil || r.frozen != nil || r.isStopping() || r.GetExit() != nil {
-		return nil
-	}
-	r.endpoint.BeginFreeze()
-	frozen, err := machine.Freeze(ctx)
-	if err == nil {
-		r.frozen = frozen
-		r.slot.LendCPUs()
-		return nil
-	}
-	r.endpoint.EndFreeze()
-	if errors.Is(err, vm.ErrExited) {
-		return r.waitUntilExited(ctx)
-	}
-	return classifyError(err)
-}
-
-// Resume implements worker.Rank.
-func (r *Rank) Resume() error {
-	if r.frozen == nil {
-		return nil
-	}
-	r.channels.session.Resume()
-	err := r.frozen.Resume()
-	r.frozen = nil
-	r.endpoint.EndFreeze()
-	r.slot.ReclaimCPUs()
-	if errors.Is(err, vm.ErrExited) {
-		return nil
-	}
-	return err
-}
-
 // BeginCapture implements worker.Rank.
 func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer sparse.Writer) error {
 	r.capture = &capture{}

@@ -58,6 +58,8 @@ type Rank struct {
 	capture *capture
 	// unsupportedCount counts the captures in a row that found state that cannot be saved.
 	unsupportedCount int
+	// keepsNetlinkSocket is set while a netlink socket that outlasted netlinkTimeout may be open.
+	keepsNetlinkSocket bool
 
 	// exited is closed once the VM has ended and its output is flushed, or it is abandoned.
 	exited chan struct{}

@@ -1,52 +1,48 @@
 package fault
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/mutation"
 )
 
 var brokenFlag = flag.Bool("broken", false, "run TestBrokenBuilds, which builds gang once for each defect")
 
-// substitution replaces text, which must occur once, in a source file.
-type substitution struct{ path, text, replacement string }
-
 // defect is a deliberate bug, with a fault that exposes it and the promise that it breaks.
 type defect struct {
 	name          string
-	substitutions []substitution
+	substitutions []mutation.Substitution
 	inject        func(*injection)
 	promise       Promise
 }
 
 var defects = []defect{
-	{"commit with one replica", []substitution{
-		{"internal/worker/cut.go", "images.writeSnapshot(ctx, address)", `images.writeSnapshot(ctx, "")`},
-		{"internal/worker/cut.go", "if replicaStoreID, err = image.Replicate(", "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
-		{"internal/worker/cut.go", "StoreId: replicaStoreID}},", "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
-		{"internal/manager/leader/commit.go", "len(hosts) < requiredCopyCount", "len(hosts) < 1"},
-		{"internal/agent/agent_service.go", "func (s *agentService) CopyImage(", "func (s *agentService) copyImage("},
+	{"commit with one replica", []mutation.Substitution{
+		{File: "internal/worker/cut.go", Old: "images.writeSnapshot(ctx, address)", New: `images.writeSnapshot(ctx, "")`},
+		{File: "internal/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
+		{File: "internal/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
+		{File: "internal/manager/leader/commit.go", Old: "len(hosts) < requiredCopyCount", New: "len(hosts) < 1"},
+		{File: "internal/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) copyImage("},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.replaceDisk(i.getLastRankHost())
 	}, PromiseOutput},
 
-	{"commit without fsync", []substitution{
-		{"internal/store/vfs/os.go", "unix.Fdatasync(f.descriptor)", "nil"},
-		{"internal/store/vfs/os.go", "return directory.Sync()", "return nil"},
+	{"commit without fsync", []mutation.Substitution{
+		{File: "internal/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
+		{File: "internal/store/vfs/os.go", Old: "return directory.Sync()", New: "return nil"},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.cutPower(i.listNodes()...)
 		i.blameHosts(i.hosts...)
 	}, PromiseOutput},
 
-	{"drop in-flight bytes", []substitution{
-		{"internal/vnet/capture.go", "counters.CapturedBytes = uint64(len(saved.Inbound))", "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
+	{"drop in-flight bytes", []mutation.Substitution{
+		{File: "internal/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
 	}, func(i *injection) {
 		for range 3 {
 			i.requestOperation(OperationCheckpoint)
@@ -55,8 +51,8 @@ var defects = []defect{
 		}
 	}, PromiseOutput},
 
-	{"forget dirty pages on abort", []substitution{
-		{"internal/vm/memory/snapshot.go", "Discard() { s.finish(false) }", "Discard() { s.finish(true) }"},
+	{"forget dirty pages on abort", []mutation.Substitution{
+		{File: "internal/vm/memory/snapshot.go", Old: "Discard() { s.finish(false) }", New: "Discard() { s.finish(true) }"},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.waitForMoreSteps(10)
@@ -68,8 +64,8 @@ var defects = []defect{
 		i.requestOperation(OperationRestart)
 	}, PromiseOutput},
 
-	{"no hold", []substitution{
-		{"internal/worker/guard/hold.go", "return c.interval - reserve - c.GetWorkAtRisk(now)", "return c.interval - reserve"},
+	{"no hold", []mutation.Substitution{
+		{File: "internal/worker/guard/hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},
 	}, func(i *injection) {
 		i.managers[0].kill()
 		i.managers[1].kill()
@@ -77,28 +73,28 @@ var defects = []defect{
 		i.getLastRankHost().kill()
 	}, PromiseLostWork},
 
-	{"job directory not rolled back", []substitution{
-		{"internal/worker/cut.go", "replica := step.Plan.DirectoryReplica", `j.shared.directoryImages.discard()
+	{"job directory not rolled back", []mutation.Substitution{
+		{File: "internal/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
 			time.Sleep(300 * time.Millisecond)
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
 			replica := step.Plan.DirectoryReplica`},
 	}, restartAfterMoreSteps, PromiseOutput},
 
-	{"replayed output printed twice", []substitution{
-		{"internal/joblog/printer.go", "stream.replaying = stream.printed != position{}", "stream.replaying = false"},
+	{"replayed output printed twice", []mutation.Substitution{
+		{File: "internal/joblog/printer.go", Old: "stream.replaying = stream.printed != position{}", New: "stream.replaying = false"},
 	}, restartAfterMoreSteps, PromiseOutput},
 
-	{"restart from the input", []substitution{
-		{"internal/worker/start.go", "isRestored := len(description.Checkpoint.GetRanks()) > 0", "isRestored := false"},
-		{"internal/worker/shared.go", "description.Checkpoint.GetLogs(); saved != nil", "description.Checkpoint.GetLogs(); false"},
+	{"restart from the input", []mutation.Substitution{
+		{File: "internal/worker/start.go", Old: "isRestored := len(description.Checkpoint.GetRanks()) > 0", New: "isRestored := false"},
+		{File: "internal/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
 	}, restartAfterMoreSteps, PromiseSaved},
 
-	{"one slot too many", []substitution{
-		{"internal/daemon/agent.go", "int(a.ReservedCPUCount),\n", "int(a.ReservedCPUCount) + 1,\n"},
+	{"one slot too many", []mutation.Substitution{
+		{File: "internal/daemon/agent.go", Old: "int(a.ReservedCPUCount),\n", New: "int(a.ReservedCPUCount) + 1,\n"},
 	}, func(*injection) {}, PromiseCapacity},
 
-	{"restart after a short pause", []substitution{
-		{"internal/coordinator/liveness.go", "silenceTimeout = 3 * time.Second", "silenceTimeout = 600 * time.Millisecond"},
+	{"restart after a short pause", []mutation.Substitution{
+		{File: "internal/coordinator/liveness.go", Old: "silenceTimeout = 3 * time.Second", New: "silenceTimeout = 600 * time.Millisecond"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
 		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))
@@ -137,28 +133,11 @@ func TestBrokenBuilds(t *testing.T) {
 	}
 }
 
-// buildWithDefect uses an overlay, so the source tree stays unchanged.
 func buildWithDefect(t *testing.T, d defect) string {
 	directory := t.TempDir()
-	overlay := struct{ Replace map[string]string }{map[string]string{}}
-	for _, s := range d.substitutions {
-		path, err := filepath.Abs(filepath.Join("..", "..", s.path))
-		requireSuccess(t, err)
-		source, isChanged := overlay.Replace[path]
-		if !isChanged {
-			source, overlay.Replace[path] = path, filepath.Join(directory, strings.ReplaceAll(s.path, "/", "_"))
-		}
-		contents, err := os.ReadFile(source)
-		requireSuccess(t, err)
-		if count := strings.Count(string(contents), s.text); count != 1 {
-			t.Fatalf("%s contains %q %d times, expected once", s.path, s.text, count)
-		}
-		requireSuccess(t, os.WriteFile(overlay.Replace[path], []byte(strings.Replace(string(contents), s.text, s.replacement, 1)), 0o644))
-	}
-	contents, err := json.Marshal(overlay)
+	overlayPath, err := mutation.WriteOverlay(directory, d.substitutions)
 	requireSuccess(t, err)
-	overlayPath, gangPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "gang")
-	requireSuccess(t, os.WriteFile(overlayPath, contents, 0o644))
+	gangPath := filepath.Join(directory, "gang")
 	requireSuccess(t, buildGang(gangPath, "-overlay", overlayPath))
 	return gangPath
 }

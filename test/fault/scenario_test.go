@@ -1,11 +1,13 @@
 package fault
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/mpitest"
 )
 
 // scenarioJob is the number of a scenario's first job.
@@ -113,4 +115,18 @@ func TestStepsContinueWithoutManagers(t *testing.T) {
 		i.waitForMoreSteps(160)
 	})
 	requireNoViolations(t, report)
+}
+
+// TestHoldDuringNetlinkExchange has the end of each interval fall where the rank cannot be saved.
+func TestHoldDuringNetlinkExchange(t *testing.T) {
+	gangPath := getGangPath(t)
+	t.Parallel()
+	c := startCluster(t, gangPath, 1, nil)
+	programPath := mpitest.FindMPICH(t).Compile(t, "testdata/slow_netlink.c")
+	command := exec.Command(gangPath, "run", "--config", c.workload.Client.GetConfigPath(), "-n", "1",
+		"--memory-per-rank", "128MiB", "--checkpoint-interval", "500ms", "--", programPath)
+	command.Dir = t.TempDir()
+	if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "recovering") {
+		t.Errorf("gang run returned %v and %q, expected success without a restart", err, output)
+	}
 }

@@ -1,0 +1,92 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/vm"
+	"github.com/gang-cluster/gang/internal/vm/procfs"
+)
+
+const (
+	// netlinkTimeout bounds how long a rank with an open netlink socket delays its freeze.
+	netlinkTimeout      = 3 * time.Second
+	netlinkPollInterval = 200 * time.Microsecond
+)
+
+// Freeze implements worker.Rank.
+//
+// It lets the rank finish a netlink exchange first. MPI_Init lists the network interfaces a dozen
+// times, and each time can wait for a lock that all namespaces of the host share. A rank that a hold
+// stopped there could neither be saved nor run far enough to close the socket.
+func (r *Rank) Freeze(ctx context.Context) error {
+	if r.frozen != nil {
+		return nil
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, netlinkTimeout)
+	defer cancel()
+	for {
+		if err := r.freezeMachine(ctx); err != nil || r.frozen == nil {
+			return err
+		}
+		if !r.hasNetlinkSocket() {
+			r.keepsNetlinkSocket = false
+			return nil
+		}
+		if r.keepsNetlinkSocket {
+			return nil
+		}
+		if err := r.Resume(); err != nil {
+			return err
+		}
+		for r.hasNetlinkSocket() && waitCtx.Err() == nil {
+			time.Sleep(netlinkPollInterval)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		r.keepsNetlinkSocket = waitCtx.Err() != nil
+	}
+}
+
+// hasNetlinkSocket is false for a VM that has just ended, which the freeze or the capture reports.
+func (r *Rank) hasNetlinkSocket() bool {
+	socketCount, _ := procfs.CountNetlinkSockets(r.GetPID())
+	return socketCount > 0
+}
+
+func (r *Rank) freezeMachine(ctx context.Context) error {
+	machine := r.getMachine()
+	if machine == nil || r.isStopping() || r.GetExit() != nil {
+		return nil
+	}
+	r.endpoint.BeginFreeze()
+	frozen, err := machine.Freeze(ctx)
+	if err == nil {
+		r.frozen = frozen
+		r.slot.LendCPUs()
+		return nil
+	}
+	r.endpoint.EndFreeze()
+	if errors.Is(err, vm.ErrExited) {
+		return r.waitUntilExited(ctx)
+	}
+	return classifyError(err)
+}
+
+// Resume implements worker.Rank.
+func (r *Rank) Resume() error {
+	if r.frozen == nil {
+		return nil
+	}
+	r.channels.session.Resume()
+	err := r.frozen.Resume()
+	r.frozen = nil
+	r.endpoint.EndFreeze()
+	r.slot.ReclaimCPUs()
+	if errors.Is(err, vm.ErrExited) {
+		return nil
+	}
+	return err
+}
