@@ -31,7 +31,7 @@ func (a *application) completeHost(command *cobra.Command, _ []string, _ string)
 	return a.completeFromCluster(command, func(ctx context.Context, cluster *client.Client) (candidates []string) {
 		response, _ := cluster.ListHosts(ctx, &emptypb.Empty{})
 		for _, host := range response.GetHosts() {
-			candidates = append(candidates, cobra.CompletionWithDesc(host.GetDescription().GetName(), formatHostState(host)))
+			candidates = append(candidates, cobra.CompletionWithDesc(host.GetDescription().GetName(), host.GetState().FormatName()))
 		}
 		return candidates
 	})

@@ -36,7 +36,7 @@ func (a *application) newJobControlCommands() []*cobra.Command {
 
 func (a *application) newHostControlCommands() []*cobra.Command {
 	describeHost := func(host *gangpb.Host, err error) (string, error) {
-		return fmt.Sprintf("host %s is %s", host.GetDescription().GetName(), formatHostState(host)), err
+		return fmt.Sprintf("host %s is %s", host.GetDescription().GetName(), host.GetState().FormatName()), err
 	}
 	return []*cobra.Command{
 		a.newOperationCommand("drain HOST", "Move all ranks and checkpoint copies off a host", "host-2", a.completeHost,

@@ -67,7 +67,7 @@ func newHostView(host *gangpb.Host) hostView {
 	description, load := host.GetDescription(), host.GetLoad()
 	v := hostView{
 		Name:     description.GetName(),
-		State:    formatHostState(host),
+		State:    host.GetState().FormatName(),
 		AgentPID: description.GetAgentPid(),
 		CPUs:     append([]int32{}, description.GetCpus()...),
 		Reserved: reservedView{
@@ -92,10 +92,6 @@ func newHostView(host *gangpb.Host) hostView {
 		v.Isolation = append(v.Isolation, isolationView{isolation.GetName(), isolation.GetInForce(), isolation.GetDetail()})
 	}
 	return v
-}
-
-func formatHostState(host *gangpb.Host) string {
-	return strings.ToLower(strings.TrimPrefix(host.GetState().String(), "HOST_STATE_"))
 }
 
 // compareNames orders host-2 before host-10.

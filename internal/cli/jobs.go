@@ -47,23 +47,25 @@ func (a *application) newStatusCommand() *cobra.Command {
 }
 
 type jobView struct {
-	ID          string          `json:"id"`
-	Name        string          `json:"name"`
-	State       string          `json:"state"`
-	Incarnation uint64          `json:"incarnation"`
-	Ranks       []rankView      `json:"ranks"`
-	Checkpoint  *checkpointView `json:"checkpoint"`
-	Kind        string          `json:"kind"`
-	Owner       string          `json:"owner"`
-	RankCount   int             `json:"rank_count"`
-	Priority    int32           `json:"priority"`
-	Reason      string          `json:"reason"`
-	Coordinator string          `json:"coordinator"`
-	ExitCode    *int            `json:"exit_code"`
-	SubmitTime  *string         `json:"submit_time"`
-	StartTime   *string         `json:"start_time"`
-	EndTime     *string         `json:"end_time"`
-	Progress    *progressView   `json:"progress"`
+	ID          string             `json:"id"`
+	Name        string             `json:"name"`
+	State       string             `json:"state"`
+	Incarnation uint64             `json:"incarnation"`
+	Ranks       []rankView         `json:"ranks"`
+	Checkpoint  *checkpointView    `json:"checkpoint"`
+	Kind        string             `json:"kind"`
+	Owner       string             `json:"owner"`
+	RankCount   int                `json:"rank_count"`
+	Priority    int32              `json:"priority"`
+	Reason      string             `json:"reason"`
+	Coordinator string             `json:"coordinator"`
+	ExitCode    *int               `json:"exit_code"`
+	SubmitTime  *string            `json:"submit_time"`
+	StartTime   *string            `json:"start_time"`
+	EndTime     *string            `json:"end_time"`
+	Progress    *progressView      `json:"progress"`
+	Goodput     *float64           `json:"goodput"`
+	LostSeconds map[string]float64 `json:"lost_seconds"`
 
 	job *gangpb.Job
 }
@@ -118,6 +120,12 @@ func newJobView(job *gangpb.Job) jobView {
 	}
 	if job.GetState().IsFinal() {
 		v.ExitCode = new(getExitCode(job))
+	}
+	if goodput, isKnown := job.GetTimeAccount().GetGoodput(); isKnown {
+		v.Goodput, v.LostSeconds = &goodput, map[string]float64{}
+		for _, loss := range job.GetTimeAccount().ListLosses() {
+			v.LostSeconds[loss.Cause] = loss.Seconds
+		}
 	}
 	if progress := job.GetProgress(); progress != nil {
 		v.Progress = &progressView{
@@ -180,6 +188,8 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	}
 	fields.addField("Work at risk", v.formatWorkAtRisk())
 	fields.addField("Step time", v.formatStepTime())
+	fields.addField("Goodput", v.formatGoodput())
+	fields.addField("Time lost", v.formatLosses())
 	fields.addField("Mitigation", v.job.GetProgress().GetMitigation())
 	if err := fields.flush(); err != nil || len(v.Ranks) == 0 {
 		return err

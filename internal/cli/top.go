@@ -17,18 +17,23 @@ import (
 func (a *application) newTopCommand() *cobra.Command {
 	options := &viewOptions{}
 	command := &cobra.Command{
-		Use:     "top",
-		Short:   "Show active jobs and the noisiest hosts, live",
-		Long:    "Show active jobs and the noisiest hosts. On a terminal it refreshes every second; otherwise it prints once.",
-		Example: "  gang top",
-		Args:    expectArguments(),
+		Use:   "top [JOB]",
+		Short: "Show active jobs and the noisiest hosts, or one job's ranks, live",
+		Long: "Show active jobs and the noisiest hosts, or one job's heat map, step time and lost time.\n" +
+			"On a terminal it refreshes every second; otherwise it prints once.",
+		Example:           "  gang top\n  gang top atlantic",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeInOrder(a.completeJob),
 		PreRun: func(command *cobra.Command, _ []string) {
 			if !command.Flags().Changed("watch") {
 				options.watch = isTerminal(a.stdout) && !options.json
 			}
 		},
 	}
-	return a.completeViewCommand(command, options, func(ctx context.Context, cluster *client.Client, _ []string) (view, error) {
+	return a.completeViewCommand(command, options, func(ctx context.Context, cluster *client.Client, arguments []string) (view, error) {
+		if len(arguments) > 0 {
+			return fetchJobTop(ctx, cluster, arguments[0])
+		}
 		jobs, err := fetchJobs(ctx, cluster, &gangpb.ListJobsRequest{ActiveOnly: true})
 		if err != nil {
 			return nil, err
@@ -62,11 +67,11 @@ func (v topView) writeText(output io.Writer, hasHeader bool) error {
 
 	rows := newTable(output)
 	if hasHeader {
-		rows.addRow("ID", "NAME", "STATE", "RANKS", "ELAPSED", "STEP", "AT RISK", "NOTE")
+		rows.addRow("ID", "NAME", "STATE", "RANKS", "ELAPSED", "STEP", "AT RISK", "GOODPUT", "NOTE")
 	}
 	for _, job := range v.Jobs {
 		note := cmp.Or(job.formatReason(), job.job.GetProgress().GetMitigation())
-		rows.addRow(job.ID, job.Name, job.State, strconv.Itoa(job.RankCount), job.formatElapsed(), job.formatStepTime(), job.formatWorkAtRisk(), note)
+		rows.addRow(job.ID, job.Name, job.State, strconv.Itoa(job.RankCount), job.formatElapsed(), job.formatStepTime(), job.formatWorkAtRisk(), job.formatGoodput(), note)
 	}
 	if err := rows.flush(); err != nil {
 		return err

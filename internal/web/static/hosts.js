@@ -1,0 +1,80 @@
+// The host map: one cell per host, and a table of the hosts that rank highest in the chosen measure.
+import {
+  attachTooltip, createBadge, createCard, createChoice, createElement, createLegendEntry, createMeter, createTable, updateChildren,
+} from "./elements.js";
+import { formatBytes, formatCount, formatPercent } from "./format.js";
+
+const maxRowCount = 8;
+const nameOrder = new Intl.Collator("en", { numeric: true });
+const stateColors = { ready: "productive", down: "rollback", draining: "migration", drained: "migration" };
+
+const getStoreShare = (host) => host.store_used_bytes / (host.store_used_bytes + host.store_free_bytes) || 0;
+
+const measures = [
+  { label: "Reserved zone", color: "productive", getShare: (host) => host.cpus_used / host.cpus_total || 0, legend: "reserved CPUs in use" },
+  { label: "Noise", color: "straggler", getShare: (host) => Math.min(2 * host.noise, 1), legend: "reserved CPU time lost, full at 50%" },
+  { label: "Commodity zone", color: "checkpoint", getShare: (host) => 1 - host.commodity_share, legend: "capacity withheld by throttling" },
+  { label: "Storage", color: "hold", getShare: getStoreShare, legend: "checkpoint storage in use" },
+];
+
+function describeHost(host) {
+  const summary = `${host.name}: ${host.state}${host.rack && `, rack ${host.rack}`}`;
+  if (host.state === "down") return summary;
+  return [
+    summary,
+    `Reserved: ${host.cpus_used} of ${host.cpus_total} CPUs, ${formatBytes(host.memory_bytes_used)} of ${formatBytes(host.memory_bytes_total)}`,
+    `Commodity: ${formatPercent(host.commodity_share)} allowed, batch jobs: ${host.batch_job_count}`,
+    `Noise: ${formatPercent(host.noise)}`,
+  ].join("\n");
+}
+
+function createRow(host) {
+  const state = createBadge(host.state, stateColors[host.state]);
+  if (host.state === "down") return [host.name, state, host.rack || "–", "–", "–", "–", "–", "–", host.version];
+  const createShareMeter = (share, color) => createMeter(formatPercent(share), [{ share, color }]);
+  return [
+    host.name, state, host.rack || "–",
+    createMeter(`${host.cpus_used}/${host.cpus_total}`, [{ share: host.cpus_used / host.cpus_total, color: "productive" }]),
+    `${formatBytes(host.memory_bytes_used)} of ${formatBytes(host.memory_bytes_total)}`,
+    createShareMeter(host.noise, "straggler"),
+    `${formatPercent(host.commodity_share)} allowed, ${host.batch_job_count} batch`,
+    createShareMeter(getStoreShare(host), "hold"), host.version,
+  ];
+}
+
+export class HostMap {
+  #hosts = [];
+  #measure = measures[0];
+  #filter = createElement("input", { type: "search", placeholder: "Name, rack or state", "aria-label": "Filter hosts" });
+  #grid = createElement("div.hosts");
+  #details = createElement("div.scroll");
+
+  constructor() {
+    const choice = createChoice(measures, (measure) => { this.#measure = measure; this.#render(); });
+    this.#filter.addEventListener("input", () => this.#render());
+    attachTooltip(this.#grid, ({ target }) => target.dataset.index && describeHost(this.#hosts[target.dataset.index]));
+    this.element = createCard("Hosts", [this.#filter, choice], this.#grid, this.#details);
+  }
+
+  update(hosts) {
+    this.#hosts = hosts.toSorted((a, b) => nameOrder.compare(a.rack, b.rack) || nameOrder.compare(a.name, b.name));
+    this.#render();
+  }
+
+  #render() {
+    const { color, getShare, legend } = this.#measure;
+    const filter = this.#filter.value.trim().toLowerCase();
+    const matches = (host) => `${host.name} ${host.rack} ${host.state}`.toLowerCase().includes(filter);
+    this.#grid.style.setProperty("--color", `var(--${color})`);
+    updateChildren(this.#grid, this.#hosts.map((host, index) => createElement(
+      `div.host.${host.state}${matches(host) ? "" : ".excluded"}`, { "data-index": index, "--level": formatPercent(getShare(host)) })));
+
+    const selected = this.#hosts.filter(matches).sort((a, b) => (b.state !== "ready") - (a.state !== "ready") || getShare(b) - getShare(a));
+    const headers = ["Host", "State", "Rack", "Reserved CPUs", "Reserved memory", "Noise", "Commodity zone", "Storage", "Version"];
+    updateChildren(this.#details, [
+      createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("draining or drained", "migration"),
+        selected.length > maxRowCount ? `The table has ${maxRowCount} of ${formatCount(selected.length)} hosts: those not ready, then the highest.` : ""),
+      createTable(headers, selected.slice(0, maxRowCount).map(createRow), "No hosts."),
+    ]);
+  }
+}

@@ -1,0 +1,166 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const (
+	clusterEventCount = 40
+	jobEventCount     = 2000
+)
+
+type clusterView struct {
+	User             string      `json:"user"`
+	TimeMilliseconds int64       `json:"time_milliseconds"`
+	Hosts            []hostView  `json:"hosts"`
+	Jobs             []jobView   `json:"jobs"`
+	Events           []eventView `json:"events"`
+}
+
+type hostView struct {
+	Name             string  `json:"name"`
+	State            string  `json:"state"`
+	Rack             string  `json:"rack"`
+	Version          string  `json:"version"`
+	CPUsUsed         uint32  `json:"cpus_used"`
+	CPUsTotal        uint32  `json:"cpus_total"`
+	MemoryBytesUsed  uint64  `json:"memory_bytes_used"`
+	MemoryBytesTotal uint64  `json:"memory_bytes_total"`
+	StoreUsedBytes   uint64  `json:"store_used_bytes"`
+	StoreFreeBytes   uint64  `json:"store_free_bytes"`
+	Noise            float64 `json:"noise"`
+	CommodityShare   float64 `json:"commodity_share"`
+	BatchJobCount    uint32  `json:"batch_job_count"`
+}
+
+type jobView struct {
+	ID                 string        `json:"id"`
+	Name               string        `json:"name"`
+	Owner              string        `json:"owner"`
+	State              string        `json:"state"`
+	Reason             string        `json:"reason"`
+	Mitigation         string        `json:"mitigation"`
+	IsBatch            bool          `json:"is_batch"`
+	IsHeld             bool          `json:"is_held"`
+	RankCount          int           `json:"rank_count"`
+	Priority           int32         `json:"priority"`
+	Incarnation        uint64        `json:"incarnation"`
+	Checkpoint         uint64        `json:"checkpoint"`
+	SubmitMilliseconds int64         `json:"submit_milliseconds"`
+	StartMilliseconds  int64         `json:"start_milliseconds"`
+	EndMilliseconds    int64         `json:"end_milliseconds"`
+	StepSeconds        float64       `json:"step_seconds"`
+	QuietStepSeconds   float64       `json:"quiet_step_seconds"`
+	WorkAtRiskSeconds  float64       `json:"work_at_risk_seconds"`
+	IntervalSeconds    float64       `json:"interval_seconds"`
+	ProductiveSeconds  float64       `json:"productive_seconds"`
+	Losses             []gangpb.Loss `json:"losses"`
+}
+
+type jobDetailView struct {
+	User             string      `json:"user"`
+	TimeMilliseconds int64       `json:"time_milliseconds"`
+	Job              jobView     `json:"job"`
+	RankHosts        []string    `json:"rank_hosts"`
+	Events           []eventView `json:"events"`
+	// TimelineError says why Columns is empty although the job runs.
+	TimelineError      string       `json:"timeline_error"`
+	ColumnMilliseconds int64        `json:"column_milliseconds"`
+	Columns            []columnView `json:"columns"`
+}
+
+type columnView struct {
+	StartMilliseconds int64   `json:"start_milliseconds"`
+	StepSeconds       float64 `json:"step_seconds"`
+	ComputePercents   []byte  `json:"compute_percents"`
+	DelayPercents     []byte  `json:"delay_percents"`
+}
+
+// convertTime returns Unix milliseconds, and 0 for an unset time.
+func convertTime(timestamp *timestamppb.Timestamp) int64 {
+	return timestamp.AsTime().UnixMilli()
+}
+
+func newHostView(host *gangpb.Host) hostView {
+	description, load := host.GetDescription(), host.GetLoad()
+	return hostView{
+		Name: description.GetName(), State: host.GetState().FormatName(), Rack: description.GetRack(), Version: description.GetVersion(),
+		CPUsUsed: host.GetReservedCpusUsed(), CPUsTotal: description.GetReservedCpuCount(),
+		MemoryBytesUsed: host.GetReservedMemoryBytesUsed(), MemoryBytesTotal: description.GetReservedMemoryBytes(),
+		StoreUsedBytes: load.GetStoreUsedBytes(), StoreFreeBytes: load.GetStoreFreeBytes(),
+		Noise: load.GetNoise(), CommodityShare: load.GetCommodityShare(), BatchJobCount: host.GetBatchJobCount(),
+	}
+}
+
+func newJobView(job *gangpb.Job) jobView {
+	spec, progress := job.GetSpec(), job.GetProgress()
+	return jobView{
+		ID: job.GetId(), Name: spec.GetName(), Owner: job.GetOwner().GetName(), State: job.GetState().FormatName(),
+		Reason: job.GetReason(), Mitigation: progress.GetMitigation(),
+		IsBatch: spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH, IsHeld: progress.GetHeld(),
+		RankCount: spec.CountRanks(), Priority: spec.GetPriority(), Incarnation: job.GetIncarnation(), Checkpoint: job.GetCheckpoint().GetId(),
+		SubmitMilliseconds: convertTime(job.GetSubmitTime()), StartMilliseconds: convertTime(job.GetStartTime()), EndMilliseconds: convertTime(job.GetEndTime()),
+		StepSeconds: progress.GetStepTime().AsDuration().Seconds(), QuietStepSeconds: progress.GetQuietStepTime().AsDuration().Seconds(),
+		WorkAtRiskSeconds: progress.GetWorkAtRisk().AsDuration().Seconds(), IntervalSeconds: spec.GetCheckpointInterval().AsDuration().Seconds(),
+		ProductiveSeconds: job.GetTimeAccount().GetProductiveSeconds(), Losses: job.GetTimeAccount().ListLosses(),
+	}
+}
+
+func (s *server) getCluster(ctx context.Context, _ url.Values) (*clusterView, error) {
+	hosts, err := s.cluster.ListHosts(ctx, &emptypb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	jobs, err := s.cluster.ListJobs(ctx, &gangpb.ListJobsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	view := &clusterView{
+		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Hosts: []hostView{}, Jobs: []jobView{},
+		Events: s.events.listNewest(clusterEventCount, func(event eventView) bool { return event.Type != gangpb.EventCheckpointCommitted }),
+	}
+	for _, host := range hosts.GetHosts() {
+		view.Hosts = append(view.Hosts, newHostView(host))
+	}
+	for _, job := range jobs.GetJobs() {
+		view.Jobs = append(view.Jobs, newJobView(job))
+	}
+	return view, nil
+}
+
+// getJob takes the parameters job, span_milliseconds and start_milliseconds.
+func (s *server) getJob(ctx context.Context, query url.Values) (*jobDetailView, error) {
+	span, spanErr := strconv.ParseInt(query.Get("span_milliseconds"), 10, 32)
+	start, startErr := strconv.ParseInt(query.Get("start_milliseconds"), 10, 48)
+	if err := errors.Join(spanErr, startErr); err != nil {
+		return nil, fmt.Errorf("%w: %w", errBadQuery, err)
+	}
+	job, err := s.cluster.GetJob(ctx, &gangpb.JobRequest{Job: query.Get("job")})
+	if err != nil {
+		return nil, err
+	}
+	view := &jobDetailView{
+		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Job: newJobView(job), RankHosts: []string{}, Columns: []columnView{},
+		Events: s.events.listNewest(jobEventCount, func(event eventView) bool { return event.Job == job.GetId() }),
+	}
+	for _, placement := range job.GetRanks() {
+		view.RankHosts = append(view.RankHosts, placement.GetHost())
+	}
+	timeline, err := s.cluster.GetTimeline(ctx, job, time.Duration(span)*time.Millisecond, time.UnixMilli(start))
+	view.TimelineError, view.ColumnMilliseconds = status.Convert(err).Message(), timeline.GetColumnDuration().AsDuration().Milliseconds()
+	for _, column := range timeline.GetColumns() {
+		view.Columns = append(view.Columns, columnView{convertTime(column.GetStartTime()), column.GetStepSeconds(), column.GetComputePercents(), column.GetDelayPercents()})
+	}
+	return view, nil
+}
