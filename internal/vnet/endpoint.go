@@ -26,7 +26,7 @@ type Endpoint struct {
 	streamsByFile map[uint64]*stream
 	listeners     map[uint64]*listener // By file ID.
 	sockets       socketStore
-	isFreezing    bool
+	freezeCount   int
 	changed       chan struct{} // Closed and replaced when a blocked accept must look again.
 	cut           *cut
 	rewiring      *rewiring
@@ -109,10 +109,11 @@ func (e *Endpoint) SetGuestPID(pid int) {
 
 // BeginFreeze makes blocked accept calls react at once to the freezer's interrupt. A set-up in
 // progress completes before its thread stops, and connections to a frozen rank still complete.
+// Calls nest, because a hold can begin during the brief freeze of a pre-copy.
 func (e *Endpoint) BeginFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.isFreezing = true
+	e.freezeCount++
 	e.broadcastChangeLocked()
 }
 
@@ -120,7 +121,11 @@ func (e *Endpoint) BeginFreeze() {
 func (e *Endpoint) EndFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.isFreezing, e.cut = false, nil
+	// A restored guest is frozen without a BeginFreeze.
+	if e.freezeCount = max(e.freezeCount-1, 0); e.freezeCount > 0 {
+		return
+	}
+	e.cut = nil
 	if e.rewiring != nil && !e.rewiring.isRestore {
 		e.rewiring = nil
 	}

@@ -249,7 +249,7 @@ func (e *Endpoint) waitInterruptibly(n *notification, changed <-chan struct{}) e
 	}
 	period := idleInterruptPeriod
 	e.mu.Lock()
-	if e.isFreezing {
+	if e.freezeCount > 0 {
 		period = freezeInterruptPeriod
 	}
 	e.mu.Unlock()
