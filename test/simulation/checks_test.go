@@ -149,7 +149,7 @@ func (s *simulation) describePendingWork() string {
 
 func (s *simulation) countCopies(saved *gangpb.SavedImage) (count int) {
 	for _, holder := range saved.Holders {
-		if !s.stores[holder.StoreId].isWiped {
+		if s.stores[holder.StoreId].isIntact(s.getImage(saved)) {
 			count++
 		}
 	}
@@ -157,7 +157,7 @@ func (s *simulation) countCopies(saved *gangpb.SavedImage) (count int) {
 }
 
 // checkResult accepts the undisturbed result, a requested cancellation, or a reported loss of every
-// disk that some image was committed to.
+// copy of some image.
 func (s *simulation) checkResult(j *job, final *gangpb.Job) {
 	s.counts["result "+final.State.FormatName()]++
 	isLost := func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 0 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -43,7 +44,7 @@ func (s *simulation) injectFaultAtStep(worker, coordinator *host) {
 
 func (s *simulation) injectFault(h *host) {
 	duration := s.drawDuration(100*time.Millisecond, drawElement(&s.engine, []time.Duration{time.Second, 7 * time.Second}))
-	switch s.random.IntN(16) {
+	switch s.random.IntN(17) {
 	case 0, 1, 2:
 		s.crashHost(h, s.drawBool(0.5), duration)
 	case 3:
@@ -73,6 +74,8 @@ func (s *simulation) injectFault(h *host) {
 		h.store.slowUntil = s.now + duration
 	case 14:
 		s.disturbRank()
+	case 15:
+		s.damageCopy(h)
 	default:
 		if s.drawBool(0.3) {
 			s.losePower(duration)
@@ -115,6 +118,26 @@ func (s *simulation) wipeDisk(h *host, downtime time.Duration) {
 	}
 	h.store.isWiped = true
 	h.store = s.newStore()
+}
+
+// damageCopy corrupts a committed image on the host. Its agent reports that some time later.
+func (s *simulation) damageCopy(h *host) {
+	j, disk := drawElement(&s.engine, s.jobs), h.store
+	images := j.stored.GetCheckpoint().ListImages()
+	index := slices.IndexFunc(images, func(saved *gangpb.SavedImage) bool { return disk.isIntact(s.getImage(saved)) })
+	if index < 0 {
+		return
+	}
+	s.noteFault("damaged copy", "%s on %s", j.name, h.name)
+	target := s.getImage(images[index])
+	disk.damaged = append(disk.damaged, target)
+	s.repeat(nil, 3*time.Second, func() bool {
+		isDamaged := !disk.isWiped && disk.isPinned(target) && !disk.isIntact(target)
+		if isDamaged && h.agent != nil {
+			h.agent.callLeader(&gangpb.ReportDamagedCopyRequest{JobId: j.id, Reference: target.reference, Host: h.name}, new(bool), func(response) {})
+		}
+		return isDamaged && j.stored.GetCheckpoint().GetGeneration().Compare(target.generation) == 0
+	})
 }
 
 // pauseHost stops the agent and its ranks, but not the host's clock.

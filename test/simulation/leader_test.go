@@ -141,6 +141,8 @@ func (t *term) serveControl(caller string, message proto.Message) (result respon
 		result.err = t.core.RequestRestart(caller, request)
 	case *gangpb.EndJobRequest:
 		result.err = t.core.EndJob(caller, request)
+	case *gangpb.ReportDamagedCopyRequest:
+		result.err = t.core.ReportDamagedCopy(caller, request)
 	default:
 		t.reportViolation("%T is not a request to the leader", message)
 	}

@@ -95,13 +95,16 @@ func (s *simulation) startCall(caller *process, to *node, timeout time.Duration,
 			s.failCall(c, s.drawDuration(0, 2*time.Second), errConnectionLost)
 		}
 	}
+	repeat := func() { s.transmit(caller.node, server, func() { serve(func(response) {}) }) }
 	if !s.transmit(caller.node, server, func() { serve(respond) }) {
 		s.failCall(c, s.drawDuration(0, 2*time.Second), errConnectionLost)
+		if s.drawBool(0.5) {
+			// The request arrives long after its caller has given up.
+			s.schedule(nil, s.drawDuration(0, 5*time.Second), repeat)
+		}
 	}
 	if s.areFaultsActive() && s.drawBool(s.rates.duplication) {
-		s.schedule(nil, s.drawDuration(0, 300*time.Millisecond), func() {
-			s.transmit(caller.node, server, func() { serve(func(response) {}) })
-		})
+		s.schedule(nil, s.drawDuration(0, 300*time.Millisecond), repeat)
 	}
 }
 

@@ -30,10 +30,12 @@ type pin struct {
 // imageStore models package store for one disk, from its creation until it is wiped. It collects an
 // image as soon as no pin refers to it, and a crash loses every image that is not pinned.
 type imageStore struct {
-	id     string
-	pins   []pin
-	floors map[string]*gangpb.Generation
-	jobIDs []string
+	id   string
+	pins []pin
+	// damaged holds pinned images that fail verification.
+	damaged []*image
+	floors  map[string]*gangpb.Generation
+	jobIDs  []string
 	// isWiped is set once the disk is gone. The pins remain, as a record for the checks.
 	isWiped              bool
 	fullUntil, slowUntil time.Duration
@@ -59,6 +61,11 @@ func (d *imageStore) isPinned(target *image) bool {
 	return slices.ContainsFunc(d.pins, func(p pin) bool { return p.image == target })
 }
 
+func (d *imageStore) isIntact(target *image) bool {
+	return !d.isWiped && d.isPinned(target) && !slices.Contains(d.damaged, target)
+}
+
+// addPin also repairs a damaged copy.
 func (d *imageStore) addPin(now time.Duration, target *image, generation *gangpb.Generation) error {
 	switch {
 	case d.isWiped:
@@ -69,6 +76,7 @@ func (d *imageStore) addPin(now time.Duration, target *image, generation *gangpb
 		return store.ErrStale
 	}
 	d.pins = append(d.pins, pin{target, generation})
+	d.damaged = slices.DeleteFunc(d.damaged, func(other *image) bool { return other == target })
 	if !slices.Contains(d.jobIDs, target.job.id) {
 		d.jobIDs = append(slices.Clone(d.jobIDs), target.job.id)
 	}
@@ -95,13 +103,13 @@ func (s *simulation) drawDiskTime(d *imageStore) time.Duration {
 // fetchImage reads saved from the host's own store or from a holder.
 func (s *simulation) fetchImage(reader *host, saved *gangpb.SavedImage) (*image, error) {
 	target, err := s.getImage(saved), store.ErrLost
-	if reader.store.isPinned(target) {
+	if reader.store.isIntact(target) {
 		return target, nil
 	}
 	for _, holder := range saved.GetHolders() {
 		if source := s.hostsByName[holder.Host]; !s.isReachable(&reader.node, &source.node) {
 			err = store.ErrUnavailable
-		} else if source.store.isPinned(target) {
+		} else if source.store.isIntact(target) {
 			return target, nil
 		}
 	}
