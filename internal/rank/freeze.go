@@ -61,14 +61,14 @@ func (r *Rank) freezeMachine(ctx context.Context) error {
 	if machine == nil || r.isStopping() || r.GetExit() != nil {
 		return nil
 	}
-	r.endpoint.BeginFreeze()
+	r.freezes.begin(r.endpoint)
 	frozen, err := machine.Freeze(ctx)
 	if err == nil {
 		r.frozen = frozen
 		r.slot.LendCPUs()
 		return nil
 	}
-	r.endpoint.EndFreeze()
+	r.freezes.end(r.endpoint)
 	if errors.Is(err, vm.ErrExited) {
 		return r.waitUntilExited(ctx)
 	}
@@ -83,7 +83,7 @@ func (r *Rank) Resume() error {
 	r.channels.session.Resume()
 	err := r.frozen.Resume()
 	r.frozen = nil
-	r.endpoint.EndFreeze()
+	r.freezes.end(r.endpoint)
 	r.slot.ReclaimCPUs()
 	if errors.Is(err, vm.ErrExited) {
 		return nil

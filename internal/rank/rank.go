@@ -46,6 +46,7 @@ type Rank struct {
 	mount     *jobfs.Mount
 	timing    *guest.TimingPage
 	vmConfig  vm.Config
+	freezes   freezeCounter
 
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint
@@ -139,8 +140,8 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
 		JobDirectory:  jobDirectory,
 		ReopenPath:    func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
 		VolatilePaths: []string{guest.TimingPath},
-		BeginFreeze:   func() { r.endpoint.BeginFreeze() },
-		EndFreeze:     func() { r.endpoint.EndFreeze() },
+		BeginFreeze:   func() { r.freezes.begin(r.endpoint) },
+		EndFreeze:     func() { r.freezes.end(r.endpoint) },
 	}
 	return nil
 }
