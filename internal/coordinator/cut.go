@@ -62,7 +62,7 @@ func (t *cut) freeze(plan proto.Message) {
 		}
 		t.mitigator.NotePause(t.freezeTime, t.resumeTime)
 		save := &workerpb.Save{Plan: t.plan, KeepFrozen: t.continuation != gangpb.Continuation_CONTINUATION_RUN}
-		t.runStep(t.listHosts(), transferTimeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, func(saved results) {
+		t.runSave(t.listHosts(), save, func(saved results) {
 			// The counters are checked here, and not during the pause, because only the commit depends on them.
 			if t.verifyStreams(captured) {
 				t.commit(saved)

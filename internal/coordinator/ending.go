@@ -123,8 +123,7 @@ func (c *Coordinator) saveOutput() {
 	hosts := []string{c.job.Coordinator}
 	c.askLeader(c.newPlanRequest(), func(plan proto.Message) {
 		c.runStep(hosts, pauseTimeout, newCaptureCommand(), func(results) {
-			save := &workerpb.Save{Plan: plan.(*gangpb.CheckpointPlan)}
-			c.runStep(hosts, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, c.commitOutput)
+			c.runSave(hosts, &workerpb.Save{Plan: plan.(*gangpb.CheckpointPlan)}, c.commitOutput)
 		})
 	})
 }

@@ -29,6 +29,11 @@ type operation struct {
 	involvedHosts []string
 	// deadline is the end of the current step's timeout. It is zero while the leader is asked.
 	deadline time.Time
+	// stepHosts were sent the current step, and stepResults holds their answers so far.
+	stepHosts   []string
+	stepResults results
+	// onTimeout, if not nil, runs after the operation has failed because overdueHosts did not answer.
+	onTimeout func(overdueHosts []string)
 	// interruptible is false once the operation must run to its end or restart the job.
 	interruptible bool
 	// candidate is a host that a migration needs and that may have no ranks: the destination before
@@ -49,13 +54,13 @@ func (c *Coordinator) beginOperation(interruptible bool, onEnd func(error)) *ope
 // runStep sends one step of the active operation, and calls next if all hosts succeed.
 func (c *Coordinator) runStep(hosts []string, timeout time.Duration, command *workerpb.Command, next func(results)) {
 	current := c.active
-	current.deadline = c.now.Add(timeout)
+	current.deadline, current.stepHosts = c.now.Add(timeout), hosts
 	for _, host := range hosts {
 		if !slices.Contains(current.involvedHosts, host) {
 			current.involvedHosts = append(current.involvedHosts, host)
 		}
 	}
-	c.broadcast(hosts, current.number, command, func(answers results, failure *workerpb.Failure) {
+	current.stepResults = c.broadcast(hosts, current.number, command, func(answers results, failure *workerpb.Failure) {
 		switch {
 		case c.active != current:
 		case failure != nil:
@@ -152,9 +157,22 @@ func (c *Coordinator) checkOperationDeadline() {
 	switch current := c.active; {
 	case current == nil || current.deadline.IsZero():
 	case c.now.After(current.deadline):
-		c.failOperation(workerpb.NewFailure(workerpb.Transient, fmt.Errorf("a step of operation %d timed out", current.number)))
+		c.timeOutOperation(current)
 	case current.candidate != "" && c.hosts[current.candidate] == nil && c.now.Sub(current.candidateReportTime) > silenceTimeout:
 		c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", silenceTimeout)))
+	}
+}
+
+func (c *Coordinator) timeOutOperation(current *operation) {
+	var overdueHosts []string
+	for index, host := range current.stepHosts {
+		if current.stepResults[index] == nil {
+			overdueHosts = append(overdueHosts, host)
+		}
+	}
+	c.failOperation(workerpb.NewHostFailure(workerpb.Transient, overdueHosts[0], fmt.Errorf("a step of operation %d timed out", current.number)))
+	if current.onTimeout != nil {
+		current.onTimeout(overdueHosts)
 	}
 }
 

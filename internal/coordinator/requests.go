@@ -38,8 +38,8 @@ func (c *Coordinator) callLeader(request proto.Message, continuation func(Reply)
 }
 
 // broadcast sends command to hosts as a step of the given operation. It calls continuation once:
-// with the first failure, or with every result.
-func (c *Coordinator) broadcast(hosts []string, operation uint64, command *workerpb.Command, continuation func(results, *workerpb.Failure)) {
+// with the first failure, or with every result. It returns the results, which are nil until they arrive.
+func (c *Coordinator) broadcast(hosts []string, operation uint64, command *workerpb.Command, continuation func(results, *workerpb.Failure)) results {
 	command.Job, command.Operation, command.SavedOperation = c.getIncarnation(), operation, c.savedOperation
 	command.Sequence = c.lastRequestID + 1
 	answers := make(results, len(hosts))
@@ -63,6 +63,7 @@ func (c *Coordinator) broadcast(hosts []string, operation uint64, command *worke
 			}
 		})
 	}
+	return answers
 }
 
 func (c *Coordinator) runAfter(delay time.Duration, callback func()) {

@@ -182,7 +182,11 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 	switch message := request.Message.(type) {
 	case *gangpb.PlanCheckpointRequest:
-		return &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
+		plan := &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
+		for _, host := range s.hosts {
+			plan.RankReplicas = append(plan.RankReplicas, "replica-of-"+host)
+		}
+		return plan
 	case *gangpb.ReserveMigrationRequest:
 		return &gangpb.ReserveMigrationResponse{Destination: message.Migration.Destination}
 	case *workerpb.Command:

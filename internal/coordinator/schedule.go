@@ -35,6 +35,8 @@ type cutSchedule struct {
 	abortCount int
 	// heldAbortCount counts aborted cuts since the job was held.
 	heldAbortCount int
+	// timeoutCount counts saves that timed out since the last commit.
+	timeoutCount   int
 	durations      []time.Duration
 	failedReplicas []failedReplica
 	// isRefusalReported is set once an event has said why the leader plans no cut.
@@ -100,7 +102,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 
 func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
-	s.abortCount, s.heldAbortCount, s.isRefusalReported = 0, 0, false
+	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
 	s.durations = append(s.durations, duration)
 	s.durations = s.durations[max(0, len(s.durations)-durationHistoryLength):]
 }
@@ -111,7 +113,7 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
 	s.abortCount++
 	if host := getBlamedHost(cause); host != "" {
-		s.failedReplicas = append(s.failedReplicas, failedReplica{host: host, time: c.now})
+		c.avoidReplica(host)
 	}
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
 		s.isRefusalReported = true
@@ -121,6 +123,10 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 			Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
 		})
 	}
+}
+
+func (c *Coordinator) avoidReplica(host string) {
+	c.schedule.failedReplicas = append(c.schedule.failedReplicas, failedReplica{host: host, time: c.now})
 }
 
 // restartIfHoldCannotEnd restarts a held job whose cuts keep failing. A refused plan, such

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
+)
+
+const (
+	// minSaveTimeout leaves a job with a short interval time for a full image.
+	minSaveTimeout = 5 * time.Minute
+	// maxSaveTimeoutCount saves that time out with no commit between them lead to a restart.
+	maxSaveTimeoutCount = 2
+)
+
+// runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only
+// a timeout shows it. The disk may be the replica's or the writer's: the next attempt has other
+// replicas and twice the time, and after that the job restarts without the writer.
+func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(results)) {
+	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
+	c.active.onTimeout = func(overdueHosts []string) {
+		if c.schedule.timeoutCount++; c.schedule.timeoutCount >= maxSaveTimeoutCount {
+			c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], timeout), overdueHosts...)
+			return
+		}
+		for rank, replica := range save.Plan.RankReplicas {
+			if slices.Contains(overdueHosts, c.job.Ranks[rank].Host) {
+				c.avoidReplica(replica)
+			}
+		}
+		if slices.Contains(overdueHosts, c.job.Coordinator) {
+			c.avoidReplica(save.Plan.DirectoryReplica)
+		}
+	}
+	c.runStep(hosts, timeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, next)
+}
