@@ -217,7 +217,7 @@ func (h *harness) startIncarnation() {
 	h.t.Helper()
 	for _, host := range []*testHost{h.a, h.b} {
 		host.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
-		h.runSteps(host, 1, &workerpb.Command{Step: &workerpb.Command_Prepare{Prepare: &workerpb.Prepare{Job: h.job}}}, newStart(), newSettle())
+		h.runSteps(host, 1, h.newPrepare(), newStart(), newSettle())
 	}
 }
 
@@ -275,6 +275,10 @@ func (h *harness) check(err error) {
 	if err != nil {
 		h.t.Fatal(err)
 	}
+}
+
+func (h *harness) newPrepare() *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Prepare{Prepare: &workerpb.Prepare{Job: h.job}}}
 }
 
 func newStart() *workerpb.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -76,16 +77,21 @@ func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, s
 	return blocks.OpenImage(ctx, job.Id, saved.GetReference(), sources)
 }
 
-// describeRestoreError makes the loss of every copy of an image fatal.
+// describeRestoreError makes the loss of every copy of an image fatal, once a restart has confirmed
+// it: a repair may have added a holder since the leader sent description.
 func describeRestoreError(description *gangpb.Job, err error) error {
 	if err == nil {
 		return nil
 	}
 	err = fmt.Errorf("restore checkpoint %d: %w", description.Checkpoint.GetId(), err)
-	if errors.Is(err, store.ErrLost) {
+	switch {
+	case !errors.Is(err, store.ErrLost):
+		return err
+	case strings.Contains(description.Reason, store.ErrLost.Error()):
 		return workerpb.NewFailure(workerpb.Fatal, err)
+	default:
+		return workerpb.NewFailure(workerpb.Broken, err)
 	}
-	return err
 }
 
 // loadImage brings the rank to the state in image, and fetches image as the base of the next.

@@ -47,6 +47,21 @@ func TestRestartLoadsTheCutFromTheReplica(t *testing.T) {
 	}
 }
 
+func TestLostImageIsFatalOnlyAfterARestart(t *testing.T) {
+	h := newHarness(t, longInterval)
+	setMemory(h.a.getRank(0), 1)
+	saved := h.runSteps(h.a, 2, newFreeze(), newCapture(), h.newSave()).Images[0].Image
+	h.check(h.a.store.RemoveJob(h.job.Id))
+	h.check(h.b.store.RemoveJob(h.job.Id))
+	for _, expected := range []workerpb.FailureKind{workerpb.Broken, workerpb.Fatal} {
+		h.job.Incarnation, h.job.Checkpoint = h.job.Incarnation+1, &gangpb.Checkpoint{Ranks: []*gangpb.SavedImage{saved, saved}}
+		h.a.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
+		result := h.execute(h.a, h.addFence(1, h.newPrepare()))
+		h.expectFailure(result, expected)
+		h.job.Reason = result.Failure.Message
+	}
+}
+
 func TestFailedSaveBlamesTheReplica(t *testing.T) {
 	h := newHarness(t, longInterval)
 	setMemory(h.a.getRank(0), 1)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -73,13 +74,17 @@ func (t *step) run() {
 }
 
 // restoreImages calls next with the contents of saved.
-func (t *step) restoreImages(saved []*gangpb.SavedImage, next func([]*image)) {
+func (t *step) restoreImages(description *gangpb.Job, saved []*gangpb.SavedImage, next func([]*image)) {
 	t.wait(t.drawDiskTime(t.host.store), func() {
 		var images []*image
 		for _, entry := range saved {
 			restored, err := t.fetchImage(t.host, entry)
 			if errors.Is(err, store.ErrLost) {
-				t.finish(workerpb.NewFailure(workerpb.Fatal, err))
+				kind := workerpb.Broken
+				if strings.Contains(description.Reason, err.Error()) {
+					kind = workerpb.Fatal
+				}
+				t.finish(workerpb.NewFailure(kind, err))
 				return
 			}
 			if err != nil {
@@ -94,7 +99,7 @@ func (t *step) restoreImages(saved []*gangpb.SavedImage, next func([]*image)) {
 }
 
 func (t *step) openShared(description *gangpb.Job) {
-	t.restoreImages([]*gangpb.SavedImage{description.Checkpoint.Directory}, func(images []*image) {
+	t.restoreImages(description, []*gangpb.SavedImage{description.Checkpoint.Directory}, func(images []*image) {
 		t.output = slices.Clone(images[0].output)
 		t.finish(nil)
 	})
@@ -134,7 +139,7 @@ func (t *step) prepareRanks(description *gangpb.Job) {
 		for _, index := range indexes {
 			t.members = append(t.members, t.addRank(index))
 		}
-		t.restoreImages(saved, func(images []*image) {
+		t.restoreImages(description, saved, func(images []*image) {
 			for position, restored := range images {
 				findRank(t.members, indexes[position]).state = restored.rank
 			}
