@@ -19,8 +19,9 @@ early inode shifts all later ones; that cost was not measured.
 
 Under `mpirun`, a write through an input link changes the link's target. Doing the same would let a stream from the
 cluster change files outside the output directory, such as a grid file that 40 jobs share. Replacing a link to a
-directory would hide the other files in it. So a link to a file is replaced by the written file, and output below a
-link to a directory goes to `NAME.job-output`. Both give a warning.
+directory would hide the other files in it. So a link to a file is replaced by the written file, with a warning.
+Output below a link to a directory first went to `NAME.job-output`. It now follows the input's own links: see
+real-programs.md.
 
 ## Repeated transfers
 

@@ -44,7 +44,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if options.InputDirectory == "" {
 		options.InputDirectory = spec.GetWorkingDirectory()
 	}
-	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), OnProgress: options.OnProgress}
+	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), OnProgress: options.OnProgress}
 	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
 		if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 			return nil, err

@@ -28,6 +28,9 @@ type PackOptions struct {
 	// Exclude lists absolute paths that are left out, with everything below them and links to them.
 	// A path that contains the input directory itself excludes only what is outside that directory.
 	Exclude []string
+	// Mounts lists the host paths that ranks see. A link to an executable file in one stays a link,
+	// so that the program finds its libraries relative to its own path.
+	Mounts []string
 	// OnProgress, if set, receives the total number of bytes read so far.
 	OnProgress func(bytes int64)
 }
@@ -39,7 +42,7 @@ type PackOptions struct {
 // Links into directory, dangling links and links to devices stay symbolic links. Sockets, FIFOs and
 // devices are left out.
 func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
-	scanner, err := scanInput(ctx, directory, options.Exclude)
+	scanner, err := scanInput(ctx, directory, options)
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
@@ -94,6 +97,7 @@ type inputScanner struct {
 	ctx           context.Context
 	root          string
 	excludedPaths []string
+	mounts        []string
 
 	entries     []*jobfspb.Entry
 	sourcePaths map[*jobfspb.Entry]string
@@ -116,7 +120,7 @@ func getPathWithin(directory, name string) (relative string, isWithin bool) {
 	return relative, err == nil && filepath.IsLocal(relative)
 }
 
-func scanInput(ctx context.Context, directory string, excludedPaths []string) (*inputScanner, error) {
+func scanInput(ctx context.Context, directory string, options PackOptions) (*inputScanner, error) {
 	root, err := resolvePath(directory)
 	if err != nil {
 		return nil, err
@@ -128,8 +132,8 @@ func scanInput(ctx context.Context, directory string, excludedPaths []string) (*
 	if !info.IsDir() {
 		return nil, unix.ENOTDIR
 	}
-	s := &inputScanner{ctx: ctx, root: root, sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}}
-	for _, excluded := range excludedPaths {
+	s := &inputScanner{ctx: ctx, root: root, mounts: options.Mounts, sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}}
+	for _, excluded := range options.Exclude {
 		// A path that cannot be resolved cannot be reached by the scan either.
 		if resolved, err := resolvePath(excluded); err == nil {
 			s.excludedPaths = append(s.excludedPaths, resolved)
@@ -144,6 +148,13 @@ func (s *inputScanner) isExcluded(sourcePath string) bool {
 		_, isWithin := getPathWithin(excluded, sourcePath)
 		_, containsRoot := getPathWithin(excluded, s.root)
 		return isWithin && (!containsRoot || !isInsideRoot)
+	})
+}
+
+func (s *inputScanner) isMounted(sourcePath string) bool {
+	return slices.ContainsFunc(s.mounts, func(mount string) bool {
+		_, isWithin := getPathWithin(mount, sourcePath)
+		return isWithin
 	})
 }
 
@@ -233,6 +244,8 @@ func (s *inputScanner) scanSymlink(entry *jobfspb.Entry, sourcePath string, link
 	switch {
 	case s.isExcluded(resolved):
 		return nil
+	case !isInside && info.Mode().IsRegular() && info.Mode()&0o111 != 0 && s.isMounted(resolved):
+		return s.addSymlink(entry, resolved)
 	case !isInside:
 		return s.scanTarget(entry, resolved, info)
 	case s.isPortableTarget(string(entry.Path), target, resolved):

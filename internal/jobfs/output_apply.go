@@ -38,11 +38,11 @@ type Summary struct {
 // ApplyChanges applies the stream of ExportChanges to outputDirectory, which it creates if necessary.
 // Each file is replaced atomically, and a transfer can be repeated or followed by a later one.
 //
-// It follows no symbolic link and so changes nothing outside outputDirectory. A link to a file that
-// the job wrote is replaced by that file. If the job wrote below a link to a directory, or a path has
-// an incompatible type, the output goes to the same name with the suffix ".job-output". A path that
-// the job removed is removed only if it is still the job's input or earlier output, and a directory
-// only if it is then empty.
+// It follows only links to directories that were part of the job's input and are unchanged, and
+// removes no input below them. A link to a file that the job wrote is replaced by that file. If the
+// job wrote below any other link, or a path has an incompatible type, the output goes to the same name
+// with the suffix ".job-output". A path that the job removed is removed only if it is still the job's
+// input or earlier output, and a directory only if it is then empty.
 func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
 	a := &applier{
 		stream:     newStreamReader(ctx, r),
@@ -58,7 +58,7 @@ func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Sum
 // something in the output directory.
 type applier struct {
 	stream  *streamReader
-	root    *os.Root
+	root    *outputRoot
 	changes *listing
 	summary Summary
 	// localPaths maps the job path of each entry written so far to its local path.
@@ -79,10 +79,16 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
 		return err
 	}
-	if a.root, err = os.OpenRoot(outputDirectory); err != nil {
+	if a.root, err = openOutputRoot(outputDirectory); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.setFinalModes(), a.root.Close()) }()
+	// This precedes all writes, so the stream cannot create a link and then write through it.
+	for _, entry := range a.changes.entries {
+		if isDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
+			a.root.attachLink(string(entry.Path), string(entry.SourceSymlinkTarget))
+		}
+	}
 
 	// Other removals wait until the stream is complete, so that a failed transfer of a renamed file
 	// leaves its old name.

@@ -99,6 +99,9 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 	case len(name) > maxPathLength:
 		f.changes.warnings = append(f.changes.warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, maxPathLength))
 	case node.children != nil:
+		if isInput {
+			entry.SourceSymlinkTarget = input.SourceSymlinkTarget
+		}
 		f.visitDirectory(entry, node, isInput)
 		if input != nil && isDirectory(input.Mode) && (!isInput || node.version > 0) {
 			f.addUpdate(input, node)

@@ -176,8 +176,9 @@ func (a *applier) applyRemoval(candidate removal) error {
 	switch {
 	case localPath == "." || a.isWritten[localPath]:
 		return nil
-	case info == nil:
-		if _, err := os.Lstat(path.Join(a.root.Name(), localPath)); err == nil {
+	case info == nil || candidate.input != nil && a.root.isBelowLink(localPath):
+		// The job saw a directory in place of the link, so "rm -r link" removed the contents too.
+		if _, err := os.Lstat(a.root.getHostPath(localPath)); err == nil {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it is below a symbolic link", localPath))
 		}
 		return nil

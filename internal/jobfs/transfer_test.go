@@ -71,20 +71,30 @@ func TestOutputKeepsUserData(t *testing.T) {
 	expectTree(t, other, map[string]string{"old": "directory 755", "old/plain": `644 "unrelated"`})
 }
 
-func TestOutputFollowsNoSymlink(t *testing.T) {
-	outside := createFiles(t.TempDir(), map[string]string{"grid": "grid", "results/old": "old"})
-	expectedOutside := describeTree(outside)
+func TestOutputFollowsOnlyUnchangedInputLinksToDirectories(t *testing.T) {
+	outside := createFiles(t.TempDir(), map[string]string{
+		"grid": "grid", "results/old": "old", "results/restart": "old", "forcing/wind": "wind", "private/key": "key",
+	})
 	directory := createFiles(t.TempDir(), map[string]string{
-		"grid": "-> " + outside + "/grid", "results": "-> " + outside + "/results", "file": "old", "alias": "-> file",
+		"grid": "-> " + outside + "/grid", "results": "-> " + outside + "/results", "forcing": "-> " + outside + "/forcing",
+		"file": "old", "alias": "-> file",
 	})
 	job := startJob(t, directory)
-	job.runScript(t, job.mount(0, 0), "printf + >>grid; printf new >results/new; rm results/old; printf new >alias")
+	mount := job.mount(0, 0)
+	job.runScript(t, mount, "printf 1 >results/temporary; ln -s "+outside+"/private link")
+	exportAndApply(job.image, directory)
+	job.runScript(t, mount, `printf + >>grid; printf new >alias; printf new | tee results/new >results/restart; ln results/new copy
+		rm -r results/old results/temporary forcing link; mkdir forcing link; printf new | tee forcing/wind >link/key`)
 	for range 2 {
 		exportAndApply(job.image, directory)
-		expectTree(t, outside, expectedOutside)
+		expectTree(t, outside, map[string]string{
+			"grid": `644 "grid"`, "forcing": "directory 755", "forcing/wind": `644 "wind"`, "private": "directory 755", "private/key": `644 "key"`,
+			"results": "directory 755", "results/old": `644 "old"`, "results/new": `644 "new"`, "results/restart": `644 "new"`,
+		})
 		expectTree(t, directory, map[string]string{
-			"grid": `644 "grid+"`, "results": "-> " + outside + "/results", "file": `644 "new"`, "alias": "-> file",
-			"results.job-output": "directory 755", "results.job-output/new": `644 "new"`,
+			"grid": `644 "grid+"`, "results": "-> " + outside + "/results", "file": `644 "new"`, "alias": "-> file", "copy": `644 "new"`,
+			"forcing": "directory 755", "forcing/wind": `644 "new"`,
+			"link": "-> " + outside + "/private", "link.job-output": "directory 755", "link.job-output/key": `644 "new"`,
 		})
 	}
 }

@@ -543,7 +543,8 @@ type Entry struct {
 	SymlinkTarget    []byte `protobuf:"bytes,5,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// An earlier path in the same stream that names the same regular file.
 	HardLinkTarget []byte `protobuf:"bytes,6,opt,name=hard_link_target,json=hardLinkTarget,proto3" json:"hard_link_target,omitempty"`
-	// Input only: the target of the symbolic link at this path on the user's machine, if there is one.
+	// For an input, or an output directory that is still the input: the target of the symbolic link at
+	// this path on the user's machine, if there is one.
 	SourceSymlinkTarget []byte `protobuf:"bytes,7,opt,name=source_symlink_target,json=sourceSymlinkTarget,proto3" json:"source_symlink_target,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
