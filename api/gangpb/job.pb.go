@@ -166,6 +166,9 @@ type JobSpec struct {
 	Host string `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
 	// Directory on the submitting machine that receives the job's changes.
 	OutputDirectory string `protobuf:"bytes,16,opt,name=output_directory,json=outputDirectory,proto3" json:"output_directory,omitempty"`
+	// Soft RLIMIT_STACK of the programs, capped by the host's hard limit. The maximum value means
+	// unlimited, and 0 selects the agent's limit.
+	StackLimitBytes uint64 `protobuf:"varint,17,opt,name=stack_limit_bytes,json=stackLimitBytes,proto3" json:"stack_limit_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *JobSpec) GetOutputDirectory() string {
 		return x.OutputDirectory
 	}
 	return ""
+}
+
+func (x *JobSpec) GetStackLimitBytes() uint64 {
+	if x != nil {
+		return x.StackLimitBytes
+	}
+	return 0
 }
 
 type Program struct {
@@ -1462,7 +1472,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x05\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xad\x05\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -1481,7 +1491,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"time_limit\x18\r \x01(\v2\x19.google.protobuf.DurationR\ttimeLimit\x12#\n" +
 	"\rforward_stdin\x18\x0e \x01(\bR\fforwardStdin\x12\x12\n" +
 	"\x04host\x18\x0f \x01(\tR\x04host\x12)\n" +
-	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\"Z\n" +
+	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\x12*\n" +
+	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\"Z\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +

@@ -145,7 +145,7 @@ func (j *job) startProgram(box *sandbox.Sandbox, forwarders *sync.WaitGroup) (pi
 	spec := j.description.Spec
 	return box.Run(j.ctx, sandbox.Command{
 		Path: guestenv.GetProgramPath(spec, spec.Programs[0]), Arguments: spec.Programs[0].Arguments,
-		Environment: spec.Environment, Files: files,
+		Environment: spec.Environment, Files: files, StackLimitBytes: spec.StackLimitBytes,
 	})
 }
 

@@ -7,8 +7,11 @@ import (
 	"strings"
 )
 
-// defaultVariables matches the variables that every job inherits. Others may hold secrets.
-var defaultVariables = regexp.MustCompile(`^(PATH|LD_LIBRARY_PATH|LANG|TZ|HOME|USER|LC_.*|OMP_.*)$`)
+// defaultVariables matches the variables that every job inherits. They include the settings of
+// language runtimes and numerical libraries, whose absence changes results without an error. Other
+// variables may hold secrets.
+var defaultVariables = regexp.MustCompile(`^(PATH|LD_LIBRARY_PATH|LANG|TZ|HOME|USER|LOGNAME|CONDA_PREFIX|VIRTUAL_ENV|F_UFMTENDIAN|I_MPI_ROOT|FI_PROVIDER_PATH|` +
+	`(LC|OMP|GOMP|KMP|GFORTRAN|FOR|FORT|MKL|OPENBLAS|HDF5|PNETCDF|ROMIO|MALLOC)_.*|PYTHON[A-Z]*)$`)
 
 type environment map[string]string
 

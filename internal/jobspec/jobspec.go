@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -28,6 +29,8 @@ type Submitter struct {
 	Environment      []string
 	// Executable is what the program name "gang" means if PATH has no such program.
 	Executable string
+	// StackLimitBytes is the soft RLIMIT_STACK, which programs inherit as they do from mpirun.
+	StackLimitBytes uint64
 }
 
 // GetCurrentSubmitter returns the context of this process.
@@ -39,8 +42,12 @@ func GetCurrentSubmitter() (Submitter, error) {
 	if err != nil {
 		return Submitter{}, fmt.Errorf("get current directory: %w", err)
 	}
+	var stackLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit); err != nil {
+		return Submitter{}, fmt.Errorf("get stack limit: %w", err)
+	}
 	executable, err := os.Executable()
-	return Submitter{WorkingDirectory: directory, Environment: os.Environ(), Executable: executable}, err
+	return Submitter{WorkingDirectory: directory, Environment: os.Environ(), Executable: executable, StackLimitBytes: stackLimit.Cur}, err
 }
 
 // BuildMPISpec returns the spec of an MPI job. Its WorkingDirectory is the input directory.
@@ -77,7 +84,7 @@ func (s Submitter) BuildBatchSpec(job *config.Job, host string) (*gangpb.JobSpec
 
 func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDirectory string) (err error) {
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
-	spec.Priority = job.Priority
+	spec.Priority, spec.StackLimitBytes = job.Priority, s.StackLimitBytes
 	if job.TimeLimit > 0 {
 		spec.TimeLimit = durationpb.New(time.Duration(job.TimeLimit))
 	}
@@ -102,6 +109,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDire
 		if err != nil {
 			return err
 		}
+		resolver.addReferences(path, program.Command[1:], environment)
 		rankCount := uint32(cmp.Or(program.RankCount, job.RankCount))
 		spec.Programs = append(spec.Programs, &gangpb.Program{RankCount: rankCount, Path: path, Arguments: program.Command})
 	}

@@ -32,6 +32,10 @@ printf '#!/bin/sh\r\n' > run/crlf
 printf '#!/absent\n' > run/orphan
 printf '#!%s/run/loop\n' $PWD > run/loop
 printf '#!/bin/sh\n' | tee run/both other/both other/only > run/plain
+printf '#!/bin/sh\n# ../main.c\nexec ./linked <../deep.c >/dev/null\n' > run/wrapper-script
+printf '#!/bin/bash\nsource ../modules\n./bare "$PREFIX"\n' > run/source-script
+printf 'PREFIX=${PREFIX:-%s/app}; export LD_LIBRARY_PATH="$PREFIX/lib:$LD_LIBRARY_PATH"' $PWD > modules
+printf '#!/bin/sh\nPATH=../app/bin:$PATH\nmodel\n./recursive-script\n' > run/recursive-script
 chmod +x run/*script run/crlf run/orphan run/loop run/both other/*
 `
 
@@ -71,6 +75,12 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 		{"conda prefix", "./conda", "", "./conda ~/conda"},
 		{"interpreter", "./script", "", "./script ~/tools/interpreter"},
 		{"interpreter through env", "./env-script", "", "./env-script ~/tools/interpreter"},
+		{"wrapper around a link", "./wrapper-script", "", "./wrapper-script ~/app/bin/model ~/app/lib ~/deep ~/deep.c"},
+		{"sourced assignments", "./source-script", "", "./source-script ~/app/lib ~/deep ~/modules"},
+		{"PATH of a wrapper", "./recursive-script", "", "./recursive-script ~/app/bin/model ~/app/lib ~/deep"},
+		{"arguments", "env A=1 ./conda --grid=../main.c ~/extra", "", "/usr/bin/env ~/conda ~/main.c"},
+		{"shell command", "/bin/sh -c true;./conda", "", "/bin/sh ~/conda"},
+		{"PYTHONPATH", "./both", "PYTHONPATH=~/extra", "./both ~/extra"},
 		{"missing", "./absent", "", `program "./absent": no such file`},
 		{"not in PATH", "absent", "", `program "absent": not found in PATH`},
 		{"not executable", "./plain", "", `program "./plain": ~/run/plain is not executable (mode`},
@@ -83,7 +93,7 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 			expand := strings.NewReplacer("~", root).Replace
 			job := config.NewJob()
 			job.InputDirectory, job.Environment = "../run", strings.Fields(expand(test.variable))
-			job.Programs = []config.Program{{Command: []string{expand(test.program)}}}
+			job.Programs = []config.Program{{Command: strings.Fields(expand(test.program))}}
 			spec, err := submitter.BuildMPISpec(job)
 			if err != nil {
 				if !strings.Contains(err.Error(), expand(test.expected)) || !strings.Contains(test.expected, " ") {
@@ -117,9 +127,9 @@ func TestBatchProgramIsMounted(t *testing.T) {
 }
 
 func TestEnvironmentHasOnlyDefaultAndRequestedVariables(t *testing.T) {
-	inherited := []string{"PATH=/bin", "SECRET=1", "LC_ALL=C", "OMP_NUM_THREADS=4", "CASE=a=b", "LD_PRELOAD=x"}
+	inherited := []string{"PATH=/bin", "SECRET=1", "LC_ALL=C", "OMP_NUM_THREADS=4", "CASE=a=b", "LD_PRELOAD=x", "GFORTRAN_CONVERT_UNIT=swap"}
 	actual, err := buildEnvironment(inherited, []string{"CASE", "OMP_NUM_THREADS=2", "EMPTY="})
-	if diff := cmp.Diff([]string{"CASE=a=b", "EMPTY=", "LC_ALL=C", "OMP_NUM_THREADS=2", "PATH=/bin"}, actual.listEntries()); err != nil || diff != "" {
+	if diff := cmp.Diff([]string{"CASE=a=b", "EMPTY=", "GFORTRAN_CONVERT_UNIT=swap", "LC_ALL=C", "OMP_NUM_THREADS=2", "PATH=/bin"}, actual.listEntries()); err != nil || diff != "" {
 		t.Errorf("error %v, difference:\n%s", err, diff)
 	}
 	for _, entry := range []string{"UNSET", "=1"} {
@@ -131,13 +141,16 @@ func TestEnvironmentHasOnlyDefaultAndRequestedVariables(t *testing.T) {
 
 func FuzzResolveProgram(f *testing.F) {
 	f.Add([]byte("#!/usr/bin/env -S A=1 sh\n"))
+	f.Add([]byte("#!/bin/sh\nA=${B:-c}; . ./program \"$A\"\n"))
 	f.Add([]byte("\x7fELF\x02\x01\x01"))
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		if err := os.WriteFile(filepath.Join(directory, "program"), contents, 0o700); err != nil {
 			t.Fatal(err)
 		}
-		if path, err := newResolver(directory, directory, nil).resolveProgram("./program"); err == nil && path != "./program" {
+		resolver := newResolver(directory, directory, nil)
+		resolver.addReferences("./program", nil, environment{})
+		if path, err := resolver.resolveProgram("./program"); err == nil && path != "./program" {
 			t.Errorf("path %q, expected ./program", path)
 		}
 	})

@@ -21,6 +21,8 @@ const (
 	defaultSearchPath   = "/usr/local/bin:/usr/bin:/bin"
 )
 
+var searchPathVariables = []string{"LD_LIBRARY_PATH", "PYTHONPATH"}
+
 // resolver finds the programs of one job, and collects the mounts that they need.
 type resolver struct {
 	// baseDirectories are tried in order for a relative path. The first is the guest's working directory.
@@ -28,7 +30,9 @@ type resolver struct {
 	searchPath      []string
 	libraryPath     []string
 	mounts          mountSet
-	visited         map[string]bool
+	// visited holds the ELF objects whose libraries are mounted, and referencedPaths what
+	// referenceFinder has examined.
+	visited, referencedPaths map[string]bool
 }
 
 func newResolver(workingDirectory, inputDirectory string, environment environment) *resolver {
@@ -37,16 +41,24 @@ func newResolver(workingDirectory, inputDirectory string, environment environmen
 		searchPath:      filepath.SplitList(cmp.Or(environment["PATH"], defaultSearchPath)),
 		mounts:          mountSet{inputDirectory: inputDirectory},
 		visited:         map[string]bool{},
+		referencedPaths: map[string]bool{},
 	}
-	// All of LD_LIBRARY_PATH is mounted, for the sake of dlopen and of programs that a script starts.
-	for _, directory := range filepath.SplitList(environment["LD_LIBRARY_PATH"]) {
-		directory = makeAbsolute(r.baseDirectories[0], directory)
-		r.libraryPath = append(r.libraryPath, directory)
-		if directory != r.baseDirectories[0] {
-			r.mounts.add(directory)
+	for _, name := range searchPathVariables {
+		for _, directory := range filepath.SplitList(environment[name]) {
+			r.addSearchDirectory(name, makeAbsolute(r.baseDirectories[0], directory))
 		}
 	}
 	return r
+}
+
+// addSearchDirectory mounts an entry of a search path whole, for the sake of dlopen and import.
+func (r *resolver) addSearchDirectory(variable, directory string) {
+	if variable == "LD_LIBRARY_PATH" {
+		r.libraryPath = append(r.libraryPath, directory)
+	}
+	if directory != r.baseDirectories[0] {
+		r.mounts.add(directory)
+	}
 }
 
 // resolveProgram returns the path at which a guest executes name.

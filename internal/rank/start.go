@@ -109,6 +109,7 @@ func (r *Rank) buildCommand() sandbox.Command {
 	return sandbox.Command{
 		Path: guestenv.GetProgramPath(spec, program), Arguments: program.Arguments,
 		Environment: guestenv.MergeEnvironment(defaults, spec.Environment), Files: r.channels.guestFiles,
+		StackLimitBytes: spec.StackLimitBytes,
 	}
 }
 

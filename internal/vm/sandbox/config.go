@@ -66,6 +66,8 @@ type Command struct {
 	Environment []string
 	// Files is indexed by guest descriptor. A nil entry is closed in the guest.
 	Files []*os.File
+	// StackLimitBytes is the soft RLIMIT_STACK, capped by the hard limit. Zero keeps the caller's.
+	StackLimitBytes uint64
 }
 
 // RestorerConfig describes a process into which a checkpoint is restored.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -64,6 +65,8 @@ func runInit() error {
 	signal.Notify(childExits, unix.SIGCHLD)
 
 	process := &initProcess{control: control}
+	var mainStatus *ExitStatus
+	var gracePeriodEnded <-chan time.Time
 	for {
 		select {
 		case received := <-requests:
@@ -73,9 +76,15 @@ func runInit() error {
 				return err
 			}
 		case <-childExits:
-			if status := reapChildren(); status != nil {
-				return process.sendReply(reply{Exit: status}, attachments{})
+			status, hasChildren := reapChildren()
+			if status != nil {
+				mainStatus, gracePeriodEnded = status, time.After(getGracePeriod(*status))
 			}
+			if mainStatus != nil && !hasChildren {
+				return process.sendReply(reply{Exit: mainStatus}, attachments{})
+			}
+		case <-gracePeriodEnded:
+			return process.sendReply(reply{Exit: mainStatus}, attachments{})
 		}
 	}
 }
@@ -197,18 +206,31 @@ func ignoreSignals() error {
 	return nil
 }
 
-// reapChildren returns the status of the main process if it is among the exited children.
-func reapChildren() *ExitStatus {
+// reapChildren returns the status of the main process if it is among the exited children, and
+// whether any child remains.
+func reapChildren() (mainStatus *ExitStatus, hasChildren bool) {
 	for {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
 		switch {
 		case err != nil || pid == 0:
-			return nil
+			return mainStatus, err == nil
 		case pid == MainPID && status.Exited():
-			return &ExitStatus{Code: status.ExitStatus()}
+			mainStatus = &ExitStatus{Code: status.ExitStatus()}
 		case pid == MainPID && status.Signaled():
-			return &ExitStatus{Signal: status.Signal()}
+			mainStatus = &ExitStatus{Signal: status.Signal()}
 		}
 	}
+}
+
+// getGracePeriod returns how long other processes may run on after the main process ended with status.
+// They are typically a "tee" that has yet to write the last lines. No checkpoint is possible meanwhile.
+func getGracePeriod(status ExitStatus) time.Duration {
+	switch {
+	case status.Signal == unix.SIGKILL:
+		return 0
+	case status != ExitStatus{}:
+		return time.Second
+	}
+	return 10 * time.Second
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,6 +75,9 @@ func moveTree(source tree) error {
 // attach mounts and closes each tree, and covers its hidden paths.
 func (m *mounter) attach(trees ...tree) error {
 	for _, source := range trees {
+		if err := m.coverTemporaryParent(source.target); err != nil {
+			return err
+		}
 		if err := m.createPath(source.target, source.isDirectory); err != nil {
 			return fmt.Errorf("create mount point %s: %w", source.target, err)
 		}
@@ -86,6 +90,22 @@ func (m *mounter) attach(trees ...tree) error {
 		}
 	}
 	return nil
+}
+
+// coverTemporaryParent makes /tmp/a a scaffold for the mount point /tmp/a/b. A write to the parent of
+// a job directory then fails, as it does outside /tmp, instead of vanishing with the private /tmp.
+func (m *mounter) coverTemporaryParent(target string) error {
+	relative, isTemporary := strings.CutPrefix(target, "/tmp/")
+	name, _, hasParent := strings.Cut(relative, "/")
+	if !isTemporary || !hasParent {
+		return nil
+	}
+	if err := os.Mkdir("/tmp/"+name, 0o755); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return m.coverDirectory("/tmp/" + name)
 }
 
 // bind mounts the guest path source read-only on target.

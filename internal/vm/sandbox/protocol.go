@@ -39,6 +39,7 @@ type spawnRequest struct {
 	Path                   string
 	Arguments, Environment []string
 	Descriptors            []int // The guest descriptor of each attached file, ascending.
+	StackLimitBytes        uint64
 	IsRestorer             bool
 	Clocks                 *clockShift
 }

@@ -178,6 +178,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err er
 	}
 	return s.spawn(ctx, spawnRequest{
 		GuestPID: MainPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
+		StackLimitBytes: command.StackLimitBytes,
 	}, command.Files)
 }
 

@@ -47,6 +47,10 @@ func TestSignalReachesChildOfShellWrapper(t *testing.T) {
 	}
 }
 
+func TestBackgroundProcessMayFinishAfterMainProcess(t *testing.T) {
+	expectOutput(t, newConfig(unprivilegedID), `(while [ -e /proc/$$ ]; do sleep 0.01; done; sleep 0.1; echo finished) &`, "finished")
+}
+
 func TestInitReapsOrphans(t *testing.T) {
 	expectOutput(t, newConfig(unprivilegedID), `pid=$(true & echo $!); while [ -e /proc/$pid ]; do sleep 0.01; done; echo reaped`, "reaped")
 }

@@ -104,6 +104,11 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 	if spawn.GuestPID == MainPID {
 		program.addStep("create session", unix.SYS_SETSID)
 	}
+	var stackLimit unix.Rlimit
+	if spawn.StackLimitBytes > 0 && unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit) == nil {
+		stackLimit.Cur = min(spawn.StackLimitBytes, stackLimit.Max)
+		program.addStep("set stack limit", unix.SYS_SETRLIMIT, unix.RLIMIT_STACK, pin(program, &stackLimit))
+	}
 	var capabilities uint64
 	if spawn.IsRestorer {
 		capabilities = restorerCapabilities

@@ -1,0 +1,190 @@
+package jobspec
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxScriptBytes is how much of a script is searched, and maxWordCount bounds the search for one program.
+	maxScriptBytes = 256 << 10
+	maxWordCount   = 100_000
+)
+
+var (
+	shellComment  = regexp.MustCompile(`(?m)(^|\s)#.*$`)
+	shellWord     = regexp.MustCompile("[^\\s;&|<>()`]+")
+	shellQuotes   = strings.NewReplacer(`"`, "", `'`, "")
+	shellVariable = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	shellShebang  = regexp.MustCompile(`^#!.*\b(ba|da|k|z|t?c)?sh\b`)
+	kernelPaths   = regexp.MustCompile(`^/(proc|sys|dev|run)(/|$)`)
+)
+
+// wordUse is where a word appears.
+type wordUse int
+
+const (
+	asArgument wordUse = iota
+	asScriptWord
+	asSourcedFile
+)
+
+// referenceFinder mounts what a command line or a wrapper script names: files, programs with their
+// libraries, and library directories. It follows assignments but executes nothing, so it is a
+// heuristic. It adds only paths that exist, and --mount supplies what it misses.
+type referenceFinder struct {
+	*resolver
+	variables environment
+	wordCount int
+}
+
+// addReferences mounts what the command of the resolved program at path refers to.
+func (r *resolver) addReferences(path string, arguments []string, variables environment) {
+	finder := &referenceFinder{resolver: r, variables: maps.Clone(variables)}
+	finder.variables["PWD"] = r.baseDirectories[0]
+	finder.addPath(makeAbsolute(r.baseDirectories[0], path), asArgument)
+	finder.addArguments(arguments)
+}
+
+// addArguments mounts the files that a program's arguments name, as in "env A=1 /path/model" or
+// "python ../model.py".
+func (f *referenceFinder) addArguments(arguments []string) {
+	for index, argument := range arguments {
+		if index > 0 && arguments[index-1] == "-c" {
+			f.addScript(argument, f.baseDirectories[0])
+		} else {
+			f.addWord(argument, f.baseDirectories[0], asArgument)
+		}
+	}
+}
+
+// addScript searches the text of a shell script, whose file is in scriptDirectory.
+func (f *referenceFinder) addScript(text, scriptDirectory string) {
+	use := asScriptWord
+	for _, word := range shellWord.FindAllString(shellComment.ReplaceAllString(text, ""), -1) {
+		word = shellQuotes.Replace(word)
+		if strings.HasPrefix(word, "~/") {
+			word = "$HOME" + word[1:]
+		}
+		word = os.Expand(word, f.getVariable)
+		f.addWord(word, scriptDirectory, use)
+		if use = asScriptWord; word == "." || word == "source" {
+			use = asSourcedFile
+		}
+	}
+}
+
+// getVariable expands NAME, NAME:-DEFAULT and, to nothing, the other forms of ${...}.
+func (f *referenceFinder) getVariable(expression string) string {
+	name, defaultValue, _ := strings.Cut(expression, ":-")
+	if value := f.variables[name]; value != "" {
+		return value
+	}
+	return defaultValue
+}
+
+func (f *referenceFinder) addWord(word, scriptDirectory string, use wordUse) {
+	if f.wordCount++; f.wordCount > maxWordCount || len(word) > 16*unix.PathMax {
+		return
+	}
+	if name, value, isAssignment := strings.Cut(word, "="); isAssignment {
+		if word = value; shellVariable.MatchString(name) {
+			f.variables[name] = value
+		}
+	}
+	for _, name := range filepath.SplitList(word) {
+		directories := []string{f.baseDirectories[0], scriptDirectory}
+		if !strings.Contains(name, "/") {
+			directories = append(directories, filepath.SplitList(f.variables["PATH"])...)
+		}
+		for _, directory := range slices.Compact(directories) {
+			f.addPath(makeAbsolute(makeAbsolute(f.baseDirectories[0], directory), name), use)
+		}
+	}
+}
+
+func (f *referenceFinder) addPath(path string, use wordUse) {
+	if f.referencedPaths[path] || kernelPaths.MatchString(path) {
+		return
+	}
+	f.referencedPaths[path] = true
+	realPath, err := filepath.EvalSymlinks(path)
+	if err != nil || kernelPaths.MatchString(realPath) {
+		return
+	}
+	if isDirectory(realPath) {
+		f.addLibraryDirectory(path)
+		return
+	}
+	if info, err := os.Stat(realPath); err != nil || !info.Mode().IsRegular() {
+		return
+	}
+	isExecutable := checkExecutable(realPath) == nil
+	if use == asScriptWord && !isExecutable && f.isScratchPath(path) {
+		return
+	}
+	f.mounts.add(path)
+	if filepath.Ext(path) == ".py" && !isWithin(f.baseDirectories[0], filepath.Dir(path)) && filepath.Dir(path) != "/tmp" {
+		f.mounts.add(filepath.Dir(path)) // Python imports modules from the script's directory.
+	}
+	// The programs of the distribution need nothing outside the system directories.
+	if strings.HasPrefix(realPath, "/usr/bin/") || strings.HasPrefix(realPath, "/usr/sbin/") {
+		return
+	}
+	if isExecutable {
+		// A script may name a program that it never runs, so a broken one is no error.
+		_, _ = f.addExecutable(path, 1)
+		if isWithin(path, f.mounts.inputDirectory) && !isWithin(realPath, f.mounts.inputDirectory) && f.readDynamicSection(realPath).usesOrigin {
+			// The upload keeps a link to a mounted program, because a copy would have another $ORIGIN.
+			f.mounts.addExplicit(findPrefix(realPath))
+		}
+	}
+	if use == asSourcedFile || filepath.Ext(path) == ".sh" || shellShebang.MatchString(readText(realPath, shebangBytes)) {
+		f.addScript(readText(realPath, maxScriptBytes), filepath.Dir(path))
+	}
+}
+
+// isScratchPath reports whether a rank can write path in its private /tmp. Such a file may be left
+// from an earlier run.
+func (f *referenceFinder) isScratchPath(path string) bool {
+	relative, isTemporary := strings.CutPrefix(path, "/tmp/")
+	name, _, _ := strings.Cut(relative, "/")
+	return isTemporary && !isWithin(f.baseDirectories[0], "/tmp/"+name)
+}
+
+// addLibraryDirectory mounts a directory that a script has put in a search path. Other directories
+// may be meant for writing, and a read-only mount would hide the private /tmp.
+func (f *referenceFinder) addLibraryDirectory(directory string) {
+	for _, name := range searchPathVariables {
+		for _, entry := range filepath.SplitList(f.variables[name]) {
+			if makeAbsolute(f.baseDirectories[0], entry) == directory {
+				f.addSearchDirectory(name, directory)
+				return
+			}
+		}
+	}
+	// A later assignment may still put it in a search path.
+	delete(f.referencedPaths, directory)
+}
+
+// readText returns the start of a file, or "" if it is not text.
+func readText(path string, maxBytes int64) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	contents, _ := io.ReadAll(io.LimitReader(file, maxBytes))
+	if bytes.IndexByte(contents, 0) >= 0 {
+		return ""
+	}
+	return string(contents)
+}
