@@ -1,7 +1,8 @@
 // Package guest embeds the libraries that run inside a VM, and reads what they publish.
 //
 // libgang.so is preloaded into every guest process. It publishes the time spent inside MPI in a
-// timing page, and turns idle polling into blocking. libpmi.so is a PMI-1 client for Open MPI.
+// timing page, turns idle polling into blocking, and translates the PMIx calls of Open MPI 5 to
+// PMI-1. libpmi.so is a PMI-1 client for Open MPI 4.
 // The sources are in src/. The libraries in lib/ are committed so that the Go build needs no C
 // compiler; "go generate" rebuilds them.
 package guest

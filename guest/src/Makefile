@@ -5,14 +5,14 @@ override CFLAGS += -std=gnu11 -D_GNU_SOURCE -U_FORTIFY_SOURCE -O2 -Wall -Wextra 
 	-fPIC -fvisibility=hidden -ftls-model=initial-exec -fno-ident -fcf-protection=none
 override LDFLAGS += -shared -s -Wl,--build-id=none,-z,defs,-z,now,-z,noexecstack,-z,noseparate-code
 
-PRELOAD_SOURCES := calls.c finalize.c polling.c symbols.c trampolines_amd64.S
+PRELOAD_SOURCES := calls.c finalize.c pmi.c pmix.c polling.c symbols.c trampolines_amd64.S
 
 all: $(OUTPUT_DIRECTORY)/libgang.so $(OUTPUT_DIRECTORY)/libpmi.so
 
-$(OUTPUT_DIRECTORY)/libgang.so: $(PRELOAD_SOURCES) library.h call_kinds.h Makefile
+$(OUTPUT_DIRECTORY)/libgang.so: $(PRELOAD_SOURCES) library.h call_kinds.h pmi.h Makefile
 	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $(PRELOAD_SOURCES)
 
-$(OUTPUT_DIRECTORY)/libpmi.so: pmi.c Makefile
-	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ pmi.c
+$(OUTPUT_DIRECTORY)/libpmi.so: pmi.c pmi.h Makefile
+	$(CC) $(CFLAGS) -fvisibility=default $(LDFLAGS) -o $@ pmi.c
 
 .PHONY: all

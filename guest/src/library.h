@@ -1,6 +1,6 @@
 // libgang.so is preloaded into every process of a VM. It needs no MPI header and passes arguments
 // on unchanged, so one binary serves every MPI implementation. A process that never initializes
-// MPI only passes through the wrappers of poll, epoll_wait, sched_yield and read.
+// MPI only passes through the wrappers of poll, epoll_wait, sched_yield, read and send.
 //
 // Invariants:
 //   - Only the thread that initialized MPI writes to the timing page.

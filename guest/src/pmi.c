@@ -1,5 +1,6 @@
 // libpmi.so: a PMI-1 client for Open MPI 4, whose "flux" component loads it from
-// FLUX_PMI_LIBRARY_PATH. It uses the socket in PMI_FD, and is called by one thread at a time.
+// FLUX_PMI_LIBRARY_PATH. libgang.so has a private copy for pmix.c.
+// It uses the socket in PMI_FD, and is called by one thread at a time.
 #include <errno.h>
 #include <stdarg.h>
 #include <stdbool.h>
@@ -8,14 +9,14 @@
 #include <string.h>
 #include <unistd.h>
 
-#pragma GCC visibility push(default)
+#include "pmi.h"
 
 enum { PMI_SUCCESS = 0, PMI_FAIL = -1, PMI_ERR_INVALID_KEY = 4, PMI_ERR_INVALID_VAL_LENGTH = 7 };
-enum { MAX_NAME_BYTES = 256, MAX_KEY_BYTES = 64, MAX_VALUE_BYTES = 1024 };
+enum { MAX_NAME_BYTES = 256, MAX_KEY_BYTES = 64 };
 
 static bool is_initialized;
 static char space_name[MAX_NAME_BYTES];
-static char reply[2 * MAX_VALUE_BYTES];
+static char reply[2 * PMI_MAX_VALUE_BYTES];
 
 static int get_setting(const char *name) {
   const char *value = getenv(name);
@@ -88,7 +89,7 @@ int PMI_KVS_Get_my_name(char *name, int capacity) { return copy_text(name, capac
 // Spaces separate the fields of a request, so a space in a value is sent as \x01.
 int PMI_KVS_Put(const char *name, const char *key, const char *value) {
   (void)name;
-  char escaped[MAX_VALUE_BYTES + 1];
+  char escaped[PMI_MAX_VALUE_BYTES + 1];
   int result = copy_text(escaped, sizeof escaped, value, "", ' ', '\x01');
   return result ? result : send_request("cmd=put kvsname=%s key=%s value=%s\n", space_name, key, escaped);
 }
@@ -130,4 +131,4 @@ DEFINE_GETTER(Get_universe_size, get_setting("PMI_SIZE"))
 DEFINE_GETTER(Get_clique_size, 1)
 DEFINE_GETTER(KVS_Get_name_length_max, MAX_NAME_BYTES)
 DEFINE_GETTER(KVS_Get_key_length_max, MAX_KEY_BYTES)
-DEFINE_GETTER(KVS_Get_value_length_max, MAX_VALUE_BYTES)
+DEFINE_GETTER(KVS_Get_value_length_max, PMI_MAX_VALUE_BYTES)

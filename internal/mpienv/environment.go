@@ -43,6 +43,8 @@ var openMPISettings = []string{
 	"FLUX_JOB_ID=1",
 	"OMPI_MCA_pml=ob1",
 	"OMPI_MCA_btl=tcp,self",
+	// This replaces the list in Debian's configuration, which also excludes pt2pt, the component for TCP.
+	"OMPI_MCA_osc=^ucx",
 	"OMPI_MCA_btl_tcp_if_include=eth0",
 }
 
@@ -52,7 +54,7 @@ var hwlocSettings = []string{
 	"HWLOC_PLUGINS_PATH=/nonexistent",
 }
 
-// BuildEnvironment returns the NAME=VALUE pairs that MPICH 4, MPICH 5 and Open MPI 4 need. It does
+// BuildEnvironment returns the NAME=VALUE pairs that MPICH and Open MPI, versions 4 and 5, need. It does
 // not depend on placement, so it stays valid when the rank moves.
 func BuildEnvironment(config Config) []string {
 	rankSettings := []string{
@@ -61,6 +63,11 @@ func BuildEnvironment(config Config) []string {
 		"PMI_SIZE=" + strconv.Itoa(config.RankCount),
 		"MPI_LOCALNRANKS=1",
 		"MPI_LOCALRANKID=0",
+		// Wrapper scripts that were written for Open MPI's mpirun read these.
+		"OMPI_COMM_WORLD_RANK=" + strconv.Itoa(config.Rank),
+		"OMPI_COMM_WORLD_SIZE=" + strconv.Itoa(config.RankCount),
+		"OMPI_COMM_WORLD_LOCAL_RANK=0",
+		"OMPI_COMM_WORLD_LOCAL_SIZE=1",
 		"FLUX_PMI_LIBRARY_PATH=" + config.PMILibrary,
 		// The host's CPU count and the rank's affinity can both differ from the reservation.
 		"OMP_NUM_THREADS=" + strconv.Itoa(max(config.CPUCount, 1)),

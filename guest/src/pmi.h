@@ -1,0 +1,14 @@
+// The functions of pmi.c that pmix.c uses. All return 0 on success.
+#pragma once
+
+enum { PMI_MAX_VALUE_BYTES = 1024 };
+
+int PMI_Init(int *spawned);
+int PMI_Finalize(void);
+int PMI_Abort(int exit_code, const char *message);
+int PMI_Barrier(void);
+int PMI_KVS_Put(const char *name, const char *key, const char *value);
+int PMI_KVS_Get(const char *name, const char *key, char *value, int capacity);
+int PMI_Get_appnum(int *index);
+int PMI_Get_rank(int *rank);
+int PMI_Get_size(int *rank_count);
