@@ -12,12 +12,20 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/coordinator"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // eventFlushTimeout bounds the wait that lets a caller find its task's events when the task returns.
 const eventFlushTimeout = time.Second
+
+// A requested migration is repeated if it finds a rank in a state that cannot be saved for a moment.
+const (
+	maxMigrationAttemptCount = 6
+	migrationRetryDelay      = 50 * time.Millisecond
+)
 
 // agentService implements gangpb.AgentServer.
 type agentService struct {
@@ -49,7 +57,13 @@ func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnatio
 	if running == nil {
 		return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate incarnation %d of job %s", s.config.Name, target.GetIncarnation(), target.GetJobId())
 	}
-	err := running.RunTask(ctx, task)
+	attemptCount := 0
+	// The coordinator repeats a cut by itself, but not a migration.
+	err := retry.Until(ctx, migrationRetryDelay, func() (bool, error) {
+		err := running.RunTask(ctx, task)
+		attemptCount++
+		return task.Migrate == nil || !workerpb.IsMomentary(err) || attemptCount == maxMigrationAttemptCount, err
+	})
 	flushCtx, cancel := context.WithTimeout(ctx, eventFlushTimeout)
 	defer cancel()
 	s.events.flush(flushCtx)

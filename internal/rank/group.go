@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/pmi"
+	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -120,6 +121,8 @@ func classifyError(err error) error {
 		return workerpb.NewFailure(workerpb.Broken, err)
 	case errors.Is(err, vnet.ErrUnsupported) || isPermanentlyUnsupported(err):
 		return workerpb.NewFailure(workerpb.Fatal, err)
+	case errors.Is(err, vnet.ErrTransient) || errors.As(err, new(*vm.UnsupportedError)):
+		return &workerpb.Failure{Kind: workerpb.Transient, Message: err.Error(), IsMomentary: true}
 	default:
 		return err
 	}

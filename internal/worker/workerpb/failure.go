@@ -11,7 +11,7 @@ func (x *Failure) Error() string { return x.GetMessage() }
 
 // NewFailure returns a failure with the message of cause. A fatal failure has exit code 1.
 func NewFailure(kind FailureKind, cause error) *Failure {
-	failure := &Failure{Kind: kind, Message: cause.Error()}
+	failure := &Failure{Kind: kind, Message: cause.Error(), IsMomentary: IsMomentary(cause)}
 	if kind == FailureKind_FAILURE_KIND_FATAL {
 		failure.ExitCode = 1
 	}
@@ -29,9 +29,15 @@ func NewHostFailure(kind FailureKind, host string, cause error) *Failure {
 // it wraps. An error that wraps none gets defaultKind.
 func ClassifyError(err error, defaultKind FailureKind) *Failure {
 	if wrapped, ok := errors.AsType[*Failure](err); ok {
-		return &Failure{Kind: wrapped.Kind, Message: err.Error(), Host: wrapped.Host, ExitCode: wrapped.ExitCode}
+		return &Failure{Kind: wrapped.Kind, Message: err.Error(), Host: wrapped.Host, ExitCode: wrapped.ExitCode, IsMomentary: wrapped.IsMomentary}
 	}
 	return NewFailure(defaultKind, err)
+}
+
+// IsMomentary reports whether err wraps a Failure after which an immediate retry is likely to succeed.
+func IsMomentary(err error) bool {
+	failure, ok := errors.AsType[*Failure](err)
+	return ok && failure.IsMomentary
 }
 
 // Short names of the failure kinds.

@@ -1164,7 +1164,9 @@ type Failure struct {
 	// The host at fault, if one is known.
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// The job's exit code, for FAILURE_KIND_FATAL.
-	ExitCode      int32 `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	ExitCode int32 `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// A rank was frozen in a state that cannot be saved and that usually passes, such as a vfork.
+	IsMomentary   bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary,proto3" json:"is_momentary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1227,13 @@ func (x *Failure) GetExitCode() int32 {
 		return x.ExitCode
 	}
 	return 0
+}
+
+func (x *Failure) GetIsMomentary() bool {
+	if x != nil {
+		return x.IsMomentary
+	}
+	return false
 }
 
 type Report struct {
@@ -1648,12 +1657,13 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
 	"\tRankImage\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
-	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\x85\x01\n" +
+	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xa8\x01\n" +
 	"\aFailure\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.gang.worker.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1b\n" +
-	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"\xdc\x02\n" +
+	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
+	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\"\xdc\x02\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
