@@ -23,6 +23,8 @@ type Implementation struct {
 	LinkFlag string
 	// Environment restricts MPI to TCP on the loopback interface.
 	Environment []string
+	// ReferenceEnvironment is what plain mpirun needs to run here and give the same results as gang.
+	ReferenceEnvironment []string
 }
 
 var tcpEnvironment = []string{
@@ -44,6 +46,62 @@ func FindMPICH(t testing.TB) Implementation {
 	}
 }
 
+// FindMPICH5 returns the MPICH 5 in $GANG_TEST_MPICH5_PREFIX with OFI, or skips the test.
+func FindMPICH5(t testing.TB) Implementation {
+	t.Helper()
+	prefix := os.Getenv("GANG_TEST_MPICH5_PREFIX")
+	if prefix == "" {
+		t.Skip("GANG_TEST_MPICH5_PREFIX is not set")
+	}
+	return newMPICH5(prefix, "ofi")
+}
+
+func newMPICH5(prefix, module string) Implementation {
+	programs := filepath.Join(prefix, "bin")
+	settings := []string{"MPIR_CVAR_CH4_NETMOD=" + module, "PATH=" + programs + ":" + os.Getenv("PATH")}
+	return Implementation{
+		Name: "mpich5-" + module, CCompiler: programs + "/mpicc", FortranCompiler: programs + "/mpif90", Launcher: programs + "/mpirun",
+		LinkFlag:             "-Wl,-rpath," + filepath.Join(prefix, "lib"),
+		Environment:          slices.Concat(tcpEnvironment, settings),
+		ReferenceEnvironment: slices.Concat([]string{"MPIR_CVAR_NOLOCAL=1", "FI_PROVIDER=tcp", "FI_TCP_IFACE=lo"}, settings),
+	}
+}
+
+// FindOpenMPI returns the system's Open MPI, or skips the test.
+func FindOpenMPI(t testing.TB) Implementation {
+	t.Helper()
+	const suffix = ".openmpi"
+	if _, err := exec.LookPath("mpicc" + suffix); err != nil {
+		t.Skipf("Open MPI is not installed: %v", err)
+	}
+	return newOpenMPI("openmpi", "", suffix)
+}
+
+// FindOpenMPI5 returns the Open MPI 5 in $GANG_TEST_OPENMPI5_PREFIX, or skips the test.
+func FindOpenMPI5(t testing.TB) Implementation {
+	t.Helper()
+	prefix := os.Getenv("GANG_TEST_OPENMPI5_PREFIX")
+	if prefix == "" {
+		t.Skip("GANG_TEST_OPENMPI5_PREFIX is not set")
+	}
+	implementation := newOpenMPI("openmpi5", filepath.Join(prefix, "bin")+"/", "")
+	implementation.Environment = append(implementation.Environment, "OMPI_CC=gcc", "OMPI_FC=gfortran")
+	return implementation
+}
+
+func newOpenMPI(name, programPrefix, programSuffix string) Implementation {
+	getPath := func(program string) string { return programPrefix + program + programSuffix }
+	settings := []string{
+		"PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe",
+		"OMPI_ALLOW_RUN_AS_ROOT=1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1", "OMPI_MCA_rmaps_base_oversubscribe=1",
+		"OMPI_MCA_hwloc_base_binding_policy=none", "OMPI_MCA_mpi_yield_when_idle=1", "OMPI_MCA_btl_tcp_if_include=lo",
+	}
+	return Implementation{
+		Name: name, CCompiler: getPath("mpicc"), FortranCompiler: getPath("mpif90"), Launcher: getPath("mpirun"), LinkFlag: "-Wl,-O1",
+		Environment: slices.Concat(settings, []string{"OMPI_MCA_btl=tcp,self"}), ReferenceEnvironment: settings,
+	}
+}
+
 // ListImplementations returns the system's MPICH, and both network modules of the MPICH 5 in
 // $GANG_TEST_MPICH5_PREFIX if that is set.
 func ListImplementations(t testing.TB) []Implementation {
@@ -53,15 +111,7 @@ func ListImplementations(t testing.TB) []Implementation {
 	if prefix == "" {
 		return implementations
 	}
-	programs := filepath.Join(prefix, "bin")
-	for _, module := range []string{"ucx", "ofi"} {
-		implementations = append(implementations, Implementation{
-			Name: "mpich5-" + module, CCompiler: programs + "/mpicc", FortranCompiler: programs + "/mpif90", Launcher: programs + "/mpirun",
-			LinkFlag:    "-Wl,-rpath," + filepath.Join(prefix, "lib"),
-			Environment: slices.Concat(tcpEnvironment, []string{"MPIR_CVAR_CH4_NETMOD=" + module, "PATH=" + programs + ":" + os.Getenv("PATH")}),
-		})
-	}
-	return implementations
+	return append(implementations, newMPICH5(prefix, "ucx"), newMPICH5(prefix, "ofi"))
 }
 
 // BuildExamples builds the programs in examples/ and returns their directory.
@@ -101,6 +151,16 @@ func (i Implementation) NewCommand(ctx context.Context, t testing.TB, rankCount 
 	command := exec.CommandContext(ctx, i.Launcher, append([]string{"-n", strconv.Itoa(rankCount)}, arguments...)...)
 	command.Env = append(os.Environ(), i.Environment...)
 	command.Dir = t.TempDir()
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = 5 * time.Second
+	return command
+}
+
+// NewPlainCommand returns mpirun with arguments as a user runs it on one machine: with the default
+// transports, and only the settings of ReferenceEnvironment.
+func (i Implementation) NewPlainCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, i.Launcher, arguments...)
+	command.Env = append(os.Environ(), i.ReferenceEnvironment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 5 * time.Second
 	return command

@@ -1,0 +1,96 @@
+package programs
+
+import (
+	"context"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/mpitest"
+	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+)
+
+func TestFailuresNameTheirCause(t *testing.T) {
+	t.Parallel()
+	cluster, mpi := newCluster(t), mpitest.FindMPICH(t)
+	library := mpi.Compile(t, "testdata/density.c", "-shared", "-fPIC", "-Wl,-soname,libdensity.so")
+	unlinkedProgram := mpi.Compile(t, "testdata/component.c", "-DUSE_LIBRARY", library)
+	for _, test := range []struct {
+		name, script  string
+		expectedTexts []string
+	}{
+		{"missing library", "exec ./model", []string{"libdensity.so: cannot open shared object file", "rank 0 exited with code 127"}},
+		{"write outside the job directory", "echo 1 >../result", []string{"../result: Read-only file system", "rank 0 exited"}},
+		{"state that cannot be saved", "mkfifo pipe; exec 5<>pipe; sleep 200", []string{"rank 0", "cannot checkpoint the named pipe"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			root := tree{t, t.TempDir()}
+			root.copyFile("run/model", unlinkedProgram)
+			result := Must(cluster.Start(ctx, root.getPath("run"), "run", "-n", "1", "--checkpoint-interval", "5s", "sh", "-c", test.script))(t).Wait()
+			for _, text := range test.expectedTexts {
+				if result.ExitCode == 0 || !strings.Contains(result.Stderr, text) {
+					t.Errorf("exit code is %d and standard error is %q, expected a failure with %q", result.ExitCode, result.Stderr, text)
+				}
+			}
+		})
+	}
+}
+
+func TestMigrationIsRepeatedUntilStateCanBeSaved(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	root := tree{t, t.TempDir()}
+	root.copyFile("model", mpitest.FindMPICH(t).Compile(t, "testdata/netlink.c"))
+	process := Must(cluster.Start(ctx, root.directory, "run", "--name", jobName, "-n", "1", "./model"))(t)
+	MustSucceed(t, process.WaitForStdout(ctx, "started"))
+	Must(cluster.WaitForEvent(ctx, jobName, gangpb.EventCheckpointCommitted, 0))(t)
+	MustSucceed(t, process.Signal(syscall.SIGUSR1))
+	MustSucceed(t, process.WaitForStdout(ctx, "opened"))
+	_, err := cluster.Run(ctx, "migrate", jobName, "0")
+	aborts := FilterEvents(Must(cluster.ListEvents(ctx, jobName))(t), gangpb.EventMigrationAborted)
+	if err == nil || !strings.Contains(err.Error(), "netlink socket") || len(aborts) < 2 {
+		t.Errorf("error is %v after %d attempts, expected several attempts and an error that names the netlink socket", err, len(aborts))
+	}
+	MustSucceed(t, process.Signal(syscall.SIGUSR1))
+	MustSucceed(t, process.WaitForStdout(ctx, "closed"))
+	MustSucceed(t, runOperation(ctx, cluster, "migrate 0"))
+}
+
+func TestRestartAfterTheUserReplacedFiles(t *testing.T) {
+	t.Parallel()
+	cluster, mpi := newCluster(t), mpitest.FindMPICH(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	root := tree{t, t.TempDir()}
+	root.copyFile("lib/libdensity.so", mpi.Compile(t, "testdata/density.c", "-shared", "-fPIC"))
+	root.copyFile("run/model", mpi.Compile(t, "testdata/component.c", "-DUSE_LIBRARY", "-L"+root.getPath("lib"), "-ldensity", "-Wl,-rpath,"+root.getPath("lib")))
+	command := cluster.NewCommand(ctx, "run", "--name", jobName, "-n", "2", "./model")
+	command.Dir = root.getPath("run")
+	stdin := Must(command.StdinPipe())(t)
+	process := Must(StartProcess(command))(t)
+	runStep := func(step string) {
+		Must(stdin.Write([]byte(step + "\n")))(t)
+		MustSucceed(t, process.WaitForStdout(ctx, "step "+step))
+	}
+	runStep("0")
+	Must(cluster.Run(ctx, "checkpoint", jobName))(t)
+
+	// The job has its own copy of the input directory.
+	MustSucceed(t, os.Remove(root.getPath("run/model")))
+	Must(cluster.Run(ctx, "restart", jobName))(t)
+	runStep("1")
+
+	// It has no copy of a mounted library, and must not resume with other code.
+	MustSucceed(t, os.Remove(root.getPath("lib/libdensity.so")))
+	root.copyFile("lib/libdensity.so", mpi.Compile(t, "testdata/density.c", "-shared", "-fPIC", "-O0"))
+	_, _ = cluster.Run(ctx, "restart", jobName)
+	if result := process.Wait(); result.ExitCode == 0 || !strings.Contains(result.Stderr, "libdensity.so") {
+		t.Errorf("exit code is %d and standard error is %q, expected a failure that names libdensity.so", result.ExitCode, result.Stderr)
+	}
+}
