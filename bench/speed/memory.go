@@ -125,13 +125,20 @@ func (r *memoryRun) runCheckpoints(ctx context.Context) (err error) {
 	return err
 }
 
-// runMigrations moves rank 0 to the free host, and back.
-func (r *memoryRun) runMigrations(ctx context.Context) (err error) {
-	if r.migrations, err = r.repeatWindow(ctx, r.repeatCount, func() error {
-		_, err := r.cluster.Run(ctx, "migrate", jobName, "0")
-		return err
-	}); err != nil {
-		return err
+// runMigrations moves rank 0 to the free host and back, with a checkpoint after each move.
+func (r *memoryRun) runMigrations(ctx context.Context) error {
+	for range r.repeatCount {
+		move, err := r.runWindow(ctx, func() error {
+			_, err := r.cluster.Run(ctx, "migrate", jobName, "0")
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		r.migrations = append(r.migrations, move)
+		if _, err := r.runWindow(ctx, func() error { return r.takeCheckpoint(ctx) }); err != nil {
+			return err
+		}
 	}
 	events, err := r.cluster.ListEvents(ctx, jobName)
 	r.moves = testcluster.FilterEvents(events, gangpb.EventMigrationCompleted)

@@ -13,6 +13,9 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
+// minRepeatedRoundTime is the duration of a pre-copy round from which another one is worth its cost.
+const minRepeatedRoundTime = time.Second
+
 // migration moves ranks of one host to another without a rollback.
 //
 // The source stays intact until the placement commits, and the destination does not run before
@@ -76,9 +79,22 @@ func (m *migration) precopy(reply proto.Message) {
 	m.job.Addresses[m.destination] = reservation.Address
 	m.watchCandidate(m.destination)
 	m.emitForEachRank(gangpb.EventMigrationStarted, "is moving", "", nil)
+	m.runPrecopyRound(transferTimeout)
+}
+
+// runPrecopyRound copies the running ranks' changes, and repeats that while it converges: as long as
+// a round is slow, but takes at most half of previousDuration.
+func (m *migration) runPrecopyRound(previousDuration time.Duration) {
+	startTime := m.now
 	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: m.ranks}}}
 	m.runStep([]string{m.source}, transferTimeout, command, func(copied results) {
-		m.receive(copied, false, m.switchOver)
+		m.receive(copied, false, func(results) {
+			if duration := m.now.Sub(startTime); duration >= minRepeatedRoundTime && duration <= previousDuration/2 {
+				m.runPrecopyRound(duration)
+			} else {
+				m.switchOver()
+			}
+		})
 	})
 }
 
@@ -104,7 +120,7 @@ func (m *migration) describeJob() *gangpb.Job {
 	})
 }
 
-func (m *migration) switchOver(results) {
+func (m *migration) switchOver() {
 	m.freezeTime = m.now
 	m.freezeAndCapture(m.ranks, func(captured results) {
 		if m.verifyStreams(captured) {

@@ -44,3 +44,15 @@ func ParseIDs(text string) []int {
 	}
 	return ids
 }
+
+// CountAnonymousBytes returns the resident anonymous memory of a process and its descendants.
+func CountAnonymousBytes(pid int) (byteCount uint64) {
+	for _, member := range ListTree(pid) {
+		var size, resident, shared uint64
+		text, _ := os.ReadFile("/proc/" + strconv.Itoa(member) + "/statm") // The process may have exited.
+		if _, err := fmt.Sscan(string(text), &size, &resident, &shared); err == nil {
+			byteCount += (resident - shared) * uint64(os.Getpagesize())
+		}
+	}
+	return byteCount
+}

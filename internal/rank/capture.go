@@ -90,7 +90,11 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 	tasks.Go(func() error { return r.endpoint.CaptureSendQueues(sockets, scope) })
 	tasks.Go(func() error { return r.channels.capture(ctx, r.ctx, files, saved.state) })
 	tasks.Go(func() (err error) {
-		if saved.machine, err = r.frozen.Snapshot(ctx, writer); err != nil {
+		takeSnapshot := r.frozen.Snapshot
+		if len(scope.MovingRanks) > 0 {
+			takeSnapshot = r.frozen.SnapshotForMigration
+		}
+		if saved.machine, err = takeSnapshot(ctx, writer); err != nil {
 			return err
 		}
 		return r.mount.Flush(ctx)
@@ -143,6 +147,14 @@ func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 		return err
 	}
 	return sparse.WriteMessage(ctx, writer, stateRegion, formatVersion, s.state)
+}
+
+// GetOverlay implements worker.PartialSnapshot.
+func (s *snapshot) GetOverlay() (overlay sparse.Overlay, byteCount uint64) {
+	if s.machine == nil {
+		return nil, 0
+	}
+	return s.machine, s.machine.GetOverlayBytes()
 }
 
 func (s *snapshot) Accept(sparse.Reader) {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -42,6 +43,9 @@ type Host struct {
 	// Dial opens a connection for protocol to the agent at address.
 	Dial   func(ctx context.Context, address, protocol string) (net.Conn, error)
 	Logger *slog.Logger
+
+	// stagingDemand is the sum of the running ranks' peak memory use, in bytes.
+	stagingDemand atomic.Uint64
 }
 
 type group struct {

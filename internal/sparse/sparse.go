@@ -53,3 +53,15 @@ type Writer interface {
 	// Clear drops the base image's pages in extent, which must be page-aligned.
 	Clear(ctx context.Context, extent Extent) error
 }
+
+// MaxOverlayBytes limits one call of Overlay.ReadOverlay.
+const MaxOverlayBytes = 512 << 10
+
+// Overlay supplies pages that belong to an image but were left out of it. In a migration they are
+// the memory that keeps changing, which goes from process to process without being stored. It is
+// safe for concurrent use.
+type Overlay interface {
+	// ReadOverlay fills buffer with extents, one after the other. They are page-aligned, lie in one
+	// region, and are len(buffer) bytes long together.
+	ReadOverlay(ctx context.Context, extents []Extent, buffer []byte) error
+}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/sparse"
 )
 
 const maxPeerCount = 4
@@ -25,6 +27,8 @@ type root struct {
 	wasComplete bool
 	// isDamaged means that damage was found in this image, and it has not been complete since.
 	isDamaged bool
+	// overlay is set while Image.ServeOverlay is in force.
+	overlay sparse.Overlay
 }
 
 // lineage holds the local blocks and roots of the images that descend from one image without a base.

@@ -71,6 +71,8 @@ func (s *Store) serveRequest(c *connection) error {
 		err = fmt.Errorf("protocol version %d, expected %d: %w", request.GetProtocolVersion(), protocolVersion, ErrInvalid)
 	case request.GetGet() != nil:
 		responsePayload, err = s.serveGet(&request, buffer)
+	case request.GetGetOverlay() != nil:
+		responsePayload, err = s.serveGetOverlay(&request, buffer)
 	case request.GetPut() != nil:
 		err = s.servePut(&request, payload)
 	case request.GetPin() != nil:

@@ -155,21 +155,27 @@ func (r *rank) accept(snapshot *Snapshot, writer *sparsetest.Writer) {
 // freezeAndSave returns the frozen VM after saving it in r.image, or nil if the guest has exited.
 func (r *rank) freezeAndSave() *Frozen {
 	r.t.Helper()
+	frozen, _ := r.freezeAndSaveWith((*Frozen).Snapshot)
+	return frozen
+}
+
+func (r *rank) freezeAndSaveWith(takeSnapshot func(*Frozen, context.Context, sparse.Writer) (*Snapshot, error)) (*Frozen, *Snapshot) {
+	r.t.Helper()
 	for ; ; time.Sleep(time.Millisecond) {
 		frozen, err := r.vm.Freeze(r.ctx)
 		if errors.Is(err, ErrExited) {
-			return nil
+			return nil, nil
 		}
 		check(r.t, err)
 		writer := sparsetest.NewWriter(r.image)
-		snapshot, err := frozen.Snapshot(r.ctx, writer)
+		snapshot, err := takeSnapshot(frozen, r.ctx, writer)
 		if isTransient(err) && r.ctx.Err() == nil {
 			check(r.t, frozen.Resume())
 			continue
 		}
 		check(r.t, err)
 		r.accept(snapshot, writer)
-		return frozen
+		return frozen, snapshot
 	}
 }
 
@@ -226,10 +232,15 @@ func (r *rank) migrate(whileRunning func()) bool {
 	check(r.t, restoration.Load(r.ctx, r.image, nil))
 	whileRunning()
 	previous := r.image
-	if r.freezeAndSave() == nil {
+	frozen, snapshot := r.freezeAndSaveWith((*Frozen).SnapshotForMigration)
+	if frozen == nil {
 		return false
 	}
-	check(r.t, restoration.Load(r.ctx, r.image, listChanges(r.t, previous, r.image)))
+	type imageWithOverlay struct {
+		sparse.Reader
+		sparse.Overlay
+	}
+	check(r.t, restoration.Load(r.ctx, imageWithOverlay{r.image, snapshot}, listChanges(r.t, previous, r.image)))
 	r.vm.Kill()
 	r.finishRestore(restoration)
 	return true

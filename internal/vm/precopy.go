@@ -12,8 +12,9 @@ import (
 )
 
 // Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
-// of its work before the VM is frozen. The image cannot be resumed. The pages go to writer at once,
-// and WriteTo must get the same writer. The VM stops for a moment, without any copying.
+// of its work before the VM is frozen. The image cannot be resumed. It omits the memory that keeps
+// changing. The other pages go to writer at once, and WriteTo must get the same writer.
+// The VM stops for a moment, without any copying.
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
@@ -40,7 +41,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 		return nil, err
 	}
 	c.closeUnusedTrackers()
-	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, Quiesce: vm.interruptSystemCalls}
+	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
 	for _, p := range c.processes {
 		pages, err := p.tracker.Capture(ctx, listPrivateMappings(p.mappings), options)
 		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
@@ -53,8 +54,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 			c.snapshot.Discard()
 			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
 		}
-		c.snapshot.pages = append(c.snapshot.pages, pages)
-		p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())
+		c.addPages(p, pages)
 	}
 	return c.snapshot, nil
 }

@@ -37,12 +37,25 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	if err := j.flush(); err != nil {
 		return err
 	}
+	previouslyOmitted := decodeExtents(p.loaded.GetOmittedPages())
 	p.loaded = p.saved
 	extents, err := listPagesToLoad(ctx, p.saved, image, keptSet, convertToAddresses(changed, p.saved.Region))
 	if err != nil {
 		return err
 	}
-	return memory.Load(ctx, p.pid, int(p.saved.Region), image, extents, r.vm.config.CPUs)
+	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
+	if r.state.IsPrecopy {
+		// Loading the omitted pages, holes too, allocates them before the blackout.
+		return memory.Load(ctx, p.pid, region, image, uniteExtents(extents, subtractExtents(omitted, previouslyOmitted)))
+	}
+	if err := memory.Load(ctx, p.pid, region, image, subtractExtents(extents, omitted)); err != nil || len(omitted) == 0 {
+		return err
+	}
+	overlay, hasOverlay := image.(sparse.Overlay)
+	if !hasOverlay {
+		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
+	}
+	return memory.LoadOverlay(ctx, p.pid, region, overlay, omitted)
 }
 
 // isFileReusable reports whether two loads refer to the same file. Each load creates the saved files anew.

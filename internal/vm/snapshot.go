@@ -73,6 +73,26 @@ func (s *Snapshot) GetChangedBytes() uint64 {
 	return total
 }
 
+// GetOverlayBytes returns the size of the changed pages that the snapshot omitted.
+func (s *Snapshot) GetOverlayBytes() (total uint64) {
+	for _, pages := range s.pages {
+		for _, extent := range pages.ListOmittedPages() {
+			total += extent.Length
+		}
+	}
+	return total
+}
+
+// ReadOverlay implements sparse.Overlay for a snapshot from SnapshotForMigration.
+func (s *Snapshot) ReadOverlay(ctx context.Context, extents []sparse.Extent, buffer []byte) error {
+	for _, pages := range s.pages {
+		if len(extents) > 0 && computeOverlap(pages.GetRegion(), extents[0]).Length > 0 {
+			return pages.ReadOverlay(ctx, extents, buffer)
+		}
+	}
+	return fmt.Errorf("read overlay: %d extents belong to no process", len(extents))
+}
+
 // Accept makes the image that WriteTo produced the base of the next snapshot.
 func (s *Snapshot) Accept() {
 	for _, pages := range s.pages {
@@ -116,14 +136,21 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 // which WriteTo must get too, only for what staging memory cannot hold; after an error the caller
 // discards it. State that cannot be saved gives an *UnsupportedError.
 func (f *Frozen) Snapshot(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
-	f.vm.captureMu.Lock()
-	defer f.vm.captureMu.Unlock()
-	snapshot, err := f.captureSnapshot(ctx, writer)
+	snapshot, err := f.captureSnapshot(ctx, memory.Options{Pool: f.vm.config.Pool, Overflow: writer})
 	return snapshot, f.explainFailure("snapshot", err)
 }
 
-func (f *Frozen) captureSnapshot(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
-	c, err := f.vm.startCapture(writer, false)
+// SnapshotForMigration is Snapshot without a copy of most changed memory. Its image can be loaded
+// only together with the snapshot as its overlay, and only while the VM stays frozen.
+func (f *Frozen) SnapshotForMigration(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	snapshot, err := f.captureSnapshot(ctx, memory.Options{Pool: f.vm.config.Pool, Overflow: writer, OmitsPages: true})
+	return snapshot, f.explainFailure("snapshot", err)
+}
+
+func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*Snapshot, error) {
+	f.vm.captureMu.Lock()
+	defer f.vm.captureMu.Unlock()
+	c, err := f.vm.startCapture(options.Overflow, false)
 	if err != nil {
 		return nil, err
 	}
@@ -133,9 +160,7 @@ func (f *Frozen) captureSnapshot(ctx context.Context, writer sparse.Writer) (*Sn
 	}
 	// The three parts are independent, and each can be the longest.
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return c.capturePages(ctx, memory.Options{Pool: f.vm.config.Pool, Overflow: writer, CPUs: f.vm.config.CPUs})
-	})
+	group.Go(func() error { return c.capturePages(ctx, options) })
 	flagged := make([][]procfs.Mapping, len(c.processes))
 	group.Go(func() (err error) {
 		for index := 0; index < len(flagged) && err == nil; index++ {
@@ -214,10 +239,14 @@ func (c *capture) capturePages(ctx context.Context, options memory.Options) erro
 		if err != nil {
 			return fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
 		}
-		c.snapshot.pages = append(c.snapshot.pages, pages)
-		p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())
+		c.addPages(p, pages)
 	}
 	return nil
+}
+
+func (c *capture) addPages(p *capturedProcess, pages *memory.Snapshot) {
+	c.snapshot.pages = append(c.snapshot.pages, pages)
+	p.saved.PrivatePages, p.saved.OmittedPages = encodeExtents(pages.ListPrivatePages()), encodeExtents(pages.ListOmittedPages())
 }
 
 // captureKernelState captures everything but the pages and the flags of mappings.

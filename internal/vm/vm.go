@@ -62,8 +62,6 @@ type Config struct {
 	Sandbox sandbox.Config
 	// Pool provides the staging memory of snapshots.
 	Pool *memory.Pool
-	// CPUs are the guest's CPUs, on which pages are copied while it does not run.
-	CPUs []int
 	// JobDirectory is the guest path of a mount whose inode numbers are the same on every host.
 	// Its contents are not part of the VM's image.
 	JobDirectory string

@@ -68,7 +68,7 @@ func (j *job) capture(current *operation, result *workerpb.Result) error {
 		m.images.snapshot = snapshot
 		current.update(func() { result.Counters = append(result.Counters, counters...) })
 		if snapshot != nil && len(current.movingRanks) > 0 {
-			return exportImage(ctx, current, m, result)
+			return exportFinalImage(ctx, current, m, result)
 		}
 		return nil
 	})

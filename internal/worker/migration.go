@@ -43,6 +43,21 @@ func exportImage(ctx context.Context, current *operation, m *member, result *wor
 	return nil
 }
 
+// exportFinalImage is exportImage for a frozen rank, whose destination reads most of the changed
+// memory straight from the VM.
+func exportFinalImage(ctx context.Context, current *operation, m *member, result *workerpb.Result) error {
+	partial, isPartial := m.images.snapshot.(PartialSnapshot)
+	if err := exportImage(ctx, current, m, result); err != nil || !isPartial {
+		return err
+	}
+	overlay, byteCount := partial.GetOverlay()
+	current.update(func() {
+		current.withdrawOverlays = append(current.withdrawOverlays, m.images.base.ServeOverlay(overlay))
+		result.StoredBytes += byteCount
+	})
+	return nil
+}
+
 func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *workerpb.Result) error {
 	if err := j.openGroup(step.Job); err != nil {
 		return err

@@ -27,10 +27,12 @@ type operation struct {
 	// departing are ranks that a committed placement has moved away.
 	departing []*member
 
-	// mu guards arriving, and the step's result while ranks fill it in concurrently.
+	// mu guards the rest, and the step's result while ranks fill it in concurrently.
 	mu sync.Mutex
 	// arriving are ranks that are loaded here but not placed here yet.
 	arriving map[int]*member
+	// withdrawOverlays are called before the moving ranks resume or are killed.
+	withdrawOverlays []func()
 }
 
 // update runs change with o.mu held.
@@ -86,6 +88,9 @@ func (j *job) settleOperation() error {
 func (j *job) dropOperation() {
 	if j.operation == nil {
 		return
+	}
+	for _, withdraw := range j.operation.withdrawOverlays {
+		withdraw()
 	}
 	for _, m := range j.listMembers() {
 		m.EndCapture()

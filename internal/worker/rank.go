@@ -81,3 +81,9 @@ type Snapshot interface {
 	// Discard leaves the changes to the next snapshot.
 	Discard()
 }
+
+// PartialSnapshot is a Snapshot of a moving rank that may leave memory out of its image.
+type PartialSnapshot interface {
+	// GetOverlay returns that memory, which is valid until the rank resumes, and its size.
+	GetOverlay() (overlay sparse.Overlay, byteCount uint64)
+}

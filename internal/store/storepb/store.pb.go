@@ -88,6 +88,7 @@ type Request struct {
 	//	*Request_Put
 	//	*Request_Pin
 	//	*Request_DemandResult
+	//	*Request_GetOverlay
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -187,6 +188,15 @@ func (x *Request) GetDemandResult() *DemandResult {
 	return nil
 }
 
+func (x *Request) GetGetOverlay() *GetOverlay {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_GetOverlay); ok {
+			return x.GetOverlay
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -207,6 +217,10 @@ type Request_DemandResult struct {
 	DemandResult *DemandResult `protobuf:"bytes,7,opt,name=demand_result,json=demandResult,proto3,oneof"`
 }
 
+type Request_GetOverlay struct {
+	GetOverlay *GetOverlay `protobuf:"bytes,8,opt,name=get_overlay,json=getOverlay,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Operation() {}
 
 func (*Request_Put) isRequest_Operation() {}
@@ -214,6 +228,8 @@ func (*Request_Put) isRequest_Operation() {}
 func (*Request_Pin) isRequest_Operation() {}
 
 func (*Request_DemandResult) isRequest_Operation() {}
+
+func (*Request_GetOverlay) isRequest_Operation() {}
 
 // Get reads blocks. The response's payload has one page per block, with zeros for a block that is
 // missing or damaged. It is empty if that applies to all of them.
@@ -262,6 +278,113 @@ func (x *Get) GetBlocks() []byte {
 	return nil
 }
 
+// GetOverlay reads pages that the writer of an image left out of it. The response's payload has the
+// extents, one after the other.
+type GetOverlay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reference     []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Extents       []*Extent              `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOverlay) Reset() {
+	*x = GetOverlay{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOverlay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOverlay) ProtoMessage() {}
+
+func (x *GetOverlay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOverlay.ProtoReflect.Descriptor instead.
+func (*GetOverlay) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetOverlay) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *GetOverlay) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+// Extent is a byte range of an image.
+type Extent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Extent) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Extent) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // Put writes the frame's payload to segments, without a sync.
 type Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +399,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +411,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +424,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Put) GetRuns() []*PageRun {
@@ -337,7 +460,7 @@ type PageRun struct {
 
 func (x *PageRun) Reset() {
 	*x = PageRun{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +472,7 @@ func (x *PageRun) String() string {
 func (*PageRun) ProtoMessage() {}
 
 func (x *PageRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +485,7 @@ func (x *PageRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRun.ProtoReflect.Descriptor instead.
 func (*PageRun) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PageRun) GetSegmentId() uint64 {
@@ -397,7 +520,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +532,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +545,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pin) GetReference() []byte {
@@ -451,7 +574,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +586,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +599,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Demand) GetId() uint64 {
@@ -503,7 +626,7 @@ type DemandResult struct {
 
 func (x *DemandResult) Reset() {
 	*x = DemandResult{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +638,7 @@ func (x *DemandResult) String() string {
 func (*DemandResult) ProtoMessage() {}
 
 func (x *DemandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +651,7 @@ func (x *DemandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandResult.ProtoReflect.Descriptor instead.
 func (*DemandResult) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DemandResult) GetId() uint64 {
@@ -552,7 +675,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +687,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +700,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetStatus() Status {
@@ -618,7 +741,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +753,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +766,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -673,7 +796,7 @@ type PinRecord struct {
 
 func (x *PinRecord) Reset() {
 	*x = PinRecord{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +808,7 @@ func (x *PinRecord) String() string {
 func (*PinRecord) ProtoMessage() {}
 
 func (x *PinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +821,7 @@ func (x *PinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRecord.ProtoReflect.Descriptor instead.
 func (*PinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinRecord) GetFloor() *Generation {
@@ -726,7 +849,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\rgang.store.v1\"\xb3\x02\n" +
+	"\"internal/store/storepb/store.proto\x12\rgang.store.v1\"\xf1\x02\n" +
 	"\aRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x1d\n" +
@@ -735,10 +858,19 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x03get\x18\x04 \x01(\v2\x12.gang.store.v1.GetH\x00R\x03get\x12&\n" +
 	"\x03put\x18\x05 \x01(\v2\x12.gang.store.v1.PutH\x00R\x03put\x12&\n" +
 	"\x03pin\x18\x06 \x01(\v2\x12.gang.store.v1.PinH\x00R\x03pin\x12B\n" +
-	"\rdemand_result\x18\a \x01(\v2\x1b.gang.store.v1.DemandResultH\x00R\fdemandResultB\v\n" +
+	"\rdemand_result\x18\a \x01(\v2\x1b.gang.store.v1.DemandResultH\x00R\fdemandResult\x12<\n" +
+	"\vget_overlay\x18\b \x01(\v2\x19.gang.store.v1.GetOverlayH\x00R\n" +
+	"getOverlayB\v\n" +
 	"\toperation\"\x1d\n" +
 	"\x03Get\x12\x16\n" +
-	"\x06blocks\x18\x01 \x01(\fR\x06blocks\"\x94\x01\n" +
+	"\x06blocks\x18\x01 \x01(\fR\x06blocks\"[\n" +
+	"\n" +
+	"GetOverlay\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\fR\treference\x12/\n" +
+	"\aextents\x18\x02 \x03(\v2\x15.gang.store.v1.ExtentR\aextents\"8\n" +
+	"\x06Extent\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\x94\x01\n" +
 	"\x03Put\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.gang.store.v1.PageRunR\x04runs\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12/\n" +
@@ -794,37 +926,41 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_store_storepb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(Status)(0),          // 0: gang.store.v1.Status
 	(*Request)(nil),      // 1: gang.store.v1.Request
 	(*Get)(nil),          // 2: gang.store.v1.Get
-	(*Put)(nil),          // 3: gang.store.v1.Put
-	(*PageRun)(nil),      // 4: gang.store.v1.PageRun
-	(*Pin)(nil),          // 5: gang.store.v1.Pin
-	(*Demand)(nil),       // 6: gang.store.v1.Demand
-	(*DemandResult)(nil), // 7: gang.store.v1.DemandResult
-	(*Response)(nil),     // 8: gang.store.v1.Response
-	(*Generation)(nil),   // 9: gang.store.v1.Generation
-	(*PinRecord)(nil),    // 10: gang.store.v1.PinRecord
+	(*GetOverlay)(nil),   // 3: gang.store.v1.GetOverlay
+	(*Extent)(nil),       // 4: gang.store.v1.Extent
+	(*Put)(nil),          // 5: gang.store.v1.Put
+	(*PageRun)(nil),      // 6: gang.store.v1.PageRun
+	(*Pin)(nil),          // 7: gang.store.v1.Pin
+	(*Demand)(nil),       // 8: gang.store.v1.Demand
+	(*DemandResult)(nil), // 9: gang.store.v1.DemandResult
+	(*Response)(nil),     // 10: gang.store.v1.Response
+	(*Generation)(nil),   // 11: gang.store.v1.Generation
+	(*PinRecord)(nil),    // 12: gang.store.v1.PinRecord
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	2,  // 0: gang.store.v1.Request.get:type_name -> gang.store.v1.Get
-	3,  // 1: gang.store.v1.Request.put:type_name -> gang.store.v1.Put
-	5,  // 2: gang.store.v1.Request.pin:type_name -> gang.store.v1.Pin
-	7,  // 3: gang.store.v1.Request.demand_result:type_name -> gang.store.v1.DemandResult
-	4,  // 4: gang.store.v1.Put.runs:type_name -> gang.store.v1.PageRun
-	9,  // 5: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
-	0,  // 6: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
-	6,  // 7: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
-	9,  // 8: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
-	5,  // 9: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
-	4,  // 10: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: gang.store.v1.Request.put:type_name -> gang.store.v1.Put
+	7,  // 2: gang.store.v1.Request.pin:type_name -> gang.store.v1.Pin
+	9,  // 3: gang.store.v1.Request.demand_result:type_name -> gang.store.v1.DemandResult
+	3,  // 4: gang.store.v1.Request.get_overlay:type_name -> gang.store.v1.GetOverlay
+	4,  // 5: gang.store.v1.GetOverlay.extents:type_name -> gang.store.v1.Extent
+	6,  // 6: gang.store.v1.Put.runs:type_name -> gang.store.v1.PageRun
+	11, // 7: gang.store.v1.Pin.generation:type_name -> gang.store.v1.Generation
+	0,  // 8: gang.store.v1.Response.status:type_name -> gang.store.v1.Status
+	8,  // 9: gang.store.v1.Response.demand:type_name -> gang.store.v1.Demand
+	11, // 10: gang.store.v1.PinRecord.floor:type_name -> gang.store.v1.Generation
+	7,  // 11: gang.store.v1.PinRecord.pins:type_name -> gang.store.v1.Pin
+	6,  // 12: gang.store.v1.PinRecord.retained_runs:type_name -> gang.store.v1.PageRun
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -837,15 +973,16 @@ func file_internal_store_storepb_store_proto_init() {
 		(*Request_Put)(nil),
 		(*Request_Pin)(nil),
 		(*Request_DemandResult)(nil),
+		(*Request_GetOverlay)(nil),
 	}
-	file_internal_store_storepb_store_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_store_storepb_store_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

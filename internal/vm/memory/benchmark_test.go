@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -12,21 +11,7 @@ import (
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
-var benchmarkCPUCount = flag.Int("memory.cpus", 1, "number of CPUs that copy in benchmarks")
-
 var benchmarkSizes = []uint64{64 << 20, 1 << 30, 8 << 30}
-
-// listBenchmarkCPUs returns the first CPUs of the affinity mask.
-func listBenchmarkCPUs(b *testing.B) (cpus []int) {
-	var allowed unix.CPUSet
-	check(b, unix.SchedGetaffinity(0, &allowed))
-	for cpu := 0; len(cpus) < min(*benchmarkCPUCount, allowed.Count()); cpu++ {
-		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus
-}
 
 func reportPerGiB(b *testing.B, total time.Duration, size uint64, unit string) {
 	b.ReportMetric(total.Seconds()*1e3/float64(b.N)/(float64(size)/(1<<30)), unit+"-ms/GiB")
@@ -44,10 +29,9 @@ func BenchmarkCopy(b *testing.B) {
 	const size = 1 << 30
 	pool, err := NewPool(2 * size)
 	check(b, err)
-	pool.Populate(2 * size)
-	cpus := listBenchmarkCPUs(b)
+	pool.Populate(b.Context(), 2*size)
 	for b.Loop() {
-		check(b, runInParallel(b.Context(), cpus, size/blockSize, func(_ context.Context, index int) error {
+		check(b, runInParallel(b.Context(), countCopyWorkers(), size/blockSize, func(_ context.Context, index int) error {
 			copy(pool.free[index][:], pool.free[size/blockSize+index][:])
 			return nil
 		}))
@@ -69,12 +53,12 @@ func BenchmarkCapture(b *testing.B) {
 func measureCapture(b *testing.B, size, advice, dirtyPercent uint64) {
 	const runBytes, warmUpCount = 64 << 10, 4
 	f := newFixture(b, withTracking, size+size/16)
-	f.pool.Populate(size + size/16)
+	f.pool.Populate(b.Context(), size+size/16)
 	f.mapAnonymous(arenaStart, size)
 	f.runSyscall(unix.SYS_MADVISE, arenaStart, size, advice)
 	f.fill(arenaStart, size, 1)
 	pass := StoreRequest{Start: arenaStart, End: arenaStart + size, RunBytes: runBytes, StrideBytes: runBytes * 100 / dirtyPercent, Value: 1}
-	mappings, options := f.listMappings(), Options{Pool: f.pool, CPUs: listBenchmarkCPUs(b)}
+	mappings, options := f.listMappings(), Options{Pool: f.pool}
 	runInterval := func() (pause, slowdown time.Duration) {
 		start := time.Now()
 		snapshot, err := f.tracker.Capture(b.Context(), mappings, options)
@@ -107,13 +91,13 @@ func (freeReader) ReadAt(context.Context, []byte, uint64) error { return nil }
 // BenchmarkLoad fills a new mapping, so it includes the allocation of pages.
 func BenchmarkLoad(b *testing.B) {
 	runForEachArray(b, func(b *testing.B, size, advice uint64) {
-		child, cpus := startChild(b), listBenchmarkCPUs(b)
+		child := startChild(b)
 		for b.Loop() {
 			b.StopTimer()
 			child.mapAnonymous(arenaStart, size)
 			child.runSyscall(unix.SYS_MADVISE, arenaStart, size, advice)
 			b.StartTimer()
-			check(b, Load(b.Context(), child.process.Pid, testRegion, freeReader{}, []sparse.Extent{{Offset: arenaStart, Length: size}}, cpus))
+			check(b, Load(b.Context(), child.process.Pid, testRegion, freeReader{}, []sparse.Extent{{Offset: arenaStart, Length: size}}))
 		}
 		reportPerGiB(b, b.Elapsed(), size, "load")
 	})

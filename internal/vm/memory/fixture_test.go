@@ -86,6 +86,18 @@ func (f *fixture) startTracking() {
 	f.accept(f.capture(Options{Live: true, Quiesce: skipQuiesce}))
 }
 
+// applyOverlay returns image with the pages that snapshot omitted.
+func (f *fixture) applyOverlay(snapshot *Snapshot, image *sparsetest.Image) *sparsetest.Image {
+	writer := sparsetest.NewWriter(image)
+	for _, extent := range snapshot.ListOmittedPages() {
+		extent.Offset += snapshot.GetRegion().Offset
+		data := make([]byte, extent.Length)
+		check(f.t, snapshot.ReadOverlay(f.t.Context(), []sparse.Extent{extent}, data))
+		check(f.t, writer.WriteAt(f.t.Context(), data, extent.Offset))
+	}
+	return writer.Finish()
+}
+
 // verify checks that a restore from image yields the child's memory, and that image holds nothing else.
 func (f *fixture) verify(snapshot *Snapshot, image sparse.Reader) {
 	f.t.Helper()

@@ -4,29 +4,52 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
 // Load copies the pages at the addresses in extents from a region of image into the private
 // mappings of a stopped process, whatever their protection. Holes are written as zeros. extents are
-// page-aligned and disjoint. The work runs on cpus, if there are any.
-func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent, cpus []int) error {
+// page-aligned and disjoint.
+func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent) error {
+	batches := pageSet(extents).splitIntoBatches(blockSize)
+	return loadBatches(ctx, pid, batches, imageWorkerCount, func(ctx context.Context, pages pageSet, buffer []byte) error {
+		for extent, contents := range pages.layOut(buffer) {
+			if err := image.ReadAt(ctx, contents, sparse.GetRegion(region).Offset+extent.Offset); err != nil {
+				return fmt.Errorf("read pages %#x-%#x: %w", extent.Offset, extent.End(), err)
+			}
+		}
+		return nil
+	})
+}
+
+// LoadOverlay is Load for the pages that a snapshot omitted.
+func LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overlay, extents []sparse.Extent) error {
+	batches := pageSet(extents).splitIntoBatches(sparse.MaxOverlayBytes)
+	return loadBatches(ctx, pid, batches, overlayWorkerCount, func(ctx context.Context, pages pageSet, buffer []byte) error {
+		imageExtents := slices.Clone(pages)
+		for index := range imageExtents {
+			imageExtents[index].Offset += sparse.GetRegion(region).Offset
+		}
+		return overlay.ReadOverlay(ctx, imageExtents, buffer)
+	})
+}
+
+func loadBatches(ctx context.Context, pid int, batches []pageSet, workerCount int, read func(context.Context, pageSet, []byte) error) error {
 	space, err := openAddressSpace(pid, os.O_RDWR)
 	if err != nil {
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}
 	defer space.close()
-	batches := pageSet(extents).splitIntoBatches()
-	err = runInParallel(ctx, cpus, len(batches), func(ctx context.Context, index int) error {
+	err = runInParallel(ctx, workerCount, len(batches), func(ctx context.Context, index int) error {
 		data := overflowBlocks.Get().(*block)
 		defer overflowBlocks.Put(data)
-		for extent, contents := range batches[index].layOut(data[:]) {
-			if err := image.ReadAt(ctx, contents, sparse.GetRegion(region).Offset+extent.Offset); err != nil {
-				return fmt.Errorf("read pages %#x-%#x: %w", extent.Offset, extent.End(), err)
-			}
+		buffer := data[:batches[index].countBytes()]
+		if err := read(ctx, batches[index], buffer); err != nil {
+			return err
 		}
-		return space.writePages(batches[index], data[:])
+		return space.writePages(batches[index], buffer)
 	})
 	if err != nil {
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)

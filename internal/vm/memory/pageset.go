@@ -110,13 +110,13 @@ func (s pageSet) split(alignment uint64) iter.Seq[sparse.Extent] {
 // batchAlignment is where batches may cut an extent. It keeps the blocks of a store whole.
 const batchAlignment = 64 << 10
 
-// splitIntoBatches returns subsets of at most blockSize bytes each.
-func (s pageSet) splitIntoBatches() []pageSet {
+// splitIntoBatches returns subsets of at most maxBytes each.
+func (s pageSet) splitIntoBatches(maxBytes uint64) []pageSet {
 	var batches []pageSet
 	var freeBytes uint64
 	for extent := range s.split(batchAlignment) {
 		if extent.Length > freeBytes {
-			batches, freeBytes = append(batches, nil), blockSize
+			batches, freeBytes = append(batches, nil), maxBytes
 		}
 		batches[len(batches)-1].add(extent)
 		freeBytes -= extent.Length

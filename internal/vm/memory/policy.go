@@ -1,6 +1,10 @@
 package memory
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -24,6 +28,12 @@ const (
 	// A chunk that proved hot under protection stays unprotected for 2^failureCount captures. Samples
 	// alone would protect it again at once if it is rewritten with equal values.
 	maxFailureCount = 6
+	// In a migration, an unprotected page costs a transfer, which takes about three times as long as a
+	// fault. So a live capture protects every chunk unless more than this many sixteenths of it changed.
+	maxLiveChangedSampleCount = 11
+	// A chunk that changed more than that counts as rewritten for minRewrittenTime. A shorter interval
+	// between two captures would fall within one sweep of a model over its arrays.
+	minRewrittenTime = 2 * time.Second
 )
 
 type chunkMode uint8
@@ -40,6 +50,8 @@ type chunk struct {
 	failureCount uint8
 	backoffCount uint8
 	sampleHashes [sampleCount]uint32
+	// rewriteTime is when a capture last found that most of the chunk had changed.
+	rewriteTime time.Time
 }
 
 // pageReader reads a batch of pages.
@@ -63,6 +75,7 @@ type decision struct {
 // it also protects chunks that were never seen, because pre-copy gains nothing without protection.
 func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decision {
 	var result decision
+	now := time.Now()
 	chunks := make(map[uint64]chunk, len(p.chunks))
 	sampler := sampler{reader: reader, populated: pages.populated}
 	for piece := range pages.populated.split(chunkSize) {
@@ -74,15 +87,19 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 		populatedBytes := pages.populated.countBytesWithin(extent)
 		writtenBytes := populatedBytes - min(populatedBytes, pages.protected.countBytesWithin(extent))
 		switch {
-		case state.mode == chunkIsTracked && writtenBytes > populatedBytes/hotShareDivisor:
+		case isLive && state.isRewritten(now):
+		case isLive && state.mode == chunkIsTracked && writtenBytes*sampleCount > populatedBytes*maxLiveChangedSampleCount:
+			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
+			result.unprotect.add(extent)
+		case !isLive && state.mode == chunkIsTracked && writtenBytes > populatedBytes/hotShareDivisor:
 			state.markHot()
 			result.unprotect.add(extent) // This also lets khugepaged restore a huge page.
-		case state.mode == chunkIsHot && state.backoffCount > 0:
+		case !isLive && state.mode == chunkIsHot && state.backoffCount > 0:
 			state.backoffCount--
 		case state.mode == chunkIsNew && isLive:
 			state.mode = chunkIsTracked
 		case state.mode != chunkIsTracked:
-			state.recordSamples(sampler.hashSamples(extent.Offset), pages.huge.overlaps(extent))
+			state.recordSamples(sampler.hashSamples(extent.Offset), getSampleLimit(isLive, pages.huge.overlaps(extent)), now)
 		}
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
@@ -93,21 +110,50 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 	return result
 }
 
+// listChunks returns the chunks that are protected, and those that are being rewritten.
+func (p *policy) listChunks() (tracked, rewritten pageSet) {
+	now := time.Now()
+	for _, address := range slices.Sorted(maps.Keys(p.chunks)) {
+		switch state, extent := p.chunks[address], (sparse.Extent{Offset: address, Length: chunkSize}); {
+		case state.mode == chunkIsTracked:
+			tracked.add(extent)
+		case state.isRewritten(now):
+			rewritten.add(extent)
+		}
+	}
+	return tracked, rewritten
+}
+
 func (c *chunk) markHot() {
 	c.mode, c.failureCount = chunkIsHot, min(c.failureCount+1, maxFailureCount)
 	c.backoffCount = 1<<c.failureCount - 2 // Sampling takes two more captures.
 }
 
-func (c *chunk) recordSamples(hashes [sampleCount]uint32, isHuge bool) {
-	limit := maxChangedSampleCount
-	if isHuge {
-		limit = maxChangedHugeSampleCount
+func (c *chunk) isRewritten(now time.Time) bool {
+	return c.mode != chunkIsTracked && now.Sub(c.rewriteTime) < minRewrittenTime
+}
+
+// getSampleLimit returns how many samples of a chunk may change if it is to be protected.
+func getSampleLimit(isLive, isHuge bool) int {
+	switch {
+	case isLive:
+		return maxLiveChangedSampleCount
+	case isHuge:
+		return maxChangedHugeSampleCount
+	default:
+		return maxChangedSampleCount
 	}
+}
+
+func (c *chunk) recordSamples(hashes [sampleCount]uint32, limit int, now time.Time) {
 	changedCount := 0
 	for index, hash := range hashes {
 		if hash != c.sampleHashes[index] {
 			changedCount++
 		}
+	}
+	if c.mode == chunkIsSampled && changedCount > maxLiveChangedSampleCount {
+		c.rewriteTime = now
 	}
 	if c.mode == chunkIsSampled && changedCount <= limit {
 		c.mode = chunkIsTracked

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -27,8 +28,12 @@ var overflowBlocks = sync.Pool{New: func() any { return new(block) }}
 // A block becomes resident on first use and stays so. The block that was released last is reused
 // first, so the resident size is the peak demand.
 type Pool struct {
+	blocks []*block
+
 	mu   sync.Mutex
 	free []*block
+	// populatedCount is the number of blocks, from the last, that Populate has made resident.
+	populatedCount int
 }
 
 // NewPool reserves address space for the given number of bytes, rounded down to whole huge pages.
@@ -47,21 +52,33 @@ func NewPool(bytes uint64) (*Pool, error) {
 	for data := range slices.Chunk(arena[padding:padding+length], blockSize) {
 		pool.free = append(pool.free, (*block)(data))
 	}
+	pool.blocks = slices.Clone(pool.free)
 	runtime.AddCleanup(pool, func(arena []byte) { _ = unix.Munmap(arena) }, arena)
 	return pool, nil
 }
 
-// Populate makes up to the given number of free bytes resident, so that the next captures do not
-// take those page faults while a process is frozen.
-func (p *Pool) Populate(bytes uint64) {
-	p.mu.Lock()
-	count := min(len(p.free), int(bytes/blockSize))
-	blocks := slices.Clone(p.free[len(p.free)-count:])
-	p.mu.Unlock()
-	for _, data := range blocks {
+// Populate makes the bytes that captures use first resident, up to the given number, so that they do
+// not take those page faults while a process is frozen. It returns early when ctx ends.
+func (p *Pool) Populate(ctx context.Context, bytes uint64) {
+	for ctx.Err() == nil {
+		data := p.takeUnpopulatedBlock(bytes)
+		if data == nil {
+			break
+		}
 		_ = unix.Madvise(data[:], unix.MADV_POPULATE_WRITE) // It keeps the contents of a block in use.
 	}
 	runtime.KeepAlive(p)
+}
+
+// takeUnpopulatedBlock returns nil once limitBytes, or all blocks, are populated.
+func (p *Pool) takeUnpopulatedBlock(limitBytes uint64) *block {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if uint64(p.populatedCount)*blockSize >= limitBytes || p.populatedCount == len(p.blocks) {
+		return nil
+	}
+	p.populatedCount++
+	return p.blocks[len(p.blocks)-p.populatedCount]
 }
 
 // acquireBlock returns nil if the pool is nil or exhausted.

@@ -123,7 +123,7 @@ func runRandomRounds(f *fixture, random *rand.Rand) {
 		for range random.IntN(8) {
 			m.mutate()
 		}
-		options := Options{Live: random.IntN(3) == 0}
+		options := Options{Live: random.IntN(3) == 0, OmitsPages: random.IntN(3) == 0}
 		if random.IntN(4) != 0 {
 			options.Quiesce = skipQuiesce
 		}
@@ -131,7 +131,7 @@ func runRandomRounds(f *fixture, random *rand.Rand) {
 		runCapture := func() {
 			snapshot, image := f.capture(options)
 			if !options.Live {
-				f.verify(snapshot, image)
+				f.verify(snapshot, f.applyOverlay(snapshot, image))
 				m.mutate() // The process runs while its snapshot is outstanding.
 			}
 			if isAccepted {

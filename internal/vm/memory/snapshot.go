@@ -17,7 +17,8 @@ type Snapshot struct {
 	pool         *Pool
 	populated    pageSet
 	private      pageSet
-	removed      pageSet // Pages of the base image that are no longer populated.
+	removed      pageSet // Pages of the base image that are no longer populated, or not worth sending.
+	omitted      pageSet
 	changedBytes uint64
 	batches      []batch
 	isFinished   bool
@@ -33,10 +34,10 @@ type batch struct {
 
 func (s *Snapshot) copyPages(ctx context.Context, space *addressSpace, pages pageSet, options Options) error {
 	s.changedBytes = pages.countBytes()
-	for _, batchPages := range pages.splitIntoBatches() {
+	for _, batchPages := range pages.splitIntoBatches(blockSize) {
 		s.batches = append(s.batches, batch{pages: batchPages})
 	}
-	return runInParallel(ctx, options.CPUs, len(s.batches), func(ctx context.Context, index int) error {
+	return runInParallel(ctx, countCopyWorkers(), len(s.batches), func(ctx context.Context, index int) error {
 		return s.copyBatch(ctx, space, &s.batches[index], options)
 	})
 }
@@ -91,7 +92,7 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return fmt.Errorf("clear image range %#x-%#x: %w", extent.Offset, extent.End(), err)
 		}
 	}
-	return runInParallel(ctx, nil, len(s.batches), func(ctx context.Context, index int) error {
+	return runInParallel(ctx, imageWorkerCount, len(s.batches), func(ctx context.Context, index int) error {
 		if batch := s.batches[index]; batch.data != nil {
 			return s.writeBatch(ctx, writer, batch.pages, batch.data)
 		}
@@ -115,7 +116,7 @@ func (s *Snapshot) finish(isAccepted bool) {
 	defer s.tracker.mu.Unlock()
 	s.tracker.outstanding = nil
 	if isAccepted {
-		s.tracker.saved, s.tracker.clean = s.populated, s.populated.subtract(s.missing)
+		s.tracker.saved, s.tracker.clean = s.populated, s.populated.subtract(s.missing).subtract(s.omitted)
 	}
 }
 

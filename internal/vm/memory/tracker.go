@@ -43,8 +43,10 @@ type Options struct {
 	// Overflow is the writer that Snapshot.WriteTo will get. Pages for which Pool has no room go
 	// straight to it, as do all pages of a Live capture. If it is nil, such a capture fails.
 	Overflow sparse.Writer
-	// CPUs are idle while the process is frozen, and do the work. A Live capture ignores them.
-	CPUs []int
+	// OmitsPages is for a migration. A Live capture then leaves out the memory that would change again
+	// before the process is frozen, and a capture of a frozen process all changed pages of large
+	// anonymous mappings, which Snapshot.ReadOverlay supplies.
+	OmitsPages bool
 	// Live says that the process is running. The contents are then fuzzy, and the next capture
 	// corrects them.
 	Live bool
@@ -123,27 +125,31 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 	if err := validateMappings(mappings); err != nil {
 		return nil, err
 	}
-	if options.Live {
-		options.CPUs = nil
-	}
 	// The files are opened each time, because they refer to an address space, which execve replaces.
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
 	defer space.close()
-	var pages pageStates
-	if err := runOnCPUs(options.CPUs, func() (err error) {
-		pages, err = t.selectPagesLocked(ctx, space, mappings, options)
-		return err
-	}); err != nil {
+	pages, err := t.selectPagesLocked(ctx, space, mappings, options)
+	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{
 		tracker: t, pool: options.Pool, populated: pages.populated, private: pages.private,
 		removed: t.saved.subtract(pages.populated),
 	}
-	if err := snapshot.copyPages(ctx, space, pages.populated.subtract(t.clean), options); err != nil {
+	changed := pages.populated.subtract(t.clean)
+	if options.OmitsPages {
+		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private)
+	}
+	if options.OmitsPages && options.Live {
+		tracked, rewritten := t.policy.listChunks()
+		snapshot.omitted = snapshot.omitted.subtract(tracked)
+		// Their older contents would only occupy the link.
+		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
+	}
+	if err := snapshot.copyPages(ctx, space, changed.subtract(snapshot.omitted), options); err != nil {
 		snapshot.releaseBlocks()
 		return nil, err
 	}
@@ -172,7 +178,8 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 		return pages, nil
 	}
 	t.clean = t.clean.intersect(pages.protected).intersect(t.registered)
-	if options.Live && options.Quiesce == nil {
+	isLastCapture := options.OmitsPages && !options.Live
+	if isLastCapture || options.Live && options.Quiesce == nil {
 		return pages, nil
 	}
 	written, err := t.renewProtectionLocked(space, mappings, pages, options.Live)

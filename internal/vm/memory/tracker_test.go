@@ -116,7 +116,7 @@ func TestExhaustedPoolFailsWithoutLosingChangesOrBlocks(t *testing.T) {
 	f.fill(arenaStart+chunkSize, chunkSize, 2)
 	pool, err := NewPool(blockSize)
 	check(t, err)
-	pool.Populate(blockSize)
+	pool.Populate(t.Context(), blockSize)
 	if _, err := f.tracker.Capture(t.Context(), f.listMappings(), Options{Pool: pool}); !errors.Is(err, ErrPoolExhausted) {
 		t.Fatalf("Capture returned %v, expected %v", err, ErrPoolExhausted)
 	}
@@ -219,12 +219,12 @@ func TestLoadRestoresMappingsOfAnyProtection(t *testing.T) {
 	destination.runSyscall(unix.SYS_MPROTECT, arenaStart, 2*pageSize, unix.PROT_READ)
 	destination.runSyscall(unix.SYS_MPROTECT, arenaStart+chunkSize+pageSize, chunkSize, unix.PROT_NONE)
 	array := Mapping{Start: arenaStart, End: arenaStart + arrayBytes}
-	check(t, Load(t.Context(), destination.process.Pid, testRegion, source.base, []sparse.Extent{array.getExtent()}, []int{0}))
+	check(t, Load(t.Context(), destination.process.Pid, testRegion, source.base, []sparse.Extent{array.getExtent()}))
 	if !bytes.Equal(destination.readMemory(array), source.readMemory(array)) {
 		t.Error("memory differs after Load")
 	}
 	unmapped := []sparse.Extent{{Offset: array.End, Length: pageSize}}
-	if err := Load(t.Context(), destination.process.Pid, testRegion, source.base, unmapped, nil); err == nil {
+	if err := Load(t.Context(), destination.process.Pid, testRegion, source.base, unmapped); err == nil {
 		t.Error("Load into an unmapped address succeeded")
 	}
 }

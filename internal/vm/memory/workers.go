@@ -10,32 +10,24 @@ import (
 )
 
 const (
-	defaultWorkerCount = 4
-	maxWorkerCount     = 8
+	// imageWorkerCount calls of an image's reader or writer overlap their waits for disk and network.
+	imageWorkerCount = 4
+	// overlayWorkerCount requests in flight fill a link of 10 Gbit/s with a round trip of 3 ms.
+	overlayWorkerCount = 16
+	maxCopyWorkerCount = 8
 )
 
-// runOnCPUs calls work on a thread that is confined to cpus. If cpus is empty or the caller's
-// cpuset excludes them, work runs where the caller does.
-func runOnCPUs(cpus []int, work func() error) error {
-	var original, confined unix.CPUSet
-	for _, cpu := range cpus {
-		confined.Set(cpu)
+// countCopyWorkers returns one worker for each CPU that the calling thread may use.
+func countCopyWorkers() int {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return min(runtime.NumCPU(), maxCopyWorkerCount)
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if len(cpus) > 0 && unix.SchedGetaffinity(0, &original) == nil && unix.SchedSetaffinity(0, &confined) == nil {
-		defer func() { _ = unix.SchedSetaffinity(0, &original) }() // It fails only if the cpuset has lost all those CPUs.
-	}
-	return work()
+	return min(allowed.Count(), maxCopyWorkerCount)
 }
 
-// runInParallel calls work for each index below count, with one worker for each of cpus, and stops
-// at the first error.
-func runInParallel(ctx context.Context, cpus []int, count int, work func(ctx context.Context, index int) error) error {
-	workerCount := defaultWorkerCount
-	if len(cpus) > 0 {
-		workerCount = min(len(cpus), maxWorkerCount)
-	}
+// runInParallel calls work for each index below count, and stops at the first error.
+func runInParallel(ctx context.Context, workerCount, count int, work func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
 	runWorker := func() error {
@@ -51,7 +43,7 @@ func runInParallel(ctx context.Context, cpus []int, count int, work func(ctx con
 		return ctx.Err()
 	}
 	for range min(workerCount, count) {
-		group.Go(func() error { return runOnCPUs(cpus, runWorker) })
+		group.Go(runWorker)
 	}
 	return group.Wait()
 }
