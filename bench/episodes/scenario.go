@@ -45,10 +45,11 @@ var scenarios = map[string]scenario{
 	"commodity": {rankCount: 2, ranksPerHost: 1, spareHostCount: 1, adjust: func(e *episode, _ *rand.Rand) {
 		e.Target = inCommodityZone
 	}},
-	// Hosts on one machine share its memory bus, so this job has one host and is compared with its history.
+	// The model is bound by memory bandwidth, which the zones share. Hosts on one machine share it too,
+	// so this job has one host and is compared with its history. It needs about 8 CPUs a host.
 	"bandwidth": {
 		rankCount: 1, ranksPerHost: 1, spareHostCount: 1,
-		modelArguments: []string{"--step-ms", "1", "--memory-mib", "24", "--dirty-percent", "100", "--tile", "256"},
+		modelArguments: []string{"--step-ms", "0", "--memory-mib", "384", "--dirty-percent", "100", "--sweep-mib", "384"},
 		adjust: func(e *episode, _ *rand.Rand) {
 			e.Gap, e.Target, e.Kind, e.Slowdown = e.Gap+6*time.Second, inCommodityZone, harness.KindCache, saturatingSlowdown
 		},
