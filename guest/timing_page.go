@@ -34,6 +34,7 @@ type pageLayout struct {
 	InsideMPI       stopwatch
 	Blocked         stopwatch
 	CallCount       uint64
+	CallTicks       uint64
 	GapCounts       [gapBucketCount]uint64
 }
 
@@ -151,15 +152,19 @@ func (p *TimingPage) addPageDifference(current pageReading) {
 	previous := &p.previous
 	elapsed := int64(current.time.Sub(previous.time))
 	elapsedTicks := max(int64(current.ticks-previous.ticks), 1)
+	toNanoseconds := func(ticks int64) int64 { return int64(float64(ticks) / float64(elapsedTicks) * float64(elapsed)) }
 	getNanoseconds := func(before, after stopwatch) int64 {
-		ticks := limitDifference(before.getTicks(previous.ticks), after.getTicks(current.ticks), elapsedTicks)
-		return int64(float64(ticks) / float64(elapsedTicks) * float64(elapsed))
+		return toNanoseconds(limitDifference(before.getTicks(previous.ticks), after.getTicks(current.ticks), elapsedTicks))
 	}
 	inside := getNanoseconds(previous.page.InsideMPI, current.page.InsideMPI)
 	p.totals.ElapsedNanoseconds += elapsed
 	p.totals.MpiNanoseconds += inside
 	p.totals.BlockedNanoseconds += min(inside, getNanoseconds(previous.page.Blocked, current.page.Blocked))
-	p.totals.CallCount += limitDifference(previous.page.CallCount, current.page.CallCount, elapsed)
+	if callCount := limitDifference(previous.page.CallCount, current.page.CallCount, elapsed); callCount > 0 {
+		age := toNanoseconds(limitDifference(current.page.CallTicks, current.ticks, elapsedTicks))
+		p.totals.CallCount += callCount
+		p.totals.CallTimeNanoseconds = p.totals.ElapsedNanoseconds - age
+	}
 	p.totals.StepCount += p.countSteps(&previous.page, &current.page, elapsed)
 }
 

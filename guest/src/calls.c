@@ -23,7 +23,7 @@ _Atomic unsigned mpi_thread_count;
 
 // The timed thread's totals. They are kept here because the page can be replaced.
 static struct {
-  uint64_t pid, call_count, last_exit_ticks;
+  uint64_t pid, call_count, call_ticks, last_exit_ticks;
   stopwatch inside_mpi;
 } totals;
 
@@ -54,6 +54,7 @@ static void record_entry(long kind) {
   if (kind != CALL_TESTING) {
     timing_page->gap_counts[63 - __builtin_clzll((now - totals.last_exit_ticks) | 1)]++;
     totals.call_count++;
+    totals.call_ticks = now;
   }
 }
 
@@ -61,6 +62,7 @@ static void record_exit(void) {
   totals.last_exit_ticks = read_ticks();
   timing_page->inside_mpi = totals.inside_mpi = stop_stopwatch(totals.inside_mpi, totals.last_exit_ticks);
   timing_page->call_count = totals.call_count;
+  timing_page->call_ticks = totals.call_ticks;
   timing_page->pid = totals.pid;
 }
 

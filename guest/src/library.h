@@ -29,6 +29,7 @@ struct timing_page {
   stopwatch inside_mpi;
   stopwatch blocked;
   uint64_t call_count;
+  uint64_t call_ticks;  // The start of the last call in call_count.
   // A histogram of the gaps between MPI calls. Element i counts gaps of 2^i to 2^(i+1)-1 ticks.
   uint64_t gap_counts[64];
 };

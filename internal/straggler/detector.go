@@ -19,6 +19,9 @@ const (
 	// It must also lose this share in every third of the window, which excludes short bursts.
 	minPartShare = 0.04
 
+	// Batch work can take this long to reach its full effect. The baseline must not learn it meanwhile.
+	commodityOnsetTime = 2 * time.Second
+
 	// pauseMargin covers the delivery of a sample, and the page faults after a pause.
 	pauseMargin = 100 * time.Millisecond
 	// A rank without a sample for this long is left out. Its host may have failed.
@@ -51,6 +54,8 @@ type rankHistory struct {
 	// quietTime is set.
 	quiet     usage
 	quietTime time.Time
+	// riseTime is the last time at which the commodity zone was no busier than in quiet.
+	riseTime time.Time
 	// cause is that of the previous evaluation's finding, if any. They began with the sample at findingTime.
 	cause       Cause
 	findingTime time.Time
@@ -190,11 +195,15 @@ func (r rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, win
 	if isPersistent(losses) {
 		r.cause = losses[newestPart].cause
 	}
+	if r.window[newestPart][commodityCPU]-r.quiet[commodityCPU] < minCommodityRise {
+		r.riseTime = now
+	}
+	isAtOnset := r.riseTime.Before(now) && now.Sub(r.riseTime) < commodityOnsetTime
 	// A rank without progress may be in a pause that is not reported yet.
-	if max(losses[whole].share, losses[newestPart].share) < minPartShare && r.window[newestPart][callCount] > 0 {
+	if max(losses[whole].share, losses[newestPart].share) < minPartShare && !isAtOnset && r.window[newestPart][callCount] > 0 {
 		weight := 1 - math.Exp(-now.Sub(r.quietTime).Seconds()/(2*windowSeconds))
 		r.quiet = r.quiet.addScaled(r.window[whole].addScaled(r.quiet, -1), weight)
-		// Commodity work that did no harm for a whole window cannot explain a later slowdown.
+		// Commodity work that did no harm at its onset cannot explain a later slowdown.
 		r.quiet[commodityCPU] = max(r.quiet[commodityCPU], min(r.window[oldestPart][commodityCPU], r.window[newestPart][commodityCPU]))
 	}
 	r.quietTime = now

@@ -155,6 +155,33 @@ func TestCheckpointPausesAreNoEvidenceAndHideNothing(t *testing.T) {
 	}
 }
 
+// With one host, no peer cancels the error of counting two or three steps in a part of the window.
+func TestSlowerWorkOnOneHostIsNamedAtAnyStepTime(t *testing.T) {
+	for milliseconds := 40; milliseconds <= 120; milliseconds += 5 {
+		s := newSimulation(uint64(milliseconds), 1, 1, false)
+		s.getWork = func(int, int) float64 { return float64(milliseconds) / 1000 }
+		s.disturbHost("host-0", onset, disturbance{memory: 0.2, commodityCPUs: 2})
+		s.run(onset + 20*time.Duration(max(milliseconds, 50))*time.Millisecond)
+		if detections := s.listDetections(); len(detections) != 1 {
+			t.Errorf("%d ms steps: detections are %v, expected one within 20 steps", milliseconds, detections)
+		}
+	}
+}
+
+func TestGradualCommodityNoiseIsNamed(t *testing.T) {
+	s := newSimulation(1, 4, 1, false)
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		if rank != 1 || now < onset+time.Second {
+			return disturbance{commodityCPUs: 2 * float64(min(now/onset, 1))}
+		}
+		return disturbance{memory: 0.3, commodityCPUs: 2}
+	}
+	s.run(2 * onset)
+	if detections := s.listDetections(); len(detections) != 1 || detections[0].rank != 1 {
+		t.Errorf("detections are %v, expected rank 1", detections)
+	}
+}
+
 func TestHostSlowFromTheStartIsFound(t *testing.T) {
 	for name, noise := range map[string]disturbance{"cpu": {cpu: 0.2}, "memory": {memory: 0.3}} {
 		t.Run(name, func(t *testing.T) {

@@ -76,10 +76,18 @@ func (u usage) getSleep() float64 { return max(0, 1-u[blocked]-u[onCPU]-u[runDel
 // getWorkRatio returns the rank's work per unit of progress, relative to that in quiet. It is 1 if
 // either span has no progress, as when the rank is frozen.
 func (u usage) getWorkRatio(quiet usage) float64 {
-	if u[callCount] <= 0 || quiet[callCount] <= 0 {
+	if u.getPace() <= 0 || quiet.getPace() <= 0 {
 		return 1
 	}
-	return u.getWork() / u[callCount] / (quiet.getWork() / quiet[callCount])
+	return u.getWork() / u.getPace() / (quiet.getWork() / quiet.getPace())
+}
+
+// getPace returns the rank's progress, in MPI calls a second.
+func (u usage) getPace() float64 {
+	if u[callSpan] <= 0 {
+		return 0
+	}
+	return u[callCount] / u[callSpan]
 }
 
 // isOutputPhase reports whether more file data, per unit of progress, accounts for the rank's work.

@@ -102,13 +102,18 @@ func (m *Mitigator) startThrottle(now time.Time, host *hostState) Action {
 	return action
 }
 
-// assessThrottle judges a throttle once the newest part of the window lies after it.
+// assessThrottle judges a throttle. Run-queue delay ends at once, so half a window shows the effect.
+// Caches and disks recover more slowly.
 func (m *Mitigator) assessThrottle(now time.Time, host *hostState) {
 	start := host.throttleTime
 	if m.detector.pauseEnd.After(start) {
 		start = start.Add(min(m.detector.pauseEnd.Sub(start), settleTime)) // The pause gave no evidence.
 	}
-	if host.throttle == nil || now.Before(start.Add(settleTime+toDuration(m.detector.getWindowSeconds()/2))) {
+	windowCount := 1.5
+	if host.episode == nil || host.episode.worst.cause == CauseCPU {
+		windowCount = 0.5
+	}
+	if host.throttle == nil || now.Before(start.Add(settleTime+toDuration(windowCount*m.detector.getWindowSeconds()))) {
 		return
 	}
 	action := *host.throttle

@@ -19,6 +19,9 @@ const (
 	onCPU
 	runDelay
 	callCount
+	// callSpan is the time in which the callCount calls were made. Unlike elapsed it holds whole
+	// steps, so their ratio is exact even for a span of two or three steps.
+	callSpan
 	stepCount
 	fileBytes
 	// The rest are of the rank's host.
@@ -60,6 +63,9 @@ func subtractSamples(before, after *stragglerpb.RankSample) (u usage, ok bool) {
 	u[onCPU] = toSeconds(after.CpuNanoseconds - before.CpuNanoseconds)
 	u[runDelay] = toSeconds(after.RunDelayNanoseconds - before.RunDelayNanoseconds)
 	u[callCount] = float64(after.CallCount - before.CallCount)
+	if u[callSpan] = u[elapsed]; before.CallTimeNanoseconds > 0 {
+		u[callSpan] = toSeconds(after.CallTimeNanoseconds - before.CallTimeNanoseconds)
+	}
 	u[stepCount] = float64(after.StepCount - before.StepCount)
 	u[fileBytes] = float64(after.FileBytes - before.FileBytes)
 	return u, u[elapsed] > 0 && slices.Min(u[:]) >= 0

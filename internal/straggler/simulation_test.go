@@ -173,6 +173,7 @@ func (s *simulation) advanceRanks(disturbances []disturbance) {
 			rank.workLeft, rank.waitTime = s.getWork(index, rank.step)*(1+0.03*s.random.NormFloat64()), 0
 			rank.sample.StepCount++
 			rank.sample.CallCount += 100
+			rank.sample.CallTimeNanoseconds = rank.sample.ElapsedNanoseconds
 		}
 		s.advanceRank(index, disturbances[index])
 	}

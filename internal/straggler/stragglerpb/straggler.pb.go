@@ -46,8 +46,10 @@ type RankSample struct {
 	FileBytes int64 `protobuf:"varint,10,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	// No other rank is allowed on this rank's CPUs.
 	DedicatedCpus bool `protobuf:"varint,11,opt,name=dedicated_cpus,json=dedicatedCpus,proto3" json:"dedicated_cpus,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The value of elapsed_nanoseconds at the last call in call_count, or zero if it is unknown.
+	CallTimeNanoseconds int64 `protobuf:"varint,12,opt,name=call_time_nanoseconds,json=callTimeNanoseconds,proto3" json:"call_time_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RankSample) Reset() {
@@ -155,6 +157,13 @@ func (x *RankSample) GetDedicatedCpus() bool {
 		return x.DedicatedCpus
 	}
 	return false
+}
+
+func (x *RankSample) GetCallTimeNanoseconds() int64 {
+	if x != nil {
+		return x.CallTimeNanoseconds
+	}
+	return 0
 }
 
 // HostSignals holds one host's counters. They are cumulative since its agent started.
@@ -270,7 +279,7 @@ var File_internal_straggler_stragglerpb_straggler_proto protoreflect.FileDescrip
 
 const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xa2\x03\n" +
+	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xd6\x03\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -287,7 +296,8 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
 	"file_bytes\x18\n" +
 	" \x01(\x03R\tfileBytes\x12%\n" +
-	"\x0ededicated_cpus\x18\v \x01(\bR\rdedicatedCpus\"\xab\x03\n" +
+	"\x0ededicated_cpus\x18\v \x01(\bR\rdedicatedCpus\x122\n" +
+	"\x15call_time_nanoseconds\x18\f \x01(\x03R\x13callTimeNanoseconds\"\xab\x03\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
