@@ -78,6 +78,11 @@ func (c *Client) GetUserName() string {
 	return c.credentials.GetIdentity().Name
 }
 
+// GetAuthorityFingerprint returns the SHA-256 digest of the cluster's authority, in hexadecimal.
+func (c *Client) GetAuthorityFingerprint() string {
+	return c.credentials.GetAuthorityFingerprint()
+}
+
 // GetConfigPath returns the file from which the configuration was read.
 func (c *Client) GetConfigPath() string {
 	return c.path

@@ -580,7 +580,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bgoogle/protobuf/empty.proto\"p\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\"p\n" +
 	"\x10CreateJobRequest\x12$\n" +
 	"\x04spec\x18\x01 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
@@ -614,7 +614,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xba\a\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xb6\b\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12+\n" +
 	"\x06GetJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12/\n" +
@@ -636,7 +636,9 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RemoveHost\x12\x14.gang.v1.HostRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\n" +
-	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01\x129\n" +
+	"\rExportRecords\x12\x16.google.protobuf.Empty\x1a\x0e.gang.v1.Chunk0\x01\x12?\n" +
+	"\rFinishRestore\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.EmptyB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_cluster_proto_rawDescOnce sync.Once
@@ -668,6 +670,7 @@ var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*Host)(nil),               // 13: gang.v1.Host
 	(*Event)(nil),              // 14: gang.v1.Event
 	(*emptypb.Empty)(nil),      // 15: google.protobuf.Empty
+	(*Chunk)(nil),              // 16: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	11, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
@@ -692,25 +695,29 @@ var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	7,  // 19: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
 	7,  // 20: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
 	9,  // 21: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	1,  // 22: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	12, // 23: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	12, // 24: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	4,  // 25: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	12, // 26: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	12, // 27: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	12, // 28: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	12, // 29: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	12, // 30: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	12, // 31: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	15, // 32: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	15, // 33: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	8,  // 34: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	13, // 35: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	13, // 36: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	15, // 37: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	10, // 38: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	22, // [22:39] is the sub-list for method output_type
-	5,  // [5:22] is the sub-list for method input_type
+	15, // 22: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	15, // 23: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	1,  // 24: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	12, // 25: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	12, // 26: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	4,  // 27: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	12, // 28: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	12, // 29: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	12, // 30: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	12, // 31: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	12, // 32: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	12, // 33: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	15, // 34: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	15, // 35: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	8,  // 36: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	13, // 37: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	13, // 38: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	15, // 39: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	10, // 40: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	16, // 41: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	15, // 42: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	24, // [24:43] is the sub-list for method output_type
+	5,  // [5:24] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -723,6 +730,7 @@ func file_api_gangpb_cluster_proto_init() {
 	}
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()
+	file_api_gangpb_job_data_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

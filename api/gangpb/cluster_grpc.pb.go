@@ -37,6 +37,8 @@ const (
 	Cluster_UndrainHost_FullMethodName   = "/gang.v1.Cluster/UndrainHost"
 	Cluster_RemoveHost_FullMethodName    = "/gang.v1.Cluster/RemoveHost"
 	Cluster_ListEvents_FullMethodName    = "/gang.v1.Cluster/ListEvents"
+	Cluster_ExportRecords_FullMethodName = "/gang.v1.Cluster/ExportRecords"
+	Cluster_FinishRestore_FullMethodName = "/gang.v1.Cluster/FinishRestore"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -73,6 +75,12 @@ type ClusterClient interface {
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(ctx context.Context, in *HostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventBatch], error)
+	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
+	// part of the API. It is for administrators.
+	ExportRecords(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	// FinishRestore lets hosts delete the data that the records of a restored cluster do not refer to.
+	// It is for administrators.
+	FinishRestore(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type clusterClient struct {
@@ -271,6 +279,35 @@ func (c *clusterClient) ListEvents(ctx context.Context, in *ListEventsRequest, o
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cluster_ListEventsClient = grpc.ServerStreamingClient[EventBatch]
 
+func (c *clusterClient) ExportRecords(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Cluster_ServiceDesc.Streams[2], Cluster_ExportRecords_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[emptypb.Empty, Chunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cluster_ExportRecordsClient = grpc.ServerStreamingClient[Chunk]
+
+func (c *clusterClient) FinishRestore(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_FinishRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -305,6 +342,12 @@ type ClusterServer interface {
 	// RemoveHost forgets a host that is down, and gives up the copies on its disk.
 	RemoveHost(context.Context, *HostRequest) (*emptypb.Empty, error)
 	ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error
+	// ExportRecords sends the managers' records as of one moment, for a backup. Their encoding is not
+	// part of the API. It is for administrators.
+	ExportRecords(*emptypb.Empty, grpc.ServerStreamingServer[Chunk]) error
+	// FinishRestore lets hosts delete the data that the records of a restored cluster do not refer to.
+	// It is for administrators.
+	FinishRestore(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -365,6 +408,12 @@ func (UnimplementedClusterServer) RemoveHost(context.Context, *HostRequest) (*em
 }
 func (UnimplementedClusterServer) ListEvents(*ListEventsRequest, grpc.ServerStreamingServer[EventBatch]) error {
 	return status.Error(codes.Unimplemented, "method ListEvents not implemented")
+}
+func (UnimplementedClusterServer) ExportRecords(*emptypb.Empty, grpc.ServerStreamingServer[Chunk]) error {
+	return status.Error(codes.Unimplemented, "method ExportRecords not implemented")
+}
+func (UnimplementedClusterServer) FinishRestore(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -679,6 +728,35 @@ func _Cluster_ListEvents_Handler(srv interface{}, stream grpc.ServerStream) erro
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cluster_ListEventsServer = grpc.ServerStreamingServer[EventBatch]
 
+func _Cluster_ExportRecords_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(emptypb.Empty)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ClusterServer).ExportRecords(m, &grpc.GenericServerStream[emptypb.Empty, Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cluster_ExportRecordsServer = grpc.ServerStreamingServer[Chunk]
+
+func _Cluster_FinishRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).FinishRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_FinishRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).FinishRestore(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -746,6 +824,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "RemoveHost",
 			Handler:    _Cluster_RemoveHost_Handler,
 		},
+		{
+			MethodName: "FinishRestore",
+			Handler:    _Cluster_FinishRestore_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -756,6 +838,11 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListEvents",
 			Handler:       _Cluster_ListEvents_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ExportRecords",
+			Handler:       _Cluster_ExportRecords_Handler,
 			ServerStreams: true,
 		},
 	},

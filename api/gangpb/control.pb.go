@@ -258,7 +258,7 @@ type HostDirective struct {
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The incarnations that have ranks, a migration destination or a coordinator on the host.
 	Incarnations []*JobIncarnation `protobuf:"bytes,3,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	// One entry for each job in the host's stored_jobs.
+	// One entry for each job in the host's stored_jobs, and none while a restore is pending.
 	Retention []*Retention `protobuf:"bytes,4,rep,name=retention,proto3" json:"retention,omitempty"`
 	// Random, fixed when the cluster is created. An agent ignores a cluster other than its own.
 	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`

@@ -27,4 +27,7 @@ const (
 	EventHostFailed    = "host_failed"
 	EventHostDrained   = "host_drained"
 	EventLeaderElected = "leader_elected"
+
+	EventClusterRestored = "cluster_restored"
+	EventRestoreFinished = "restore_finished"
 )

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -20,6 +22,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/batch"
+	"github.com/gang-cluster/gang/internal/metrics"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/rank"
 	"github.com/gang-cluster/gang/internal/store"
@@ -57,6 +60,9 @@ type agent struct {
 	events       *eventPublisher
 	retention    *retentionQueue
 	reportReady  func()
+	// lastReport and leaderContactSeconds, a Unix time, are kept for the metrics.
+	lastReport           atomic.Pointer[gangpb.HostReport]
+	leaderContactSeconds atomic.Int64
 	// clusterID is empty until the first directive. Only the goroutine of runSessions uses it.
 	clusterID string
 }
@@ -74,6 +80,9 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
+	metrics.RegisterAgent(config.Metrics, func() metrics.AgentState {
+		return metrics.AgentState{Description: a.description, Report: a.lastReport.Load(), LeaderContactTime: time.Unix(a.leaderContactSeconds.Load(), 0)}
+	})
 	a.serve(tasks)
 	<-ctx.Done()
 	a.close()

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/worker"
 )
@@ -39,6 +41,8 @@ type Config struct {
 
 	Version string
 	Logger  *slog.Logger
+	// Metrics, if set, receives the agent's metrics.
+	Metrics prometheus.Registerer
 	// OnReady, if set, is called once the leader has accepted the host.
 	OnReady func()
 	// OpenGroup, if set, replaces real VMs. Scale tests use it.

@@ -65,6 +65,7 @@ func (a *agent) runSession() error {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		watchdog.Reset(leaderSilenceTimeout)
+		a.leaderContactSeconds.Store(time.Now().Unix())
 		if !directive.Unchanged {
 			if err := a.applyDirective(directive); err != nil {
 				return err
@@ -100,6 +101,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 		if isFirst || !slices.Equal(inventory.jobIDs, reportedJobs) {
 			report.StoredJobs, reportedJobs = &gangpb.StoredJobs{JobIds: inventory.jobIDs}, inventory.jobIDs
 		}
+		a.lastReport.Store(report)
 		if stream.Send(report) != nil {
 			return
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/pki"
 )
 
 // daemonFlags are the flags that `gang manager` and `gang agent` share.
@@ -27,6 +28,7 @@ func (a *application) completeDaemonCommand(command *cobra.Command, process *dae
 	flags := command.Flags()
 	flags.StringVar(&process.Name, "name", "", "unique name in the cluster (default: the machine's name)")
 	flags.StringVar(&process.DataDirectory, "data-dir", "/var/lib/gang/"+command.Name(), "`directory` for state and credentials")
+	flags.StringVar(&process.MetricsAddress, "metrics-listen", "", "`address` that serves Prometheus metrics at /metrics, without authentication (default: none)")
 	flags.Var(config.Choice{Value: &options.logLevel, Allowed: []string{"debug", "info", "warn", "error"}}, "log-level", "least severe level to log")
 	flags.Var(config.Choice{Value: &options.logFormat, Allowed: []string{"text", "json"}}, "log-format", "format of the log on standard error")
 	flags.StringVar(&options.configPath, "config", "", "YAML `file` whose keys are these flags; the command line takes precedence")
@@ -68,7 +70,7 @@ func (a *application) completeProcess(process *daemon.Process, options daemonFla
 }
 
 func (a *application) newManagerCommand() *cobra.Command {
-	var manager daemon.Manager
+	manager := daemon.Manager{CertificateLifetime: config.Duration(pki.DefaultNodeLifetime)}
 	command := &cobra.Command{
 		Use:   "manager",
 		Short: "Run a manager",
@@ -85,6 +87,7 @@ func (a *application) newManagerCommand() *cobra.Command {
 	flags.StringSliceVar(&manager.Peers, "peers", nil, "`NAME=HOST:PORT` of every manager's --peer-listen, this one's included")
 	flags.StringSliceVar(&manager.EtcdEndpoints, "etcd-endpoints", nil, "`URLs` of an external etcd to use instead of the embedded one")
 	flags.StringVar(&manager.AuthorityDirectory, "authority-dir", "", "`directory` of the certificate authority (default DATA-DIR/authority)")
+	flags.Var(&manager.CertificateLifetime, "certificate-lifetime", "lifetime of nodes' certificates, which they renew halfway")
 	flags.BoolVar(&manager.CreatesAuthority, "init", false, "create the authority if it does not exist (implied for a single manager)")
 	return a.completeDaemonCommand(command, &manager.Process, func(ctx context.Context, _ string) error { return manager.Run(ctx) })
 }

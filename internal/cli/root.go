@@ -106,7 +106,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup("Control jobs:", a.newJobControlCommands()...)
 	addGroup("Local cluster:", a.newUpCommand(), a.newDownCommand(), a.newNoiseCommand())
 	addGroup("Operate a cluster:", append(a.newHostControlCommands(),
-		a.newManagerCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newDoctorCommand())...)
+		a.newManagerCommand(), a.newAgentCommand(), a.newTokenCommand(), a.newCredentialsCommand(), a.newBackupCommand(), a.newRestoreCommand(), a.newDoctorCommand())...)
 	root.AddCommand(a.newVersionCommand(), newNamespaceCommand())
 	return root
 }

@@ -10,10 +10,12 @@ import (
 	"os"
 	"slices"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/agent"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/machine"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
@@ -58,7 +60,14 @@ func (a Agent) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		registry, err := a.startServices(ctx, credentials, func(ctx context.Context, signingRequest []byte) ([]byte, error) {
+			return a.requestRenewal(ctx, credentials, signingRequest)
+		})
+		if err != nil {
+			return err
+		}
 		return agent.Run(ctx, agent.Config{
+			Metrics:               registry,
 			Name:                  a.Name,
 			Rack:                  a.Rack,
 			DataDirectory:         a.DataDirectory,
@@ -129,7 +138,9 @@ func (a *Agent) obtainCredentials(ctx context.Context) (*pki.Credentials, error)
 			return nil, fmt.Errorf("%s holds the credentials of %s %s, expected agent %s", directory, identity.Role, identity.Name, a.Name)
 		}
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
+	if pki.IsExpired(err) {
+		a.Logger.Warn("the certificate is not valid now; joining again, which needs `gang token --host "+a.Name+"`", "error", err)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return credentials, err
 	}
 	token := a.JoinToken
@@ -141,10 +152,20 @@ func (a *Agent) obtainCredentials(ctx context.Context) (*pki.Credentials, error)
 		token = string(contents)
 	}
 	if token == "" {
-		return nil, fmt.Errorf("%s holds no credentials: create a token with `gang token`, and pass it with --join-token-file or --join-token", directory)
+		return nil, fmt.Errorf("%s holds no valid credentials: create a token with `gang token`, and pass it with --join-token-file or --join-token", directory)
 	}
 	if credentials, err = a.joinCluster(ctx, a.Managers, token); err != nil {
 		return nil, err
 	}
 	return credentials, credentials.Save(directory)
+}
+
+func (a *Agent) requestRenewal(ctx context.Context, credentials *pki.Credentials, signingRequest []byte) (certificateDER []byte, err error) {
+	conn, err := transport.DialLeader(a.Managers, credentials)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	issued, err := gangpb.NewMembershipClient(conn).RenewCertificate(ctx, &gangpb.RenewCertificateRequest{SigningRequest: signingRequest})
+	return issued.GetCertificate(), err
 }

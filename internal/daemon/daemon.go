@@ -21,8 +21,10 @@ type Process struct {
 	Name string
 	// DataDirectory is absolute.
 	DataDirectory string
-	Version       string
-	Logger        *slog.Logger
+	// MetricsAddress, if set, serves Prometheus metrics.
+	MetricsAddress string
+	Version        string
+	Logger         *slog.Logger
 }
 
 // GetCredentialsDirectory returns where a node keeps its credentials.

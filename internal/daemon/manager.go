@@ -13,12 +13,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/atomicfile"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/manager"
 	"github.com/gang-cluster/gang/internal/pki"
 )
+
+const minCertificateLifetime = 10 * time.Second
 
 // Manager holds the settings of `gang manager`.
 type Manager struct {
@@ -35,6 +38,8 @@ type Manager struct {
 	AuthorityDirectory string
 	// CreatesAuthority marks the first manager of several. A single manager needs no mark.
 	CreatesAuthority bool
+	// CertificateLifetime is that of the certificates that this manager issues to nodes.
+	CertificateLifetime config.Duration
 }
 
 // Run serves until ctx ends.
@@ -43,12 +48,22 @@ func (m Manager) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	lifetime := cmp.Or(time.Duration(m.CertificateLifetime), pki.DefaultNodeLifetime)
+	if lifetime < minCertificateLifetime || lifetime > pki.MaxLifetime {
+		return fmt.Errorf("certificate-lifetime is %v, expected %v to %v", lifetime, minCertificateLifetime, pki.MaxLifetime)
+	}
 	return m.run(ctx, func(onReady func()) error {
 		authority, err := m.openAuthority(peers)
 		if err != nil {
 			return err
 		}
-		credentials, err := EnsureCredentials(authority, m.DataDirectory, pki.Identity{Role: pki.RoleManager, Name: m.Name})
+		credentials, err := ensureCredentials(authority, m.DataDirectory, pki.Identity{Role: pki.RoleManager, Name: m.Name}, lifetime)
+		if err != nil {
+			return err
+		}
+		registry, err := m.startServices(ctx, credentials, func(_ context.Context, signingRequest []byte) ([]byte, error) {
+			return authority.SignRequest(signingRequest, credentials.GetIdentity(), lifetime)
+		})
 		if err != nil {
 			return err
 		}
@@ -58,6 +73,8 @@ func (m Manager) Run(ctx context.Context) error {
 			Credentials:          credentials,
 			CredentialsDirectory: GetCredentialsDirectory(m.DataDirectory),
 			Authority:            authority,
+			CertificateLifetime:  lifetime,
+			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,
 			PeerListenAddress:    m.PeerListenAddress,
 			Peers:                peers,
@@ -88,7 +105,7 @@ func (m Manager) openAuthority(peers map[string]string) (*pki.Authority, error) 
 	if m.AuthorityDirectory != "" && !m.CreatesAuthority {
 		return pki.LoadAuthority(m.AuthorityDirectory)
 	}
-	directory := cmp.Or(m.AuthorityDirectory, filepath.Join(m.DataDirectory, "authority"))
+	directory := GetAuthorityDirectory(m.DataDirectory, m.AuthorityDirectory)
 	authority, err := pki.LoadAuthority(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		if !m.CreatesAuthority && (len(peers) > 1 || len(m.EtcdEndpoints) > 0) {
@@ -144,7 +161,7 @@ func WriteAdminConfig(authority *pki.Authority, dataDirectory string, managers [
 	if current, err := user.Current(); err == nil {
 		identity.Name = current.Username
 	}
-	credentials, err := authority.IssueCredentials(identity, pki.NodeLifetime)
+	credentials, err := authority.IssueCredentials(identity, pki.MaxLifetime)
 	if err != nil {
 		return err
 	}
@@ -160,12 +177,16 @@ func WriteAdminConfig(authority *pki.Authority, dataDirectory string, managers [
 // EnsureCredentials returns the credentials in a node's data directory, and first issues new
 // ones unless it has valid credentials from authority for identity.
 func EnsureCredentials(authority *pki.Authority, dataDirectory string, identity pki.Identity) (*pki.Credentials, error) {
+	return ensureCredentials(authority, dataDirectory, identity, pki.DefaultNodeLifetime)
+}
+
+func ensureCredentials(authority *pki.Authority, dataDirectory string, identity pki.Identity, lifetime time.Duration) (*pki.Credentials, error) {
 	directory := GetCredentialsDirectory(dataDirectory)
 	credentials, err := pki.LoadCredentials(directory)
 	if err == nil && credentials.GetIdentity() == identity && credentials.GetAuthorityFingerprint() == authority.GetFingerprint() {
 		return credentials, nil
 	}
-	if credentials, err = authority.IssueCredentials(identity, pki.NodeLifetime); err != nil {
+	if credentials, err = authority.IssueCredentials(identity, lifetime); err != nil {
 		return nil, err
 	}
 	return credentials, credentials.Save(directory)

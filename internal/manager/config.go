@@ -2,6 +2,9 @@ package manager
 
 import (
 	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gang-cluster/gang/internal/pki"
 )
@@ -19,6 +22,10 @@ type Config struct {
 	// Authority signs the certificates of joining hosts and of users. Without it, this manager
 	// refuses those calls.
 	Authority *pki.Authority
+	// CertificateLifetime is that of the agents' certificates. Zero means pki.DefaultNodeLifetime.
+	CertificateLifetime time.Duration
+	// Metrics, if set, receives the manager's metrics.
+	Metrics prometheus.Registerer
 	// ListenAddress receives the calls of clients and agents.
 	ListenAddress string
 	// PeerListenAddress receives the traffic of the other managers' etcd members.

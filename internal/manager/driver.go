@@ -35,7 +35,9 @@ type driver struct {
 	term   term
 	agents *transport.Pool
 	logger *slog.Logger
-	inputs chan input
+	// onEvent receives each event once it is stored.
+	onEvent func(*gangpb.Event)
+	inputs  chan input
 	// ctx ends with the term.
 	ctx      context.Context
 	cancel   func()
@@ -53,6 +55,7 @@ func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slo
 		term:        term,
 		agents:      agents,
 		logger:      logger,
+		onEvent:     func(*gangpb.Event) {},
 		inputs:      make(chan input, maxBatchSize),
 		ctx:         ctx,
 		cancel:      cancel,
@@ -125,6 +128,7 @@ func (d *driver) release(effects leader.Effects) {
 	for _, change := range effects.Changes {
 		for _, event := range change.GetEvents() {
 			d.logEvent(event)
+			d.onEvent(event)
 		}
 	}
 }

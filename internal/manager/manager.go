@@ -31,6 +31,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/manager/leader"
+	"github.com/gang-cluster/gang/internal/metrics"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/state"
 	"github.com/gang-cluster/gang/internal/transport"
@@ -50,8 +51,9 @@ var errNotLeader = status.Error(codes.Unavailable, "this manager is not the lead
 
 // manager is what outlasts a term.
 type manager struct {
-	config Config
-	agents *transport.Pool
+	config  Config
+	agents  *transport.Pool
+	metrics *metrics.Manager
 	// driver is nil while this manager does not lead.
 	driver atomic.Pointer[driver]
 }
@@ -59,8 +61,10 @@ type manager struct {
 // Run serves until ctx ends, and then returns nil, or until the manager fails.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.CertificateLifetime = cmp.Or(config.CertificateLifetime, pki.DefaultNodeLifetime)
 	m := &manager{config: config, agents: transport.NewPool(config.Credentials)}
 	defer m.agents.Close()
+	m.metrics = metrics.RegisterManager(config.Metrics, m.getClusterState)
 	mux, err := transport.Listen(config.ListenAddress, config.Credentials)
 	if err != nil {
 		return fmt.Errorf("start manager %s: %w", config.Name, err)
@@ -91,6 +95,8 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Cluster_DrainHost_FullMethodName:               admins,
 		gangpb.Cluster_UndrainHost_FullMethodName:             admins,
 		gangpb.Cluster_RemoveHost_FullMethodName:              admins,
+		gangpb.Cluster_ExportRecords_FullMethodName:           admins,
+		gangpb.Cluster_FinishRestore_FullMethodName:           admins,
 		gangpb.Control_ServiceDesc.ServiceName:                {pki.RoleAgent},
 		gangpb.Membership_CreateJoinToken_FullMethodName:      admins,
 		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,
@@ -112,7 +118,7 @@ func (m *manager) newJoinServer() *grpc.Server {
 func (m *manager) campaign(ctx context.Context) error {
 	store, err := state.Open(ctx, state.Config{
 		Name:                 m.config.Name,
-		Directory:            filepath.Join(m.config.DataDirectory, "etcd"),
+		Directory:            filepath.Join(m.config.DataDirectory, etcdDirectoryName),
 		Credentials:          m.config.Credentials,
 		CredentialsDirectory: m.config.CredentialsDirectory,
 		PeerListenAddress:    m.config.PeerListenAddress,
@@ -148,13 +154,14 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 		return err
 	}
 	defer term.Resign()
-	snapshot, err := term.Load()
+	snapshot, err := m.loadRecords(term)
 	if err != nil {
 		return err
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	d := newDriver(leader.New(m.config.Name, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
+	d.onEvent = m.metrics.ObserveEvent
 	m.driver.Store(d)
 	defer m.driver.Store(nil)
 	onLeading()

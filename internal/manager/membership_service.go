@@ -35,7 +35,7 @@ func (s *joinService) Join(ctx context.Context, request *gangpb.JoinRequest) (*g
 	if err := d.execute(ctx, func(core *leader.Core) error { return core.AuthorizeJoin(request) }); err != nil {
 		return nil, err
 	}
-	return s.manager.issueCertificate(request.GetSigningRequest(), pki.Identity{Role: pki.RoleAgent, Name: request.GetHost()}, pki.NodeLifetime)
+	return s.manager.issueCertificate(request.GetSigningRequest(), pki.Identity{Role: pki.RoleAgent, Name: request.GetHost()}, s.manager.config.CertificateLifetime)
 }
 
 func (s *membershipService) CreateJoinToken(ctx context.Context, request *gangpb.CreateJoinTokenRequest) (*gangpb.CreateJoinTokenResponse, error) {
@@ -54,8 +54,8 @@ func (s *membershipService) IssueUserCertificate(_ context.Context, request *gan
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	lifetime := cmp.Or(request.GetLifetime().AsDuration(), defaultUserLifetime)
-	if lifetime < 0 || lifetime > pki.NodeLifetime {
-		return nil, status.Errorf(codes.InvalidArgument, "lifetime is %v, expected 0s to %v", lifetime, pki.NodeLifetime)
+	if lifetime < 0 || lifetime > pki.MaxLifetime {
+		return nil, status.Errorf(codes.InvalidArgument, "lifetime is %v, expected 0s to %v", lifetime, pki.MaxLifetime)
 	}
 	identity := pki.Identity{Role: pki.RoleUser, Name: request.GetName(), UID: request.GetUid(), GID: request.GetGid()}
 	if request.GetAdmin() {
@@ -69,7 +69,7 @@ func (s *membershipService) RenewCertificate(ctx context.Context, request *gangp
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
-	lifetime := pki.NodeLifetime
+	lifetime := s.manager.config.CertificateLifetime
 	if caller.Role == pki.RoleAdmin {
 		lifetime = defaultUserLifetime
 	}

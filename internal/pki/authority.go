@@ -12,14 +12,17 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"time"
 )
 
 const (
-	// NodeLifetime is the lifetime of the certificates of managers and agents.
-	NodeLifetime      = 10 * 365 * 24 * time.Hour
-	authorityLifetime = 2 * NodeLifetime
+	// DefaultNodeLifetime is the lifetime of the certificates of managers and agents, which renew them.
+	DefaultNodeLifetime = 365 * 24 * time.Hour
+	// MaxLifetime bounds the lifetime of every certificate but the authority's.
+	MaxLifetime       = 10 * 365 * 24 * time.Hour
+	authorityLifetime = 2 * MaxLifetime
 	// Certificates are backdated by clockSkew, so that hosts with a late clock accept them.
 	clockSkew = time.Hour
 )
@@ -28,6 +31,7 @@ const (
 type Authority struct {
 	certificate *x509.Certificate
 	key         crypto.PrivateKey
+	keyPEM      []byte
 }
 
 // CreateAuthority generates an authority and saves it in directory, replacing any other.
@@ -53,21 +57,50 @@ func CreateAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = writeFiles(directory, file{AuthorityKeyFile, keyPEM}, file{AuthorityFile, encodeCertificate(certificateDER)})
+	authority, err := ParseAuthority(encodeCertificate(certificateDER), keyPEM)
 	if err != nil {
-		return nil, fmt.Errorf("save authority: %w", err)
+		return nil, err
 	}
-	return LoadAuthority(directory)
+	return authority, authority.Save(directory)
 }
 
-// LoadAuthority reads what CreateAuthority saved. The error wraps fs.ErrNotExist if directory
-// holds no authority.
-func LoadAuthority(directory string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile))
+// ParseAuthority is the inverse of GetPEM.
+func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("parse authority: %w", err)
+	}
+	return &Authority{certificate: pair.Leaf, key: pair.PrivateKey, keyPEM: keyPEM}, nil
+}
+
+// LoadAuthority reads what Save wrote. The error wraps fs.ErrNotExist if directory holds no authority.
+func LoadAuthority(directory string) (authority *Authority, err error) {
+	var keyPEM []byte
+	certificatePEM, err := os.ReadFile(filepath.Join(directory, AuthorityFile))
+	if err == nil {
+		keyPEM, err = os.ReadFile(filepath.Join(directory, AuthorityKeyFile))
+	}
+	if err == nil {
+		authority, err = ParseAuthority(certificatePEM, keyPEM)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load authority from %s: %w", directory, err)
 	}
-	return &Authority{certificate: pair.Leaf, key: pair.PrivateKey}, nil
+	return authority, nil
+}
+
+// Save writes the authority to directory, readable only by the calling user.
+func (a *Authority) Save(directory string) error {
+	certificatePEM, keyPEM := a.GetPEM()
+	if err := writeFiles(directory, file{AuthorityKeyFile, keyPEM}, file{AuthorityFile, certificatePEM}); err != nil {
+		return fmt.Errorf("save authority: %w", err)
+	}
+	return nil
+}
+
+// GetPEM returns the authority's certificate and its secret key.
+func (a *Authority) GetPEM() (certificatePEM, keyPEM []byte) {
+	return encodeCertificate(a.certificate.Raw), a.keyPEM
 }
 
 // GetFingerprint returns the SHA-256 digest of the authority's certificate in hexadecimal.

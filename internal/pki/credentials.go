@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // PEM is the text form of Credentials.
@@ -16,8 +17,9 @@ type PEM struct {
 
 // Credentials are a certificate, its key, and the authority that peers must be signed by.
 type Credentials struct {
+	// text has the first certificate, and pair the current one.
 	text      PEM
-	pair      tls.Certificate
+	pair      atomic.Pointer[tls.Certificate]
 	authority *x509.Certificate
 	roots     *x509.CertPool
 	identity  Identity
@@ -45,7 +47,9 @@ func ParseCredentials(text PEM) (*Credentials, error) {
 	authority := chains[0][len(chains[0])-1]
 	// A joining host knows only the authority's fingerprint, so the chain includes the authority.
 	pair.Certificate = [][]byte{pair.Leaf.Raw, authority.Raw}
-	return &Credentials{text: text, pair: pair, authority: authority, roots: roots, identity: identity}, nil
+	credentials := &Credentials{text: text, authority: authority, roots: roots, identity: identity}
+	credentials.pair.Store(&pair)
+	return credentials, nil
 }
 
 // LoadCredentials reads what Save wrote. The error wraps fs.ErrNotExist if a file is missing.
@@ -66,7 +70,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 
 // Save writes the credentials to directory, readable only by the calling user.
 func (c *Credentials) Save(directory string) error {
-	err := writeFiles(directory, file{AuthorityFile, c.text.Authority}, file{KeyFile, c.text.Key}, file{CertificateFile, c.text.Certificate})
+	err := writeFiles(directory, file{AuthorityFile, c.text.Authority}, file{KeyFile, c.text.Key}, file{CertificateFile, c.GetPEM().Certificate})
 	if err != nil {
 		return fmt.Errorf("save credentials of %s %s: %w", c.identity.Role, c.identity.Name, err)
 	}
@@ -75,7 +79,7 @@ func (c *Credentials) Save(directory string) error {
 
 // GetPEM returns the argument from which ParseCredentials builds equal credentials.
 func (c *Credentials) GetPEM() PEM {
-	return c.text
+	return PEM{Authority: c.text.Authority, Certificate: encodeCertificate(c.pair.Load().Leaf.Raw), Key: c.text.Key}
 }
 
 // GetIdentity returns the identity in the certificate.
@@ -92,7 +96,7 @@ func (c *Credentials) GetAuthorityFingerprint() string {
 func (c *Credentials) NewServerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{c.pair},
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.pair.Load(), nil },
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ClientCAs:              c.roots,
 		SessionTicketsDisabled: true,
@@ -102,10 +106,10 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 // NewClientConfig returns a configuration that accepts any server of this cluster with role peer.
 func (c *Credentials) NewClientConfig(peer Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.pair},
-		RootCAs:      c.roots,
-		ServerName:   GetServerName(peer),
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: c.GetCertificate,
+		RootCAs:              c.roots,
+		ServerName:           GetServerName(peer),
 	}
 }
 

@@ -36,7 +36,7 @@ func openExternal(ctx context.Context, config Config) (backend, error) {
 	}
 	if !strings.HasPrefix(config.Endpoints[0], "http://") {
 		var err error
-		if clientConfig.TLS, err = buildExternalTLS(config.Credentials.GetPEM()); err != nil {
+		if clientConfig.TLS, err = buildExternalTLS(config.Credentials); err != nil {
 			return nil, err
 		}
 	}
@@ -58,17 +58,13 @@ func openExternal(ctx context.Context, config Config) (backend, error) {
 	}
 }
 
-func buildExternalTLS(text pki.PEM) (*tls.Config, error) {
-	certificate, err := tls.X509KeyPair(text.Certificate, text.Key)
-	if err != nil {
-		return nil, fmt.Errorf("load the manager's certificate: %w", err)
-	}
+func buildExternalTLS(credentials *pki.Credentials) (*tls.Config, error) {
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		return nil, fmt.Errorf("load the system's certificate authorities: %w", err)
 	}
-	roots.AppendCertsFromPEM(text.Authority)
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+	roots.AppendCertsFromPEM(credentials.GetPEM().Authority)
+	return &tls.Config{GetClientCertificate: credentials.GetCertificate, RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
 }
 
 func (e *external) getClient() *clientv3.Client { return e.client }

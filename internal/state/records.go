@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -22,6 +23,7 @@ const (
 	eventPrefix    = recordPrefix + "events/"
 	hostPrefix     = recordPrefix + "hosts/"
 	jobPrefix      = recordPrefix + "jobs/"
+	restoreKey     = recordPrefix + "restore-pending"
 	tokenPrefix    = recordPrefix + "tokens/"
 	// versionKey sorts after all other records.
 	versionKey = recordPrefix + "version"
@@ -55,6 +57,9 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	if change.GetClusterId() != "" {
 		writes = append(writes, clientv3.OpPut(versionKey, formatVersion), clientv3.OpPut(clusterKey, change.GetClusterId()))
 	}
+	if change.IsRestorePending != nil {
+		writes = append(writes, clientv3.OpPut(restoreKey, strconv.FormatBool(change.GetIsRestorePending())))
+	}
 	put(hostPrefix+change.GetHost().GetDescription().GetName(), change.GetHost())
 	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
 	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
@@ -78,6 +83,9 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 		return fmt.Errorf("format version %q, expected %q: %w", value, formatVersion, ErrUnreadable)
 	case key == clusterKey:
 		snapshot.ClusterId = string(value)
+		return nil
+	case key == restoreKey:
+		snapshot.IsRestorePending = string(value) != "false"
 		return nil
 	case strings.HasPrefix(key, hostPrefix):
 		record = appendNew(&snapshot.Hosts)

@@ -65,9 +65,10 @@ func (e *Effects) IsEmpty() bool {
 
 // Core is the state of one term of leadership.
 type Core struct {
-	clusterID string
-	random    *rand.ChaCha8
-	now       time.Time
+	clusterID        string
+	isRestorePending bool
+	random           *rand.ChaCha8
+	now              time.Time
 	// uptime is the time during which this Core was responsive. Peers are timed by it.
 	uptime time.Duration
 
@@ -96,16 +97,17 @@ type Core struct {
 // because the jobs' network secrets derive from it.
 func New(name string, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) *Core {
 	c := &Core{
-		clusterID:   snapshot.GetClusterId(),
-		random:      rand.NewChaCha8(seed),
-		now:         now,
-		hostsByName: map[string]*host{},
-		detector:    failureDetector{graceUntil: failoverGracePeriod},
-		staleHosts:  map[string]bool{},
-		jobsByID:    map[string]*job{},
-		events:      newEventLog(snapshot.GetEvents()),
-		joinTokens:  map[string]*statepb.JoinToken{},
-		calls:       map[CallID]func(CallResult){},
+		clusterID:        snapshot.GetClusterId(),
+		isRestorePending: snapshot.GetIsRestorePending(),
+		random:           rand.NewChaCha8(seed),
+		now:              now,
+		hostsByName:      map[string]*host{},
+		detector:         failureDetector{graceUntil: failoverGracePeriod},
+		staleHosts:       map[string]bool{},
+		jobsByID:         map[string]*job{},
+		events:           newEventLog(snapshot.GetEvents()),
+		joinTokens:       map[string]*statepb.JoinToken{},
+		calls:            map[CallID]func(CallResult){},
 	}
 	if c.clusterID == "" {
 		c.clusterID = hex.EncodeToString(c.generateBytes(16))

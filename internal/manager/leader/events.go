@@ -27,7 +27,7 @@ var leaderEventTypes = []string{
 	gangpb.EventJobSubmitted, gangpb.EventJobStarted, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
 	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventCheckpointCommitted,
 	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostDrained,
-	gangpb.EventLeaderElected,
+	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished,
 }
 
 // eventKey is equal for an event and its repetition.

@@ -105,3 +105,15 @@ func (c *Core) ReportDamagedCopy(caller string, request *gangpb.ReportDamagedCop
 	})
 	return nil
 }
+
+// CountUnderReplicatedImages returns the number of saved images that lack a copy.
+func (c *Core) CountUnderReplicatedImages() (count int) {
+	for _, j := range c.jobs {
+		for _, image := range iterateImages(j.GetCheckpoint()) {
+			if c.needsRepair(image) {
+				count++
+			}
+		}
+	}
+	return count
+}

@@ -129,6 +129,9 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 			directive.Jobs = append(directive.Jobs, c.buildFullView(j))
 		}
 	}
+	if c.isRestorePending {
+		return directive
+	}
 	for _, id := range h.storedJobs {
 		retention := &gangpb.Retention{JobId: id, Remove: true}
 		if j := c.jobsByID[id]; j != nil {

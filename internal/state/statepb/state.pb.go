@@ -82,9 +82,11 @@ type Snapshot struct {
 	Jobs       []*JobRecord  `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	JoinTokens []*JoinToken  `protobuf:"bytes,4,rep,name=join_tokens,json=joinTokens,proto3" json:"join_tokens,omitempty"`
 	// In order of sequence.
-	Events        []*gangpb.Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Events []*gangpb.Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	// The records come from a backup, so hosts may store newer data, and must delete nothing.
+	IsRestorePending bool `protobuf:"varint,10,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -152,6 +154,91 @@ func (x *Snapshot) GetEvents() []*gangpb.Event {
 	return nil
 }
 
+func (x *Snapshot) GetIsRestorePending() bool {
+	if x != nil {
+		return x.IsRestorePending
+	}
+	return false
+}
+
+// Backup is the contents of a file of `gang backup`.
+type Backup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// PEM.
+	AuthorityCertificate []byte    `protobuf:"bytes,3,opt,name=authority_certificate,json=authorityCertificate,proto3" json:"authority_certificate,omitempty"`
+	AuthorityKey         []byte    `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	Records              *Snapshot `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backup) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Backup) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Backup) GetAuthorityCertificate() []byte {
+	if x != nil {
+		return x.AuthorityCertificate
+	}
+	return nil
+}
+
+func (x *Backup) GetAuthorityKey() []byte {
+	if x != nil {
+		return x.AuthorityKey
+	}
+	return nil
+}
+
+func (x *Backup) GetRecords() *Snapshot {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Change is an atomic update of the stored state. Unset fields change nothing.
 type Change struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -165,13 +252,14 @@ type Change struct {
 	RemovedJoinToken string                 `protobuf:"bytes,8,opt,name=removed_join_token,json=removedJoinToken,proto3" json:"removed_join_token,omitempty"`
 	// Events with a lower sequence are deleted.
 	FirstEventSequence uint64 `protobuf:"varint,9,opt,name=first_event_sequence,json=firstEventSequence,proto3" json:"first_event_sequence,omitempty"`
+	IsRestorePending   *bool  `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending,proto3,oneof" json:"is_restore_pending,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[1]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +271,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[1]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +284,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Change) GetClusterId() string {
@@ -262,6 +350,13 @@ func (x *Change) GetFirstEventSequence() uint64 {
 	return 0
 }
 
+func (x *Change) GetIsRestorePending() bool {
+	if x != nil && x.IsRestorePending != nil {
+		return *x.IsRestorePending
+	}
+	return false
+}
+
 type HostRecord struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Description   *gangpb.HostDescription `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
@@ -273,7 +368,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +380,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +393,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HostRecord) GetDescription() *gangpb.HostDescription {
@@ -355,7 +450,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +462,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +475,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobRecord) GetJob() *gangpb.Job {
@@ -486,7 +581,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +593,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +606,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinToken) GetHash() string {
@@ -539,7 +634,7 @@ var File_internal_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xeb\x01\n" +
+	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x02\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -547,7 +642,15 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04jobs\x18\x03 \x03(\v2\x18.gang.state.v1.JobRecordR\x04jobs\x129\n" +
 	"\vjoin_tokens\x18\x04 \x03(\v2\x18.gang.state.v1.JoinTokenR\n" +
 	"joinTokens\x12&\n" +
-	"\x06events\x18\x05 \x03(\v2\x0e.gang.v1.EventR\x06events\"\x87\x03\n" +
+	"\x06events\x18\x05 \x03(\v2\x0e.gang.v1.EventR\x06events\x12,\n" +
+	"\x12is_restore_pending\x18\n" +
+	" \x01(\bR\x10isRestorePending\"\xec\x01\n" +
+	"\x06Backup\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
+	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
+	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xd1\x03\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -560,7 +663,9 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\vremoved_job\x18\a \x01(\tR\n" +
 	"removedJob\x12,\n" +
 	"\x12removed_join_token\x18\b \x01(\tR\x10removedJoinToken\x120\n" +
-	"\x14first_event_sequence\x18\t \x01(\x04R\x12firstEventSequence\"\x88\x01\n" +
+	"\x14first_event_sequence\x18\t \x01(\x04R\x12firstEventSequence\x121\n" +
+	"\x12is_restore_pending\x18\x0f \x01(\bH\x00R\x10isRestorePending\x88\x01\x01B\x15\n" +
+	"\x13_is_restore_pending\"\x88\x01\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
@@ -607,40 +712,43 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_state_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(Drain)(0),                     // 0: gang.state.v1.Drain
 	(*Snapshot)(nil),               // 1: gang.state.v1.Snapshot
-	(*Change)(nil),                 // 2: gang.state.v1.Change
-	(*HostRecord)(nil),             // 3: gang.state.v1.HostRecord
-	(*JobRecord)(nil),              // 4: gang.state.v1.JobRecord
-	(*JoinToken)(nil),              // 5: gang.state.v1.JoinToken
-	(*gangpb.Event)(nil),           // 6: gang.v1.Event
-	(*gangpb.HostDescription)(nil), // 7: gang.v1.HostDescription
-	(*gangpb.Job)(nil),             // 8: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 10: google.protobuf.Timestamp
+	(*Backup)(nil),                 // 2: gang.state.v1.Backup
+	(*Change)(nil),                 // 3: gang.state.v1.Change
+	(*HostRecord)(nil),             // 4: gang.state.v1.HostRecord
+	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
+	(*JoinToken)(nil),              // 6: gang.state.v1.JoinToken
+	(*gangpb.Event)(nil),           // 7: gang.v1.Event
+	(*timestamppb.Timestamp)(nil),  // 8: google.protobuf.Timestamp
+	(*gangpb.HostDescription)(nil), // 9: gang.v1.HostDescription
+	(*gangpb.Job)(nil),             // 10: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 11: google.protobuf.Duration
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
-	3,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
-	4,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
-	5,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
-	6,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	3,  // 4: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
-	4,  // 5: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	5,  // 6: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	6,  // 7: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	7,  // 8: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
-	0,  // 9: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	8,  // 10: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	9,  // 11: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	10, // 12: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	10, // 13: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
+	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
+	6,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
+	7,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
+	8,  // 4: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	1,  // 5: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
+	4,  // 6: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
+	5,  // 7: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
+	6,  // 8: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	7,  // 9: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	9,  // 10: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	0,  // 11: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
+	10, // 12: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	11, // 13: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	8,  // 14: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	8,  // 15: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -648,13 +756,14 @@ func file_internal_state_statepb_state_proto_init() {
 	if File_internal_state_statepb_state_proto != nil {
 		return
 	}
+	file_internal_state_statepb_state_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
