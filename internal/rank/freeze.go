@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/vm"
-	"github.com/gang-cluster/gang/internal/vm/procfs"
 )
 
 const (
@@ -52,8 +51,8 @@ func (r *Rank) Freeze(ctx context.Context) error {
 
 // hasNetlinkSocket is false for a VM that has just ended, which the freeze or the capture reports.
 func (r *Rank) hasNetlinkSocket() bool {
-	socketCount, _ := procfs.CountNetlinkSockets(r.GetPID())
-	return socketCount > 0
+	machine := r.getMachine()
+	return machine != nil && machine.HasNetlinkSocket()
 }
 
 func (r *Rank) freezeMachine(ctx context.Context) error {
