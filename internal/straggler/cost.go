@@ -42,7 +42,8 @@ func (c *costModel) noteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64,
 	// storedBytes includes the job directory, which does not move.
 	c.changingBytes = min(float64(storedBytes)/rankCount, c.imageBytes)
 	if hostBytes := float64(storedBytes) / float64(max(hostCount, 1)); hostBytes >= minMeasuredBytes && duration > 0 {
-		c.bytesPerSecond = hostBytes / duration.Seconds()
+		// One checkpoint can be slow for reasons that a migration does not share, such as a busy disk.
+		c.bytesPerSecond = max(hostBytes/duration.Seconds(), c.bytesPerSecond/2)
 	}
 }
 
