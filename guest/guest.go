@@ -77,5 +77,7 @@ func BuildEnvironment() []string {
 	return []string{
 		"LD_PRELOAD=" + path.Join(LibraryDirectory, PreloadLibraryName),
 		TimingPathVariable + "=" + TimingPath,
+		// AddressSanitizer otherwise refuses to run after a preloaded library.
+		"ASAN_OPTIONS=verify_asan_link_order=0",
 	}
 }

@@ -36,6 +36,11 @@ printf '#!/bin/sh\n# ../main.c\nexec ./linked <../deep.c >/dev/null\n' > run/wra
 printf '#!/bin/bash\nsource ../modules\n./bare "$PREFIX"\n' > run/source-script
 printf 'PREFIX=${PREFIX:-%s/app}; export LD_LIBRARY_PATH="$PREFIX/lib:$LD_LIBRARY_PATH"' $PWD > modules
 printf '#!/bin/sh\nPATH=../app/bin:$PATH\nmodel\n./recursive-script\n' > run/recursive-script
+printf '#!/bin/bash\nTOP="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"\nLD_LIBRARY_PATH=$TOP/extra\ncd $(pwd)/../app\nbin/model' > run/cd-script
+mkdir -p python/bin python/lib/python3.11 run/venv/bin
+touch python/lib/python3.11/os.py run/venv/pyvenv.cfg
+cp /bin/true python/bin/python3
+ln -s $PWD/python/bin/python3 run/venv/bin/python
 chmod +x run/*script run/crlf run/orphan run/loop run/both other/*
 `
 
@@ -78,6 +83,8 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 		{"wrapper around a link", "./wrapper-script", "", "./wrapper-script ~/app/bin/model ~/app/lib ~/deep ~/deep.c"},
 		{"sourced assignments", "./source-script", "", "./source-script ~/app/lib ~/deep ~/modules"},
 		{"PATH of a wrapper", "./recursive-script", "", "./recursive-script ~/app/bin/model ~/app/lib ~/deep"},
+		{"directories that a wrapper computes", "./cd-script", "", "./cd-script ~/app/bin/model ~/app/lib ~/deep ~/extra"},
+		{"Python environment in the input", "venv/bin/python", "", "./venv/bin/python ~/python"},
 		{"arguments", "env A=1 ./conda --grid=../main.c ~/extra", "", "/usr/bin/env ~/conda ~/main.c"},
 		{"shell command", "/bin/sh -c true;./conda", "", "/bin/sh ~/conda"},
 		{"PYTHONPATH", "./both", "PYTHONPATH=~/extra", "./both ~/extra"},

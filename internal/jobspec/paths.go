@@ -16,9 +16,9 @@ import (
 // systemPaths matches what every VM sees.
 var systemPaths = regexp.MustCompile(`^/(usr|lib[^/]*|bin|sbin|etc|opt)(/|$)`)
 
-// prefixMarkers identify the root of a conda or Python environment. Its libraries load plug-ins
-// and data from elsewhere in it, so it is mounted whole.
-var prefixMarkers = []string{"conda-meta", "pyvenv.cfg"}
+// prefixMarkers are patterns that identify the root of a conda environment, a Python environment or
+// installation, or pyenv. Its programs load plug-ins and data from elsewhere in it, so it is mounted whole.
+var prefixMarkers = []string{"conda-meta", "pyvenv.cfg", "lib/python3.*/os.py", "libexec/pyenv"}
 
 // mountSet collects the host paths that a VM needs beyond the system and input directories.
 type mountSet struct {
@@ -35,7 +35,8 @@ func (m *mountSet) addExplicit(path string) {
 // add makes path visible, and also its target if it contains a symbolic link.
 func (m *mountSet) add(path string) {
 	realPath, err := filepath.EvalSymlinks(path)
-	if err != nil || isWithin(path, m.inputDirectory) {
+	// The upload replaces a link by its target, which is enough unless that belongs to a prefix.
+	if err != nil || isWithin(path, m.inputDirectory) && findPrefix(realPath) == realPath {
 		return
 	}
 	for _, path := range []string{realPath, path} {
@@ -65,7 +66,7 @@ func (m *mountSet) list() []string {
 func findPrefix(path string) string {
 	for directory := path; directory != "/"; directory = filepath.Dir(directory) {
 		for _, marker := range prefixMarkers {
-			if _, err := os.Stat(filepath.Join(directory, marker)); err == nil {
+			if matches, _ := fs.Glob(os.DirFS(directory), marker); len(matches) > 0 {
 				return directory
 			}
 		}

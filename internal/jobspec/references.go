@@ -3,6 +3,7 @@ package jobspec
 import (
 	"bytes"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,6 +27,14 @@ var (
 	shellVariable = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
 	shellShebang  = regexp.MustCompile(`^#!.*\b(ba|da|k|z|t?c)?sh\b`)
 	kernelPaths   = regexp.MustCompile(`^/(proc|sys|dev|run)(/|$)`)
+)
+
+// The command substitutions by which scripts find directories, after quotes are removed.
+var (
+	ownPath          = regexp.MustCompile(`\$\((readlink -f|realpath) (\$0|\$\{BASH_SOURCE(\[0\])?\})\)|\$\{BASH_SOURCE(\[0\])?\}|\$BASH_SOURCE`)
+	ownDirectory     = regexp.MustCompile("(\\$\\(|`) *dirname (-- )?\\$0 *[)`]|\\$\\{0%/\\*\\}")
+	absolutePath     = regexp.MustCompile(`\$\( *cd (-- )?([^\s;&)]+)[^)]*pwd[^)]*\)|\$\((readlink -f|realpath) ([^\s)]+)\)`)
+	currentDirectory = regexp.MustCompile("\\$\\(pwd\\)|`pwd`")
 )
 
 // wordUse is where a word appears.
@@ -68,17 +77,26 @@ func (f *referenceFinder) addArguments(arguments []string) {
 
 // addScript searches the text of a shell script, whose file is in scriptDirectory.
 func (f *referenceFinder) addScript(text, scriptDirectory string) {
-	use := asScriptWord
-	for _, word := range shellWord.FindAllString(shellComment.ReplaceAllString(text, ""), -1) {
-		word = shellQuotes.Replace(word)
+	text = shellQuotes.Replace(shellComment.ReplaceAllString(text, ""))
+	text = ownPath.ReplaceAllLiteralString(text, "$0")
+	text = ownDirectory.ReplaceAllLiteralString(text, scriptDirectory)
+	text = absolutePath.ReplaceAllString(text, "$2$4")
+	text = currentDirectory.ReplaceAllLiteralString(text, "${PWD}")
+	previousWord := ""
+	for _, word := range shellWord.FindAllString(text, -1) {
 		if strings.HasPrefix(word, "~/") {
 			word = "$HOME" + word[1:]
 		}
 		word = os.Expand(word, f.getVariable)
-		f.addWord(word, scriptDirectory, use)
-		if use = asScriptWord; word == "." || word == "source" {
-			use = asSourcedFile
+		switch previousWord {
+		case "cd":
+			f.variables["PWD"] = makeAbsolute(f.variables["PWD"], word)
+		case ".", "source":
+			f.addWord(word, scriptDirectory, asSourcedFile)
+		default:
+			f.addWord(word, scriptDirectory, asScriptWord)
 		}
+		previousWord = word
 	}
 }
 
@@ -101,7 +119,7 @@ func (f *referenceFinder) addWord(word, scriptDirectory string, use wordUse) {
 		}
 	}
 	for _, name := range filepath.SplitList(word) {
-		directories := []string{f.baseDirectories[0], scriptDirectory}
+		directories := []string{f.baseDirectories[0], f.variables["PWD"], scriptDirectory}
 		if !strings.Contains(name, "/") {
 			directories = append(directories, filepath.SplitList(f.variables["PATH"])...)
 		}
@@ -135,6 +153,9 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 	if filepath.Ext(path) == ".py" && !isWithin(f.baseDirectories[0], filepath.Dir(path)) && filepath.Dir(path) != "/tmp" {
 		f.mounts.add(filepath.Dir(path)) // Python imports modules from the script's directory.
 	}
+	if strings.HasPrefix(filepath.Base(realPath), "python") {
+		f.addUserPackages()
+	}
 	// The programs of the distribution need nothing outside the system directories.
 	if strings.HasPrefix(realPath, "/usr/bin/") || strings.HasPrefix(realPath, "/usr/sbin/") {
 		return
@@ -149,6 +170,14 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 	}
 	if use == asSourcedFile || filepath.Ext(path) == ".sh" || shellShebang.MatchString(readText(realPath, shebangBytes)) {
 		f.addScript(readText(realPath, maxScriptBytes), filepath.Dir(path))
+	}
+}
+
+// addUserPackages mounts what "pip install --user" installed.
+func (f *referenceFinder) addUserPackages() {
+	directories, _ := fs.Glob(os.DirFS(f.variables["HOME"]), ".local/lib/python3*")
+	for _, directory := range directories {
+		f.mounts.add(filepath.Join(f.variables["HOME"], directory))
 	}
 }
 
