@@ -28,10 +28,13 @@ test: setup build ## Run all tests; those that start VMs need root
 test-race: ## Run the packages' tests under the race detector
 	go test -race -short -timeout 8m $(RACE_PACKAGES)
 
-night: setup build ## Run the night benchmark, 15 minutes for the reference and each mode; takes NIGHT_FLAGS
-	$(MAKE) -C examples MPICC=mpicc.mpich MPIFC=mpif90.mpich
+night: setup build examples ## Run the night benchmark, 15 minutes for the reference and each mode; takes NIGHT_FLAGS
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
 	bin/night $(NIGHT_FLAGS)
+
+episodes: setup build examples ## Measure detection and remedies under seeded noise; takes EPISODES_FLAGS
+	CGO_ENABLED=0 go build -o bin/episodes ./bench/episodes
+	bin/episodes $(EPISODES_FLAGS)
 
 lint: ## Check formatting, and run go vet and golangci-lint
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }

@@ -79,7 +79,7 @@ func (s scenario) drawEpisodes(seed uint64, duration time.Duration) (episodes []
 	random := rand.New(rand.NewPCG(seed, 0))
 	for duration > 0 {
 		e := episode{
-			Gap: time.Duration(2000+random.IntN(500)) * time.Millisecond, Duration: 4 * time.Second, Rank: random.IntN(s.rankCount),
+			Target: onHost, Gap: time.Duration(2000+random.IntN(500)) * time.Millisecond, Duration: 4 * time.Second, Rank: random.IntN(s.rankCount),
 			Kind: harness.Kinds[random.IntN(len(harness.Kinds))], Slowdown: harness.Slowdowns[random.IntN(len(harness.Slowdowns))],
 		}
 		s.adjust(&e, random)
