@@ -26,9 +26,12 @@ type member struct {
 	Rank
 	index  int
 	images *chain
+	// cancelAbandon keeps the job's end from abandoning the rank.
+	cancelAbandon func() bool
 }
 
 func (m *member) close() {
+	m.cancelAbandon()
 	m.images.discard()
 	m.Close()
 	m.images.close()
@@ -89,10 +92,6 @@ func newJob(config *Config, id string, incarnation uint64) *job {
 func (j *job) run() {
 	defer close(j.closed)
 	j.enforceHold()
-	// Abandoning first releases guests that wait for a file server, which a step may wait for.
-	for _, m := range j.listMembers() {
-		m.Abandon()
-	}
 	j.stepMu.Lock()
 	defer j.stepMu.Unlock()
 	j.dropOperation()
@@ -188,7 +187,9 @@ func (j *job) addMember(ctx context.Context, index int, isRestored bool) (*membe
 	if err != nil {
 		return nil, err
 	}
-	return &member{Rank: rank, index: index, images: j.newChain()}, nil
+	// A step may wait for a guest that waits for a dead file server, also while the guest is being
+	// loaded and is no member yet. Only Abandon releases it, and with it stepMu.
+	return &member{Rank: rank, index: index, images: j.newChain(), cancelAbandon: context.AfterFunc(j.ctx, rank.Abandon)}, nil
 }
 
 func (j *job) newChain() *chain {

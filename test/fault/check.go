@@ -29,6 +29,8 @@ const (
 	partialStepCount = 2
 	// detectionPeriod is how long after its removal a fault may still cause a restart.
 	detectionPeriod = 5 * time.Second
+	// switchoverPeriod is how long a migration's source is still needed after the status omits it.
+	switchoverPeriod = time.Second
 	// maxStoreBytes is what one host needs for an image of every rank in CampaignShapes.
 	maxStoreBytes = 12 * 12 << 20
 )
@@ -232,7 +234,7 @@ func (j *jobHistory) findSavedStep(rank int, request Record) (savedStep int) {
 			savedStep, incarnation = step.Current, j.getStatus(record.Time).Incarnation
 		case record.Time <= request.Time:
 			savedStep, incarnation = min(savedStep, step.Previous), j.getStatus(record.Time).Incarnation
-		case incarnation != j.getStatus(request.Time).Incarnation:
+		case incarnation != request.Operation.Incarnation:
 			return min(savedStep, step.Previous)
 		default:
 			return savedStep
@@ -291,9 +293,10 @@ func (j *jobHistory) isAffected(fault Record, restartTime time.Duration) bool {
 	if !isInEffect(fault, restartTime) {
 		return false
 	}
-	hosts := slices.Clone(j.getStatus(fault.Time).Hosts)
+	startTime := fault.Time - switchoverPeriod
+	hosts := slices.Clone(j.getStatus(startTime).Hosts)
 	for _, record := range j.statuses {
-		if fault.Time <= record.Time && record.Time < restartTime {
+		if startTime <= record.Time && record.Time < restartTime {
 			hosts = append(hosts, record.Status.Hosts...)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 
 // script builds the history of one job with one rank, whose interval has 10 steps.
 type script struct {
-	records []Record
+	records     []Record
+	incarnation uint64
 }
 
 func newScript() *script {
@@ -30,6 +31,7 @@ func (s *script) add(record Record) *script {
 }
 
 func (s *script) place(incarnation uint64, host string) *script {
+	s.incarnation = incarnation
 	return s.add(Record{Status: &Status{Job: 1, Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
 }
 
@@ -45,7 +47,7 @@ func (s *script) fail(hosts ...string) *script {
 }
 
 func (s *script) checkpoint() *script {
-	return s.add(Record{Operation: &Operation{Job: 1, Name: OperationCheckpoint, StartTime: s.getTime()}})
+	return s.add(Record{Operation: &Operation{Job: 1, Name: OperationCheckpoint, StartTime: s.getTime(), Incarnation: s.incarnation}})
 }
 
 func (s *script) exit(output string) *script {

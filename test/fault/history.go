@@ -76,7 +76,9 @@ type Operation struct {
 	Rank        int           `json:"rank,omitempty"`
 	Destination string        `json:"destination,omitempty"`
 	StartTime   time.Duration `json:"start_time"`
-	Error       string        `json:"error,omitempty"`
+	// Incarnation is the one that saved a requested checkpoint.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	Error       string `json:"error,omitempty"`
 }
 
 // Step is a change of the step count of a rank's process, as read from /proc.

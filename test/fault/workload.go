@@ -159,7 +159,9 @@ func (w *Workload) RequestOperation(ctx context.Context, operation Operation) (e
 	request := &gangpb.JobRequest{Job: fmt.Sprintf("job-%d", operation.Job)}
 	switch operation.Name {
 	case OperationCheckpoint:
-		_, err = w.Client.CheckpointJob(ctx, request)
+		var job *gangpb.Job
+		job, err = w.Client.CheckpointJob(ctx, request)
+		operation.Incarnation = job.GetCheckpoint().GetGeneration().GetIncarnation()
 	case OperationMigrate:
 		_, err = w.Client.MigrateRank(ctx, &gangpb.MigrateRankRequest{Job: request.Job, Rank: uint32(operation.Rank), Destination: operation.Destination})
 	case OperationRestart:
