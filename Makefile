@@ -5,7 +5,7 @@ export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
 
 # Debian packages that the examples need, and the further ones that tests need.
 EXAMPLE_PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
-PACKAGES := chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev pkgconf
+PACKAGES := nftables iproute2 e2fsprogs chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev pkgconf
 SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.
 RACE_PACKAGES := ./api/... ./internal/...

@@ -32,6 +32,7 @@ type rankState struct {
 	// memory is the rank's whole state. It is saved in the first page of its image.
 	memory                        uint64
 	isStarted, isFrozen, isClosed bool
+	isAbandoned                   bool
 	resumeCount, discardCount     int
 	// failsNextFreeze makes one Freeze fail. blocksCapture makes BeginCapture wait for its context.
 	failsNextFreeze, blocksCapture, isCapturing bool
@@ -114,7 +115,7 @@ func (r *fakeRank) Precopy(context.Context, sparse.Writer) (worker.Snapshot, err
 
 func (r *fakeRank) Close()                          { r.update(func(s *rankState) { s.isClosed = true }) }
 func (r *fakeRank) Stop(context.Context) error      { return nil }
-func (r *fakeRank) Abandon()                        {}
+func (r *fakeRank) Abandon()                        { r.update(func(s *rankState) { s.isAbandoned = true }) }
 func (r *fakeRank) GetPID() int                     { return 1 }
 func (r *fakeRank) GetExit() *workerpb.RankExit     { return nil }
 func (r *fakeRank) Sample() *stragglerpb.RankSample { return nil }

@@ -176,6 +176,14 @@ func (h *harness) completeMove() {
 	}
 }
 
+// A real rank that is loading can wait for a dead file server, and ignores its context meanwhile.
+func TestWithdrawalAbandonsAnArrivingRank(t *testing.T) {
+	h := newHarness(t, longInterval)
+	h.moveUpToCommit(0)
+	h.b.Assign(nil)
+	h.waitUntil(h.b.getRank(0), "abandoned", func(s rankState) bool { return s.isAbandoned })
+}
+
 func TestCommittedMigrationRunsOnlyTheDestination(t *testing.T) {
 	h := newHarness(t, longInterval)
 	h.moveUpToCommit(0)
