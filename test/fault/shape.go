@@ -31,6 +31,8 @@ type Shape struct {
 	// StepDuration is the sleep in each step, and so a lower bound on its duration.
 	StepDuration time.Duration `json:"step_duration"`
 	Interval     time.Duration `json:"interval"`
+	// IsComputing makes StepDuration CPU time instead of a sleep, and turns mitigation on.
+	IsComputing bool `json:"is_computing,omitempty"`
 	// Expected is the output under mpirun.
 	Expected Output `json:"expected,omitempty"`
 }
@@ -45,7 +47,18 @@ var CampaignShapes = []Shape{
 }
 
 func (s Shape) formatArguments(jobNumber int) []string {
-	return strings.Fields(fmt.Sprint(jobNumber, s.Seed, s.StepCount, s.StepDuration.Milliseconds()))
+	arguments := strings.Fields(fmt.Sprint(jobNumber, s.Seed, s.StepCount, s.StepDuration.Milliseconds()))
+	if s.IsComputing {
+		return append(arguments, "compute")
+	}
+	return arguments
+}
+
+func (s Shape) getMitigation() string {
+	if s.IsComputing {
+		return "auto"
+	}
+	return "off"
 }
 
 // RunReference returns the output of shape under launcher, which is MPICH's mpirun. It omits the sleeps.

@@ -56,7 +56,7 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, w.GangPath, append([]string{
 		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
-		"--checkpoint-interval", shape.Interval.String(), "--mitigation", "off", "--", w.StepperPath,
+		"--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(), "--", w.StepperPath,
 	}, shape.formatArguments(number)...)...)
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
 	exit := &Exit{Job: number, Expected: shape.Expected}

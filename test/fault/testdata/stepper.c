@@ -1,8 +1,12 @@
-// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS
+// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS [compute]
 //
 // Its output depends only on SEED, STEP_COUNT and the rank count. Every message, memory page and
 // file that a step reads feeds a digest, so state that is lost or applied twice changes the output.
-// Messages are in flight during each step's sleep, where most cuts fall.
+// Messages are in flight during each step's sleep, where most cuts fall. With "compute", that time is
+// CPU time instead, so that noise slows the rank.
+//
+// Up to MAX_PEERS ranks exchange messages in all pairs. A larger gang is a torus, and writes files
+// and standard output rarely, as a model does.
 //
 // The process name is "@JJJJJRRSSSSSS": job number, rank and completed steps in hexadecimal. An
 // observer reads it from /proc, and so sees work that is later rolled back.
@@ -18,7 +22,9 @@
 #include <unistd.h>
 
 enum {
-  MAX_RANKS = 32,
+  MAX_RANKS = 256,
+  MAX_PEERS = 32,
+  TORUS_WIDTH = 16,
   PAGE_WORDS = 512,
   PAGE_COUNT = 1024,
   SMALL_MESSAGE_WORDS = 31,
@@ -26,9 +32,9 @@ enum {
 };
 
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
-static uint64_t outgoing[MAX_RANKS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
+static uint64_t outgoing[MAX_PEERS][LARGE_MESSAGE_WORDS], incoming[LARGE_MESSAGE_WORDS];
 static uint64_t seed, digest;
-static int rank, rank_count, step;
+static int rank, rank_count, step, peers[MAX_PEERS], peer_count;
 
 static void require(int condition, const char *description) {
   if (!condition) {
@@ -52,19 +58,27 @@ static int get_message_words(int source, int destination) {
   return is_large ? LARGE_MESSAGE_WORDS : SMALL_MESSAGE_WORDS;
 }
 
-static void send_messages(MPI_Request *requests) {
+static void select_peers(void) {
   for (int peer = 0; peer < rank_count; peer++) {
-    int word_count = get_message_words(rank, peer);
+    int distance = abs(peer - rank);
+    if (2 * distance > rank_count) distance = rank_count - distance;
+    if (rank_count <= MAX_PEERS || distance == 1 || distance == TORUS_WIDTH) peers[peer_count++] = peer;
+  }
+}
+
+static void send_messages(MPI_Request *requests) {
+  for (int peer_index = 0; peer_index < peer_count; peer_index++) {
+    int peer = peers[peer_index], word_count = get_message_words(rank, peer);
     uint64_t key = get_message_key(rank, peer);
-    for (int index = 0; index < word_count; index++) outgoing[peer][index] = key + index;
-    MPI_Isend(outgoing[peer], word_count, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &requests[peer]);
+    for (int index = 0; index < word_count; index++) outgoing[peer_index][index] = key + index;
+    MPI_Isend(outgoing[peer_index], word_count, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &requests[peer_index]);
   }
 }
 
 static void receive_messages(void) {
-  for (int peer = 0; peer < rank_count; peer++) {
+  for (int peer_index = 0; peer_index < peer_count; peer_index++) {
     MPI_Status status;
-    int word_count;
+    int peer = peers[peer_index], word_count;
     MPI_Recv(incoming, LARGE_MESSAGE_WORDS, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &status);
     MPI_Get_count(&status, MPI_UINT64_T, &word_count);
     require(word_count == get_message_words(peer, rank), "check of the message length");
@@ -105,6 +119,15 @@ static void sleep_milliseconds(int milliseconds) {
   }
 }
 
+// The CPU clock starts again after a restore, so only its short advances count.
+static void compute_milliseconds(int milliseconds) {
+  for (clock_t remaining = milliseconds * (CLOCKS_PER_SEC / 1000), previous = clock(); remaining > 0;) {
+    clock_t current = clock();
+    if (current > previous && current - previous < CLOCKS_PER_SEC / 100) remaining -= current - previous;
+    previous = current;
+  }
+}
+
 static void publish_step(int job_number) {
   char name[32];
   snprintf(name, sizeof name, "@%05x%02x%06x", job_number, rank, step);
@@ -115,8 +138,10 @@ int main(int argc, char **argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-  require(argc == 5 && rank_count <= MAX_RANKS, "check of the arguments");
+  require((argc == 5 || argc == 6) && rank_count <= MAX_RANKS, "check of the arguments");
   int job_number = atoi(argv[1]), step_count = atoi(argv[3]), step_milliseconds = atoi(argv[4]);
+  int file_interval = rank_count <= MAX_PEERS ? 4 : 200, print_interval = rank_count <= MAX_PEERS ? 1 : 50;
+  select_peers();
   seed = strtoull(argv[2], NULL, 10);
   digest = mix(seed, rank);
   for (int index = 0; index < PAGE_COUNT * PAGE_WORDS; index++) memory[index] = mix(digest, index);
@@ -130,19 +155,19 @@ int main(int argc, char **argv) {
   publish_step(job_number);
 
   for (step = 1; step <= step_count; step++) {
-    MPI_Request requests[MAX_RANKS];
-    MPI_Status statuses[MAX_RANKS];
+    MPI_Request requests[MAX_PEERS];
+    MPI_Status statuses[MAX_PEERS];
     send_messages(requests);
-    sleep_milliseconds(step_milliseconds);
+    (argc == 6 ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
     receive_messages();
-    MPI_Waitall(rank_count, requests, statuses);
+    MPI_Waitall(peer_count, requests, statuses);
     update_memory();
-    if (step % 4 == 0) update_files(log_descriptor, shared_descriptor);
+    if (step % file_interval == 0) update_files(log_descriptor, shared_descriptor);
     if (step % 100 == 0 && rank == 0) create_history_file();
     uint64_t combined;
     MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
     digest = mix(digest, combined);
-    printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
+    if (step % print_interval == 0) printf("%d step %d %016" PRIx64 "\n", rank, step, digest);
     publish_step(job_number);
   }
 

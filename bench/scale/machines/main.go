@@ -1,0 +1,82 @@
+// Command machines measures real MPI jobs on a cluster of separate machines, whose faults and noise
+// come from outside. It uses the history format and the checker of package fault.
+// docs/performance.md describes its use.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/test/fault"
+)
+
+func main() {
+	shape := fault.Shape{Seed: 1}
+	var stepperPath, gangPath string
+	var jobCount int
+	root := &cobra.Command{Use: "machines", SilenceUsage: true}
+	flags := root.PersistentFlags()
+	flags.StringVar(&stepperPath, "stepper", "", "absolute `path` of the compiled test/fault/testdata/stepper.c")
+	flags.StringVar(&gangPath, "gang", "gang", "`path` of the gang binary")
+	flags.IntVar(&jobCount, "jobs", 3, "number of simultaneous jobs")
+	flags.IntVar(&shape.RankCount, "ranks", 256, "ranks of each job")
+	flags.IntVar(&shape.StepCount, "steps", 3000, "steps of each job")
+	flags.DurationVar(&shape.StepDuration, "step", 50*time.Millisecond, "work in each step")
+	flags.DurationVar(&shape.Interval, "interval", 15*time.Second, "checkpoint interval")
+	flags.BoolVar(&shape.IsComputing, "compute", true, "spend CPU time in each step; otherwise sleep")
+	root.AddCommand(&cobra.Command{
+		Use: "reference MPIRUN", Short: "Print the digests of a job's output under mpirun", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			output, err := fault.RunReference(command.Context(), arguments[0], stepperPath, shape)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(os.Stdout).Encode(output)
+		},
+	}, &cobra.Command{
+		Use: "run HISTORY", Short: "Run the jobs on the cluster in $GANG_CONFIG", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			workload := &fault.Workload{GangPath: gangPath, StepperPath: stepperPath}
+			return runJobs(command.Context(), workload, arguments[0], shape, jobCount)
+		},
+	}, &cobra.Command{
+		Use: "thin HISTORY", Short: "Print a host's history without most of its regular steps", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return printThinnedHistory(arguments[0]) },
+	}, &cobra.Command{
+		Use: "report REFERENCE EVENTS HISTORY...", Short: "Check the merged histories, and print the measurements", Args: cobra.MinimumNArgs(3),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return printReport(arguments[0], arguments[1], arguments[2:])
+		},
+	})
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func runJobs(ctx context.Context, workload *fault.Workload, historyPath string, shape fault.Shape, jobCount int) (err error) {
+	workload.Directory = filepath.Join(filepath.Dir(historyPath), "jobs")
+	if workload.Client, err = client.Open(""); err != nil {
+		return err
+	}
+	defer workload.Client.Close()
+	workload.History, err = fault.OpenHistory(historyPath, func() time.Duration { return time.Duration(time.Now().UnixNano()) })
+	if err != nil {
+		return err
+	}
+	var jobs errgroup.Group
+	for range jobCount {
+		jobs.Go(func() error {
+			_, err := workload.RunJob(ctx, shape)
+			return err
+		})
+	}
+	return errors.Join(jobs.Wait(), workload.History.Close())
+}
