@@ -102,6 +102,17 @@ func TestStreamToCrashedHostIsNotProgramFailure(t *testing.T) {
 	}
 }
 
+func TestOnlyHostsWithStreamsAreProbed(t *testing.T) {
+	c := newCluster(t, 3, 0, 1, 2)
+	c.connectRanks(0, 1)
+	c.hosts[2].Close()
+	c.hosts[1].Close()
+	waitUntil(t, "a host is unreachable", func() bool { return len(c.jobs[0].ListUnreachableHosts(2*minProbeInterval)) > 0 })
+	if hosts := c.jobs[0].ListUnreachableHosts(0); len(hosts) != 1 || hosts[0] != c.getLocation(1).Host {
+		t.Errorf("unreachable hosts are %v, expected only that of rank 1", hosts)
+	}
+}
+
 func TestSessionNeedsSecretAndIncarnation(t *testing.T) {
 	n := newNetwork(t, 2, 0, 1)
 	for name, change := range map[string]func(*JobConfig){

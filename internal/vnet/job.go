@@ -44,6 +44,7 @@ type Job struct {
 	placement   []Location // Replaced, never modified.
 	endpoints   map[int]*Endpoint
 	silentSince map[string]time.Time // By host name, for hosts whose latest probe failed.
+	dialedHosts map[string]bool      // The hosts to which this host has tried to open a stream.
 	poisonError error
 }
 
@@ -67,6 +68,7 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 		placement:   slices.Clone(config.Placement),
 		endpoints:   map[int]*Endpoint{},
 		silentSince: map[string]time.Time{},
+		dialedHosts: map[string]bool{},
 	}
 	j.ctx, j.cancel = context.WithCancel(h.ctx)
 	h.jobs[key] = j

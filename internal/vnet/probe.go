@@ -3,7 +3,6 @@ package vnet
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	// The probe interval grows with the number of hosts, to bound the agent's CPU time.
+	// The probe interval grows with the number of probed hosts, to bound the agent's CPU time.
 	minProbeInterval     = 250 * time.Millisecond
 	maxProbeInterval     = time.Second
 	probeIntervalPerHost = 15 * time.Millisecond
@@ -22,17 +21,18 @@ const (
 )
 
 // ListUnreachableHosts returns the job's hosts that have answered no probe for at least silence.
-// A probe is a round trip, so both sides notice a one-way partition.
+// Of the two hosts of a stream, the one that dialed it probes the other. A probe is a round trip, so
+// it also finds a one-way partition.
 func (j *Job) ListUnreachableHosts(silence time.Duration) []string {
-	locations := j.getLocationsByHost()
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	var hosts []string
-	for _, host := range slices.Sorted(maps.Keys(locations)) {
-		if since, isSilent := j.silentSince[host]; isSilent && time.Since(since) >= silence {
+	for host, since := range j.silentSince {
+		if time.Since(since) >= silence && slices.ContainsFunc(j.placement, func(location Location) bool { return location.Host == host }) {
 			hosts = append(hosts, host)
 		}
 	}
+	slices.Sort(hosts)
 	return hosts
 }
 
@@ -73,9 +73,32 @@ func (j *Job) getLocationsByHost() map[string]Location {
 	return locations
 }
 
+func (j *Job) noteDialedHost(host string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.dialedHosts[host] = true
+}
+
+// selectProbeTargets returns the dialed hosts and those in endsByHost, and forgets the silence of
+// all others. Probes between all pairs of a job's hosts would grow with the square of their number.
+func (j *Job) selectProbeTargets(endsByHost map[string][]connectionEnd) map[string]Location {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	targets := map[string]Location{}
+	for _, location := range j.placement {
+		if j.dialedHosts[location.Host] || len(endsByHost[location.Host]) > 0 {
+			targets[location.Host] = location
+		} else {
+			delete(j.silentSince, location.Host)
+		}
+	}
+	return targets
+}
+
 func (j *Job) probePeriodically() {
 	for interval := minProbeInterval; sleep(j.ctx, interval) == nil; {
-		locations, endsByHost := j.getLocationsByHost(), j.host.monitor.listEnded(j)
+		endsByHost := j.host.monitor.listEnded(j)
+		locations := j.selectProbeTargets(endsByHost)
 		ctx, cancel := context.WithTimeout(j.ctx, probeTimeout)
 		start := time.Now()
 		var group errgroup.Group
