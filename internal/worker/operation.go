@@ -72,7 +72,8 @@ func (j *job) admit(command *workerpb.Command) (*operation, error) {
 // settleOperation cleans up after an operation that is over, and resumes the ranks that it paused.
 // It requires stepMu.
 func (j *job) settleOperation() error {
-	if j.operation == nil || j.operation.ctx.Err() == nil || j.ctx.Err() != nil {
+	isSettled, isClosing := j.operation != nil && j.operation.ctx.Err() != nil, j.ctx.Err() != nil
+	if !isSettled || isClosing {
 		return nil
 	}
 	if j.operation.captureFailed {
