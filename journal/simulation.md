@@ -23,7 +23,7 @@ Choices that mattered:
   jobs from reaching a hold or the late steps of a migration.
 - Some faults are aimed at the moment at which a command arrives. A switchover lasts milliseconds, and random times would miss it.
 - Ranks send three steps ahead of what they receive, so every cut has messages in flight.
-- A failed job is a violation, even with a named cause, unless the model confirms that every copy of an image is gone. Three of
+- A failed job is a violation, even with a named cause, unless the model confirms that every copy of an image is gone. Four of
   the bugs below end in a failure with a plausible message, which a laxer check would have accepted.
 - One schedule in 20 of those with four or more hosts has a partition that never heals. Faults that heal hid the second bug,
   because a job gets 12 restarts.
@@ -37,6 +37,7 @@ The counts are from the first 12,000 schedules, on the code before any fix.
 | 124 | One SIGKILL from outside failed the job if it came after any restart or resume and before the next commit, a window of up to one interval. | It is the program's failure only if a SIGKILL also ended the previous incarnation. |
 | 63 | A coordinator whose host could reach the leader but no other host accused one healthy host after another. Each restart kept the coordinator's host and forgot the earlier suspects, until the job failed. | Suspects last until a commit, and a coordinator that accuses hosts twice in a row is the first suspect. |
 | 3 | P2: a migrated rank came under the hold clock of a destination whose ranks had run less. It ran up to 110 ms past an interval of 3.6 s. | The source reports its exact count at the capture, and the destination takes the larger one. |
+| 1 in 100,000, after the fixes above | Two jobs that filled the cluster shared one unreachable host. Each restart returned there, because the other job held the healthy slots, and a job failed although the two could have run in turn. | After three failures, a restart waits up to 15 s for slots that avoid its suspects. |
 | 1 in 30,000, after damaged copies were added | A job failed with "no intact copy exists" although a repair had made a third copy just after its placement. Hosts knew only the holders at the placement. | The first such loss restarts the job, which gives it the current holders. |
 
 ## Bugs found by reading the code for the model

@@ -99,6 +99,23 @@ func TestRestartLeavesCoordinatorThatAccusesEveryPeer(t *testing.T) {
 	}
 }
 
+func TestJobThatKeepsFailingWaitsForSlotsOffItsSuspects(t *testing.T) {
+	h := newHarness(t, 3)
+	job, other := h.run(newSpec(4)), h.run(newSpec(2))
+	suspect := slices.DeleteFunc(listHosts(job), func(name string) bool { return name == job.GetCoordinator() })[:1]
+	for range 3 {
+		h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: getFence(job), SuspectHosts: suspect}))
+		h.advance(time.Second)
+		job = h.getJob(job.GetId())
+	}
+	h.expectJob(job, "recovering", 3, "waiting for slots that avoid host")
+	h.check(h.core.EndJob(other.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(other), Result: succeeded}))
+	h.advance(time.Second)
+	if hosts := listHosts(h.expectJob(job, "recovering", 4, "")); !slices.Contains(hosts, other.GetCoordinator()) {
+		t.Errorf("ranks are on %v, expected some on %s", hosts, other.GetCoordinator())
+	}
+}
+
 func TestImagesOfFinishedJobsAreRepaired(t *testing.T) {
 	h := newHarness(t, 3)
 	job := h.run(newSpec(2))

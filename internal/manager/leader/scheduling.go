@@ -18,6 +18,10 @@ const (
 	requiredCopyCount = 2
 	// recoveryHoldTimeout is how long a job that cannot recover keeps queued jobs off its slots.
 	recoveryHoldTimeout = 10 * time.Minute
+	// After repeatedFailureCount failures in a row, a restart waits for up to suspectAvoidanceTimeout
+	// for slots that are not on its suspects.
+	repeatedFailureCount    = 3
+	suspectAvoidanceTimeout = 15 * time.Second
 )
 
 // scheduleJobs starts what can start: recovering jobs first, and then the queue.
@@ -75,9 +79,9 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 		}
 		request := c.buildRequest(j)
 		cluster.Release(listHeldSlots(j), request.Demand)
-		hosts, err := cluster.Place(request)
+		hosts, err := c.placeRestart(cluster, j, request)
 		if err != nil {
-			hosts, err = unheld.Place(request)
+			hosts, err = c.placeRestart(unheld, j, request)
 		}
 		if err != nil {
 			c.setWaitReason(j, err.Error())
@@ -92,6 +96,24 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 		c.startJob(j, hosts)
 	}
 	return firstBlocked
+}
+
+// placeRestart is cluster.Place, except that a job that keeps failing waits for other jobs' slots,
+// for up to suspectAvoidanceTimeout, before it returns to both ends of the link that failed last.
+// Otherwise two jobs that share an unreachable host would each keep the other on it.
+func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request scheduler.Request) ([]string, error) {
+	suspects := request.AvoidHosts[:min(len(request.AvoidHosts), 2)]
+	usesSuspects := func(hosts []string) bool {
+		return !slices.ContainsFunc(suspects, func(name string) bool { return !slices.Contains(hosts, name) })
+	}
+	hosts, err := cluster.Place(request)
+	if err != nil || len(suspects) == 0 || j.record.GetFailureCount() < repeatedFailureCount || !usesSuspects(hosts) {
+		return hosts, err
+	}
+	if alone, _ := cluster.CloneEmpty().Place(request); usesSuspects(alone) || c.hasReached(j.startAt+suspectAvoidanceTimeout) {
+		return hosts, nil
+	}
+	return nil, fmt.Errorf("waiting for slots that avoid host %s", strings.Join(suspects, " or "))
 }
 
 func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
