@@ -131,17 +131,18 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
 		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
 	}
 	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
-	config.NotifySyscalls, config.Attach = vnet.NotifiedSyscalls, r.slot.Attach
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: host.LibraryDirectory, Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
 	r.vmConfig = vm.Config{
 		Sandbox: config, Pool: host.Staging,
-		JobDirectory:  jobDirectory,
-		ReopenPath:    func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
-		VolatilePaths: []string{guest.TimingPath},
-		BeginFreeze:   func() { r.freezes.begin(r.endpoint) },
-		EndFreeze:     func() { r.freezes.end(r.endpoint) },
+		JobDirectory:     jobDirectory,
+		ReopenPath:       func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
+		VolatilePaths:    []string{guest.TimingPath},
+		BeginFreeze:      func() { r.freezes.begin(r.endpoint) },
+		CountFlagChanges: func() uint64 { return r.endpoint.CountOtherSyscalls() },
+		EndFreeze:        func() { r.freezes.end(r.endpoint) },
 	}
 	return nil
 }

@@ -110,9 +110,10 @@ func (s *Snapshot) Discard() {
 // capturedProcess is a live process during a snapshot or precopy.
 type capturedProcess struct {
 	*process
-	saved    *vmpb.Process
-	mappings []procfs.Mapping
-	tracker  *memory.Tracker
+	saved     *vmpb.Process
+	mappings  []procfs.Mapping
+	tracker   *memory.Tracker
+	flagCache *flagCache
 }
 
 // capture builds one snapshot.
@@ -164,7 +165,7 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 	flagged := make([][]procfs.Mapping, len(c.processes))
 	group.Go(func() (err error) {
 		for index := 0; index < len(flagged) && err == nil; index++ {
-			flagged[index], err = procfs.ReadMappingsWithFlags(c.processes[index].pid)
+			flagged[index], err = f.vm.readMappingFlags(c.processes[index])
 		}
 		return err
 	})
@@ -202,7 +203,7 @@ func (c *capture) addFrozenProcesses(processes []*process) error {
 		if err != nil {
 			return err
 		}
-		p.tracker, p.saved.Region = tracked.tracker, tracked.region
+		p.tracker, p.saved.Region, p.flagCache = tracked.tracker, tracked.region, &tracked.flagCache
 	}
 	return nil
 }

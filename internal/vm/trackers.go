@@ -19,6 +19,7 @@ type trackedProcess struct {
 	pagemap handle
 	// isProvisional says that the process was running, so it could not create a userfaultfd.
 	isProvisional bool
+	flagCache     flagCache
 }
 
 func (t *trackedProcess) hasAddressSpace() bool {

@@ -73,6 +73,9 @@ type Config struct {
 	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
 	// owner of the seccomp listener release the threads that wait for it.
 	BeginFreeze, EndFreeze func()
+	// CountFlagChanges, if set, makes snapshots faster. It returns how many calls the seccomp listener
+	// has received because of Sandbox.NotifiesFlagChanges, and counts each before it runs.
+	CountFlagChanges func() uint64
 }
 
 // VM is a running guest. One goroutine at a time may freeze it and use the Frozen; all other

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
@@ -16,6 +17,8 @@ type Endpoint struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	otherSyscallCount atomic.Uint64
 
 	mu           sync.Mutex
 	guestPID     int

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,7 +87,15 @@ func (e *Endpoint) answerNotification(n *notification) {
 	}
 }
 
+// CountOtherSyscalls returns how many calls outside NotifiedSyscalls the listener has delivered. Each
+// runs natively, after it is counted.
+func (e *Endpoint) CountOtherSyscalls() uint64 { return e.otherSyscallCount.Load() }
+
 func (e *Endpoint) executeSyscall(n *notification) (int, error) {
+	if !slices.Contains(NotifiedSyscalls, int(n.number)) {
+		e.otherSyscallCount.Add(1)
+		return 0, errRunNatively
+	}
 	descriptor, err := n.fetchFirstArgument()
 	if errors.Is(err, unix.EBADF) {
 		return 0, unix.EBADF

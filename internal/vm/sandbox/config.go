@@ -52,6 +52,8 @@ type Config struct {
 	TemporaryBytes uint64
 	// NotifySyscalls are sent to the seccomp listener. If it is empty, there is no listener.
 	NotifySyscalls []int
+	// NotifiesFlagChanges also sends the listener the calls that set the flags of a memory mapping.
+	NotifiesFlagChanges bool
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes
 	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
 	Attach func(pid int) error

@@ -8,13 +8,22 @@ import (
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/vm/ptrace"
 )
 
 // Offsets in the kernel's struct seccomp_data.
 const (
 	numberOffset       = 0
 	architectureOffset = 4
+	instructionOffset  = 8
 	argumentsOffset    = 16
+)
+
+// These values of condition.argumentIndex select the halves of the instruction pointer.
+const (
+	instructionLowIndex  = -1
+	instructionHighIndex = -2
 )
 
 // condition compares the low 32 bits of an argument. Rules inspect only arguments of type int,
@@ -25,15 +34,43 @@ type condition struct {
 	value         uint32
 }
 
-// rule fails a system call with errno if all conditions hold.
+func (c condition) getOffset() uint32 {
+	switch c.argumentIndex {
+	case instructionLowIndex:
+		return instructionOffset
+	case instructionHighIndex:
+		return instructionOffset + 4
+	default:
+		return uint32(argumentsOffset + 8*c.argumentIndex)
+	}
+}
+
+// rule decides a system call with action, a SECCOMP_RET value, if all conditions hold.
 type rule struct {
 	number     int
-	errno      unix.Errno
+	action     uint32
 	conditions []condition
 }
 
 func deny(number int, errno unix.Errno, conditions ...condition) rule {
-	return rule{number: number, errno: errno, conditions: conditions}
+	return rule{number: number, action: unix.SECCOMP_RET_ERRNO | uint32(errno), conditions: conditions}
+}
+
+func notify(number int, conditions ...condition) rule {
+	return rule{number: number, action: unix.SECCOMP_RET_USER_NOTIF, conditions: conditions}
+}
+
+func listRules(notifiesFlagChanges bool) []rule {
+	rules := slices.Clone(filterRules)
+	if !notifiesFlagChanges {
+		return rules
+	}
+	for _, flagRule := range flagChangeRules {
+		// A restore injects these calls from the work area, before the listener is served.
+		isInjected := []condition{{instructionHighIndex, bpf.JumpEqual, 0}, {instructionLowIndex, bpf.JumpLessThan, ptrace.WorkAreaEnd}}
+		rules = append(rules, rule{number: flagRule.number, action: unix.SECCOMP_RET_ALLOW, conditions: isInjected}, flagRule)
+	}
+	return rules
 }
 
 func returnErrno(errno unix.Errno) bpf.Instruction {
@@ -79,10 +116,10 @@ func compileSyscall(number int, rules []rule, isNotified bool) []bpf.Instruction
 		for index, condition := range rule.conditions {
 			remainingCount := 2*(len(rule.conditions)-index) - 1
 			block = append(block,
-				bpf.LoadAbsolute{Off: uint32(argumentsOffset + 8*condition.argumentIndex), Size: 4},
+				bpf.LoadAbsolute{Off: condition.getOffset(), Size: 4},
 				bpf.JumpIf{Cond: condition.test, Val: condition.value, SkipFalse: uint8(remainingCount)})
 		}
-		block = append(block, returnErrno(rule.errno))
+		block = append(block, bpf.RetConstant{Val: rule.action})
 	}
 	if isNotified {
 		return append(block, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF})
@@ -92,8 +129,8 @@ func compileSyscall(number int, rules []rule, isNotified bool) []bpf.Instruction
 
 // installFilter filters the calling thread and its descendants. It returns the listener, unless
 // notifySyscalls is empty.
-func installFilter(notifySyscalls []int) ([]*os.File, error) {
-	instructions, err := bpf.Assemble(compileFilter(filterRules, notifySyscalls))
+func installFilter(rules []rule, notifySyscalls []int) ([]*os.File, error) {
+	instructions, err := bpf.Assemble(compileFilter(rules, notifySyscalls))
 	if err != nil {
 		return nil, fmt.Errorf("assemble seccomp filter: %w", err)
 	}

@@ -159,7 +159,7 @@ func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	if err := ignoreSignals(); err != nil {
 		return nil, err
 	}
-	return installFilter(config.NotifySyscalls)
+	return installFilter(listRules(config.NotifiesFlagChanges), config.NotifySyscalls)
 }
 
 // restrictNamespaces forbids nested user namespaces, which a seccomp filter cannot do for clone3,

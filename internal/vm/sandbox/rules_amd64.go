@@ -85,3 +85,15 @@ var filterRules = []rule{
 	deny(unix.SYS_USELIB, unix.ENOSYS),
 	deny(unix.SYS_VHANGUP, unix.EPERM),
 }
+
+// flagChangeRules select the calls for Config.NotifiesFlagChanges. mseal is above maxReviewedSyscall.
+var flagChangeRules = []rule{
+	notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsSet, unix.MAP_GROWSDOWN | unix.MAP_LOCKED}),
+	notify(unix.SYS_MADVISE, condition{2, bpf.JumpGreaterOrEqual, unix.MADV_DONTFORK}, condition{2, bpf.JumpLessOrEqual, unix.MADV_KEEPONFORK}),
+	notify(unix.SYS_PROCESS_MADVISE),
+	notify(unix.SYS_MLOCK),
+	notify(unix.SYS_MLOCK2),
+	notify(unix.SYS_MLOCKALL),
+	notify(unix.SYS_PKEY_MPROTECT),
+	notify(unix.SYS_MAP_SHADOW_STACK),
+}
