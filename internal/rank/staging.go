@@ -18,14 +18,14 @@ func (r *Rank) populateStaging(pid int) {
 	ticker := time.NewTicker(stagingInterval)
 	defer ticker.Stop()
 	for {
+		if usedBytes := proctree.CountAnonymousBytes(pid); usedBytes > peakBytes {
+			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
+			peakBytes = usedBytes
+		}
 		select {
 		case <-ticker.C:
 		case <-r.exited:
 			return
-		}
-		if usedBytes := proctree.CountAnonymousBytes(pid); usedBytes > peakBytes {
-			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
-			peakBytes = usedBytes
 		}
 	}
 }
