@@ -162,7 +162,11 @@ func (a *agent) openStore() (err error) {
 	a.store, err = store.Open(store.Config{
 		Directory: a.getPath(storeDirectoryName),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return a.dial(ctx, address, storeProtocol)
+			conn, err := a.dial(ctx, address, storeProtocol)
+			if err != nil {
+				return nil, err
+			}
+			return transport.NewBulkConn(conn), nil
 		},
 		OnDamage: a.reportDamage,
 		Logger:   a.config.Logger,
@@ -250,7 +254,7 @@ func (a *agent) serve(tasks *errgroup.Group) {
 	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
 	for _, service := range []func() error{
 		func() error { return server.Serve(calls) },
-		func() error { return a.store.Serve(blocks) },
+		func() error { return a.store.Serve(transport.NewBulkListener(blocks)) },
 		func() error { return a.worker.ServeDirectories(directories) },
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },

@@ -37,7 +37,16 @@ func Dial(ctx context.Context, credentials *pki.Credentials, address, protocol s
 func newDialer(config *tls.Config, protocol string) dialFunc {
 	config.NextProtos = []string{protocol}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(&batchingConn{Conn: raw}, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			raw.Close()
+			return nil, err
+		}
+		return conn, nil
 	}
 }
 

@@ -96,7 +96,7 @@ func (m *Mux) acceptConnections() {
 func (m *Mux) routeConnection(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Server(raw, &tls.Config{GetConfigForClient: m.selectConfig})
+	conn := tls.Server(&batchingConn{Conn: raw}, &tls.Config{GetConfigForClient: m.selectConfig})
 	if conn.HandshakeContext(ctx) != nil {
 		raw.Close()
 		return

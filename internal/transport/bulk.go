@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// bulkTrafficClass is DSCP CS1, which switches can be told to forward below other traffic.
+	bulkTrafficClass = 0x20
+	// bulkPriority is TC_PRIO_BULK, the lowest band of the pfifo_fast, prio and fq queueing disciplines.
+	bulkPriority = 2
+)
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// batchingConn lies below TLS, which makes a system call for each record of 16 KiB.
+type batchingConn struct {
+	net.Conn
+
+	mu sync.Mutex
+	// records collects the writes of a batch. It is nil outside of one.
+	records *[]byte
+}
+
+func (c *batchingConn) Write(data []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.records == nil {
+		return c.Conn.Write(data)
+	}
+	*c.records = append(*c.records, data...)
+	return len(data), nil
+}
+
+func (c *batchingConn) beginBatch() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.records = recordBuffers.Get().(*[]byte)
+}
+
+func (c *batchingConn) sendBatch() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(*c.records)
+	*c.records = (*c.records)[:0]
+	recordBuffers.Put(c.records)
+	c.records = nil
+	return err
+}
+
+type bulkConn struct {
+	*tls.Conn
+	raw     *batchingConn
+	writeMu sync.Mutex
+}
+
+// NewBulkConn adapts a connection from Dial or from a Mux to checkpoint traffic. Its packets yield to
+// those of ranks, and each Write is buffered whole and sent with one system call. After an error of
+// Write, the connection must be closed.
+func NewBulkConn(conn net.Conn) net.Conn {
+	secure := conn.(*tls.Conn)
+	raw := secure.NetConn().(*batchingConn)
+	if socket, err := raw.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		// The options affect only speed, and one of the first two fails, depending on the address family.
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
+		})
+	}
+	return &bulkConn{Conn: secure, raw: raw}
+}
+
+func (c *bulkConn) Write(data []byte) (int, error) {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	c.raw.beginBatch()
+	length, err := c.Conn.Write(data)
+	if sendErr := c.raw.sendBatch(); sendErr != nil {
+		return 0, sendErr
+	}
+	return length, err
+}
+
+type bulkListener struct{ net.Listener }
+
+// NewBulkListener applies NewBulkConn to the connections of a listener from a Mux.
+func NewBulkListener(listener net.Listener) net.Listener { return bulkListener{listener} }
+
+func (l bulkListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return NewBulkConn(conn), nil
+}
