@@ -31,8 +31,9 @@ type outcome struct {
 	recoverySeconds float64
 }
 
+// isStraggler is false for a burst, and for noise that began so late that it became one.
 func (o outcome) isStraggler() bool {
-	return o.Target != inCommodityZone || o.measuredSlowdown >= minCommoditySlowdown
+	return o.Duration.Seconds() >= detectionLimitSeconds && (o.Target != inCommodityZone || o.measuredSlowdown >= minCommoditySlowdown)
 }
 
 func (r recording) listEvents(start, end time.Time, types ...string) []harness.Event {

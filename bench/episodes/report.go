@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -71,7 +72,9 @@ func formatOutcomes(outcomes []outcome) string {
 	var stragglerCount, timelyCount int
 	recoveries := map[string][]float64{}
 	for _, o := range outcomes {
-		slowdowns = append(slowdowns, o.measuredSlowdown)
+		if !math.IsNaN(o.measuredSlowdown) {
+			slowdowns = append(slowdowns, o.measuredSlowdown)
+		}
 		if !o.isStraggler() {
 			continue
 		}
