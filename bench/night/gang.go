@@ -181,7 +181,9 @@ func (r *gangRun) addEvents(result *runResult, events []harness.Event) {
 		}
 		job := r.results[index]
 		start := event.Time.Add(-time.Duration(event.DurationSeconds * float64(time.Second)))
-		result.migrationSeconds += r.steps[index].GetLostSeconds(start, event.Time.Add(2*stepTime), job.MedianStepSeconds)
+		end := event.Time.Add(2 * stepTime)
+		// Steps that are repeated after a restart are not printed again. The whole time counts then.
+		result.migrationSeconds += min(r.steps[index].GetLostSeconds(start, end, job.MedianStepSeconds), end.Sub(start).Seconds())
 		if event.Type == "migration_completed" {
 			moveTime, jobEnd := event.Time.Sub(r.origin), time.Duration(job.WallSeconds*float64(time.Second))
 			result.curedSeconds += r.plan.getCuredStall(r.findHostIndex(event.Source), moveTime, jobEnd)

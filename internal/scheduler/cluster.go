@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// noiseThreshold is the share of lost CPU time above which a host counts as noisy.
-	noiseThreshold = 0.05
+	// Hosts whose noise differs by less than noiseStep count as equal: an idle host often shows that much.
+	noiseStep     = 0.1
+	maxNoiseLevel = 10
 	// hostsPerSpareHost keeps 5% of the hosts free for recovery and migration.
 	hostsPerSpareHost = 20
 )
@@ -77,21 +78,10 @@ func (h *Host) countTotalSlots(demand Resources) int {
 	return (&Host{Capacity: h.Capacity}).CountFreeSlots(demand)
 }
 
-// The values of getNoiseLevel, best first.
-const (
-	levelQuiet = iota
-	levelOftenNoisy
-	levelNoisy
-)
-
+// getNoiseLevel returns the noise to expect, from 0 to maxNoiseLevel. Noise recurs on the same hosts,
+// so its average counts too.
 func (h *Host) getNoiseLevel() int {
-	switch {
-	case h.Noise > noiseThreshold:
-		return levelNoisy
-	case h.AverageNoise > noiseThreshold:
-		return levelOftenNoisy
-	}
-	return levelQuiet
+	return max(0, min(int((h.Noise+h.AverageNoise/2)/noiseStep), maxNoiseLevel))
 }
 
 // Cluster is a working copy of the hosts, on which the caller tries out reservations.

@@ -150,7 +150,7 @@ func assignRanks(request Request, candidates []candidate) []string {
 
 // findSufficientNoiseLevel returns the lowest level up to which the candidates have slotCount slots.
 func findSufficientNoiseLevel(candidates []candidate, slotCount int) int {
-	var slotsByLevel [levelNoisy + 1]int
+	var slotsByLevel [maxNoiseLevel + 1]int
 	for _, host := range candidates {
 		slotsByLevel[host.getNoiseLevel()] += host.freeSlots
 	}
@@ -159,7 +159,7 @@ func findSufficientNoiseLevel(candidates []candidate, slotCount int) int {
 			return level
 		}
 	}
-	return levelNoisy
+	return maxNoiseLevel
 }
 
 // packSlots returns the host of each of slotCount slots. It uses quiet hosts first, as few hosts as

@@ -125,6 +125,7 @@ func TestDestinationIsQuietNowAndUsually(t *testing.T) {
 func TestRecoveryPrefersAQuietHostToANoisyHolder(t *testing.T) {
 	cluster := newUniformCluster(3, 1)
 	cluster.FindHost("host-1").Noise = 0.3
+	cluster.FindHost("host-2").Noise = 0.12
 	request := Request{RankCount: 2, Demand: unitDemand, PreviousHosts: []string{"host-0", "crashed"}, Holders: [][]string{nil, {"host-1"}}}
 	for _, expected := range []string{"host-2", "host-1"} {
 		if hosts, err := cluster.Place(request); err != nil || hosts[1] != expected {

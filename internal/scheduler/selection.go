@@ -20,8 +20,7 @@ type MigrationRequest struct {
 	Holders []string
 }
 
-// SelectDestination returns the quietest host with room for all the ranks, or nil. Noise recurs on
-// the same hosts, so among those that are quiet now it prefers those that have been.
+// SelectDestination returns the quietest host with room for all the ranks, or nil.
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
@@ -29,21 +28,12 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
-			compareNoise(a, b),
+			cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
 			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
 			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
 		)
 	})
-}
-
-// compareNoise orders hosts by their noise now, and then by its average. Values below
-// noiseThreshold are measurement error.
-func compareNoise(a, b *Host) int {
-	return cmp.Or(
-		cmp.Compare(max(a.Noise, noiseThreshold), max(b.Noise, noiseThreshold)),
-		cmp.Compare(max(a.AverageNoise, noiseThreshold), max(b.AverageNoise, noiseThreshold)),
-	)
 }
 
 // SelectBatchHost returns the least loaded host that takes another batch job, or nil. A name other

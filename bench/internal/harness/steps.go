@@ -9,8 +9,7 @@ import (
 	"time"
 )
 
-// Steps holds the end of each step of shallow_water, in order. A step that was repeated after a
-// restart appears once for each time that it was printed.
+// Steps holds the end of each step of shallow_water, in order.
 type Steps []time.Time
 
 // ParseSteps reads the lines of --timestamps, and ignores all others.
