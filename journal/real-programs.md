@@ -23,7 +23,9 @@ The checkpoint engine gave no wrong result. Most failures were in what surrounds
 | Open MPI 5 announced that it would start N jobs of one rank | It speaks only PMIx | See below |
 | Open MPI 5 died of SIGPIPE as it ended | It writes a last message to closed peers. TCP accepts one such write, and AF_UNIX does not | The guest library drops that write |
 | `gang migrate` failed with "cannot checkpoint a netlink socket" | It froze a rank inside `getaddrinfo`, and only cuts were retried | Six attempts |
+| A restore failed with "too many references" while a large job of another cluster restarted | Agents park sockets in messages, Linux counts those for each user, and a sandbox of root has no privilege to exceed the limit | They are parked under an unused user ID |
 | Found by reading: `exec > >(tee log)` would lose its last lines | The VM was killed when its main process exited | Other processes get 10 s |
+| A program built with AddressSanitizer refused to start | It insists on being the first library | `ASAN_OPTIONS=verify_asan_link_order=0` |
 | Found by reading: a write to `../result` would vanish if the run directory is below `/tmp` | Its parents were directories of the private `/tmp` | They are read-only, as everywhere else |
 
 ## Output below a linked directory
@@ -59,6 +61,9 @@ correct start depends on the guest library.
 - MITgcm's baroclinic gyre tutorial (4 ranks, 400 steps, MPICH 4, a run directory of links) went through 29 checkpoints, 2 migrations, a
   restart and a host crash. Of the 1,540 files in its run directory, only the four `STDOUT.*` differed from `mpirun`'s. In the one
   that was inspected, only timings and the processor name did. It needed no fix. It is not part of the test suite.
+- Debian's LAMMPS (4 ranks, 20,000 steps, Open MPI 4) gave identical files through cache noise, automatic migrations and a host crash.
+- Sums of doubles by `MPI_Allreduce` and `MPI_Reduce` (7 ranks, 1 to 262,144 elements) were bit-identical to plain single-machine
+  `mpirun` for MPICH 4, Open MPI 4 and Open MPI 5.
 - Intel MPI 2021.17 ran `communication.c` through checkpoints, migrations and a restart with no change. It is not in the suite either.
 
 ## The known ways to break a checkpointer

@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"fmt"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,6 +10,8 @@ import (
 const (
 	batchSize     = 32
 	maxLooseCount = 48
+	// parkingUID is a user ID that no account has.
+	parkingUID = 1<<32 - 3
 )
 
 // socketStore holds the sockets that await a guest: those in a backlog, and those that replace
@@ -56,7 +59,7 @@ func (s *socketStore) parkBatch() {
 			break
 		}
 	}
-	if unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(descriptors...), nil, unix.MSG_DONTWAIT) != nil {
+	if sendAsParkingUser(pair[0], descriptors) != nil {
 		closeDescriptors(pair[1])
 		return
 	}
@@ -65,6 +68,25 @@ func (s *socketStore) parkBatch() {
 		delete(s.loose, fileID)
 		s.parked[fileID] = parked
 	}
+}
+
+// sendAsParkingUser charges descriptors to parkingUID, if the agent may assume it. Linux counts the
+// descriptors in flight for each real user. If that count exceeded RLIMIT_NOFILE for root, no sandbox
+// of a job of root could start or be restored, because both pass descriptors without privileges.
+func sendAsParkingUser(socket int, descriptors []int) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if uid := unix.Getuid(); unix.Geteuid() == 0 && setThreadRealUID(parkingUID) {
+		defer setThreadRealUID(uintptr(uid))
+	}
+	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(descriptors...), nil, unix.MSG_DONTWAIT)
+}
+
+// setThreadRealUID reports whether it succeeded. unix.Setresuid would change every thread.
+func setThreadRealUID(uid uintptr) bool {
+	const unchanged = ^uintptr(0)
+	_, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, uid, unchanged, unchanged)
+	return errno == 0
 }
 
 // take removes a socket and passes its ownership to the caller.
