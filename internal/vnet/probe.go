@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,8 +17,9 @@ const (
 	minProbeInterval     = 250 * time.Millisecond
 	maxProbeInterval     = time.Second
 	probeIntervalPerHost = 15 * time.Millisecond
-	probeTimeout         = time.Second
-	checkTimeout         = 3 * time.Second
+	// A host is silent after probeTimeout, but a busy one may still answer within checkTimeout.
+	probeTimeout = time.Second
+	checkTimeout = 3 * time.Second
 )
 
 // ListUnreachableHosts returns the job's hosts that have answered no probe for at least silence.
@@ -96,21 +98,38 @@ func (j *Job) selectProbeTargets(endsByHost map[string][]connectionEnd) map[stri
 }
 
 func (j *Job) probePeriodically() {
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for interval := minProbeInterval; sleep(j.ctx, interval) == nil; {
 		endsByHost := j.host.monitor.listEnded(j)
 		locations := j.selectProbeTargets(endsByHost)
-		ctx, cancel := context.WithTimeout(j.ctx, probeTimeout)
-		start := time.Now()
-		var group errgroup.Group
+		var round sync.WaitGroup
 		for host, location := range locations {
-			group.Go(func() error {
-				j.recordProbe(host, start, j.probeHost(ctx, location, endsByHost[host]))
-				return nil
-			})
+			round.Add(1)
+			probes.Go(func() { j.runProbe(location, endsByHost[host], sync.OnceFunc(round.Done)) })
 		}
-		_ = group.Wait()
-		cancel()
+		round.Wait()
 		interval = min(max(time.Duration(len(locations))*probeIntervalPerHost, minProbeInterval), maxProbeInterval)
+	}
+}
+
+// runProbe calls endRound once the host has answered or is recorded as silent. A late answer ends
+// the silence, so that a host whose round trip exceeds probeTimeout is not taken for unreachable.
+func (j *Job) runProbe(location Location, ends []connectionEnd, endRound func()) {
+	defer endRound()
+	ctx, cancel := context.WithTimeout(j.ctx, checkTimeout)
+	defer cancel()
+	start, answer := time.Now(), make(chan error, 1)
+	go func() { answer <- j.probeHost(ctx, location, ends) }()
+	select {
+	case err := <-answer:
+		j.recordProbe(location.Host, start, err)
+	case <-time.After(probeTimeout):
+		j.recordProbe(location.Host, start, context.DeadlineExceeded)
+		endRound()
+		if <-answer == nil {
+			j.recordProbe(location.Host, start, nil)
+		}
 	}
 }
 
