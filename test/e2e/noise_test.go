@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testcluster"
+)
+
+// The tests in this file are not parallel, because the other tests would be noise on every host.
+
+const disturbedRank = 1
+
+// startBusyModel starts an endless model with 50 ms of computation in a step, and returns the host
+// of disturbedRank once the job has a history of steps.
+func startBusyModel(t *testing.T, layout tc.NoiseLayout) (*fixture, execution, tc.Host) {
+	t.Helper()
+	f := newFixture(t, layout.Options)
+	model := filepath.Join(getExamples(t, mpitest.FindMPICH(t)), "shallow_water")
+	job := f.start(jobName, workload{rankCount: layout.RankCount, command: []string{model, "--steps", "1000000", "--history-interval", "0"}})
+	f.check(job.WaitForStdout(f.ctx, "step 60 "))
+	return f, job, tc.Must(f.GetHostOfRank(f.ctx, jobName, disturbedRank))(t)
+}
+
+// waitForRankEvent waits for an event about disturbedRank after afterSequence.
+func (f *fixture) waitForRankEvent(eventType string, afterSequence uint64) tc.Event {
+	f.t.Helper()
+	for {
+		event := tc.Must(f.WaitForEvent(f.ctx, jobName, eventType, afterSequence))(f.t)
+		if event.Rank != nil && *event.Rank == disturbedRank {
+			return event
+		}
+		afterSequence = event.Sequence
+	}
+}
+
+func TestOutsideNoiseMovesRankWithoutRollback(t *testing.T) {
+	f, _, host := startBusyModel(t, tc.Must(tc.SelectNoiseLayout())(t))
+	ctx, stopNoise := context.WithCancel(f.ctx)
+	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "taskset", "-c", config.CPUList(host.CPUs).String(), f.Binary, "noise", "cpu", "--threads", "8", "--duration", "0")))(t)
+	defer noise.Wait()
+	defer stopNoise()
+	detection := f.waitForRankEvent(gangpb.EventStragglerDetected, 0)
+	migration := f.waitForRankEvent(gangpb.EventMigrationCompleted, detection.Sequence)
+	if migration.Labels["source"] != detection.Host {
+		t.Errorf("rank moved from %s, expected %s", migration.Labels["source"], detection.Host)
+	}
+	if status := f.waitForState(jobName, "running"); status.Incarnation != 1 {
+		t.Errorf("incarnation is %d, expected 1", status.Incarnation)
+	}
+}
+
+func TestNoisyBatchJobIsThrottled(t *testing.T) {
+	layout := tc.Must(tc.SelectNoiseLayout())(t)
+	// Without a CPU of its own, the commodity zone competes with the rank.
+	layout.Options.HostCPUCount = 1
+	f, _, host := startBusyModel(t, layout)
+	f.run("batch", "--host", host.Name, "--detach", "--", f.Binary, "noise", "cache", "--threads", "8", "--duration", "0")
+	if event := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventZoneThrottled, 0))(t); event.Host != host.Name {
+		t.Errorf("%s was throttled, expected %s", event.Host, host.Name)
+	}
+}
