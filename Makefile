@@ -23,7 +23,7 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 	$(SUDO) bin/demo $(DEMO_FLAGS)
 
 test: setup build ## Run all tests; those that start VMs need root
-	go test -timeout 12m ./...
+	go test -timeout 30m ./...
 
 test-race: ## Run the packages' tests under the race detector
 	go test -race -short -timeout 8m $(RACE_PACKAGES)

@@ -4,6 +4,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"flag"
 	"log"
 	"os"
 	"path/filepath"
@@ -20,11 +21,11 @@ import (
 )
 
 const (
-	// testTimeout ends a test that hangs, early enough to keep its logs.
-	testTimeout = 4 * time.Minute
 	jobName     = "subject"
 	cpusPerTest = 2
 )
+
+var testTimeout = flag.Duration("cluster-timeout", 8*time.Minute, "ends a test that hangs, early enough to keep its logs")
 
 // cpuSets holds the disjoint sets of CPUs that no test is using. Parallel clusters would otherwise
 // all start at the machine's first CPU.
@@ -63,7 +64,7 @@ func newFixture(t *testing.T, options tc.Options) *fixture {
 		options.CPUs = <-cpuSets
 		t.Cleanup(func() { cpuSets <- options.CPUs })
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), *testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{Cluster: tc.New(t, options), t: t, ctx: ctx}
 	t.Cleanup(func() {

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"flag"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -44,11 +46,22 @@ func testLargeJob(t *testing.T, mpi mpitest.Implementation) {
 	logPhase("recovery")
 	actual.waitForOutput(t)
 	logPhase("remaining steps")
-	f.expectSameResult(actual, f.startReference(mpi, w))
+	f.expectSameResult(actual, f.startBlockingReference(mpi, w))
 	logPhase("reference")
 	for _, eventType := range []string{gangpb.EventHostFailed, gangpb.EventJobRestarted} {
 		if events := f.listEvents("", eventType); len(events) != 1 {
 			t.Errorf("%s events are %+v, expected one", eventType, events)
 		}
 	}
+}
+
+// startBlockingReference starts w under mpirun over TCP. The guest library makes waiting ranks
+// block; MPICH's shared memory transport spins, and takes minutes with 25 ranks on a CPU.
+func (f *fixture) startBlockingReference(mpi mpitest.Implementation, w workload) execution {
+	f.t.Helper()
+	page := filepath.Join(f.t.TempDir(), "timing")
+	f.check(os.WriteFile(page, make([]byte, os.Getpagesize()), 0o600))
+	library := tc.Must(filepath.Abs("../../guest/lib/libgang.so"))(f.t)
+	command := mpi.NewCommand(f.ctx, f.t, w.rankCount, append([]string{"env", "LD_PRELOAD=" + library, "GANG_TIMING_PAGE=" + page}, w.command...)...)
+	return execution{tc.Must(tc.StartProcess(command))(f.t), w, command.Dir}
 }
