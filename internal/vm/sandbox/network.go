@@ -17,7 +17,8 @@ const (
 	// peerName is the other end of eth0 if that is a veth. It has no address, so MPI libraries skip it.
 	peerName     = "void0"
 	vethInfoPeer = 1 // VETH_INFO_PEER
-	linkTimeout  = 10 * time.Second
+	// linkTimeout is generous, because all network namespaces of a machine share one lock.
+	linkTimeout = 2 * time.Minute
 )
 
 var netmask = []byte{255, 255, 0, 0}
@@ -62,22 +63,30 @@ func createInterface(socket int) error {
 }
 
 func createLink(kind string, data []byte) error {
+	info := slices.Concat(encodeAttribute(unix.IFLA_INFO_KIND, []byte(kind)), encodeAttribute(unix.IFLA_INFO_DATA, data))
+	return requestLink(unix.RTM_NEWLINK, unix.NLM_F_CREATE|unix.NLM_F_EXCL, encodeAttribute(unix.IFLA_LINKINFO, info))
+}
+
+// requestLink sends a netlink request about eth0, and returns the error in the reply, if any.
+func requestLink(messageType, flags uint16, attributes []byte) error {
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(socket)
-	info := slices.Concat(encodeAttribute(unix.IFLA_INFO_KIND, []byte(kind)), encodeAttribute(unix.IFLA_INFO_DATA, data))
-	message := slices.Concat(make([]byte, unix.SizeofNlMsghdr), encodeLink(interfaceName), encodeAttribute(unix.IFLA_LINKINFO, info))
+	message := slices.Concat(make([]byte, unix.SizeofNlMsghdr), encodeLink(interfaceName), attributes)
 	binary.NativeEndian.PutUint32(message, uint32(len(message)))
-	binary.NativeEndian.PutUint16(message[4:], unix.RTM_NEWLINK)
-	binary.NativeEndian.PutUint16(message[6:], unix.NLM_F_REQUEST|unix.NLM_F_ACK|unix.NLM_F_CREATE|unix.NLM_F_EXCL)
+	binary.NativeEndian.PutUint16(message[4:], messageType)
+	binary.NativeEndian.PutUint16(message[6:], unix.NLM_F_REQUEST|unix.NLM_F_ACK|flags)
 	if _, err := unix.Write(socket, message); err != nil {
 		return err
 	}
 	acknowledgment := make([]byte, unix.SizeofNlMsghdr+unix.SizeofNlMsgerr)
 	if _, err := unix.Read(socket, acknowledgment); err != nil {
 		return err
+	}
+	if binary.NativeEndian.Uint16(acknowledgment[4:]) != unix.NLMSG_ERROR {
+		return nil
 	}
 	if code := int32(binary.NativeEndian.Uint32(acknowledgment[unix.SizeofNlMsghdr:])); code != 0 {
 		return unix.Errno(-code)
@@ -127,7 +136,11 @@ func waitUntilRunning(socket int) error {
 	if err != nil {
 		return err
 	}
-	for start := time.Now(); time.Since(start) < linkTimeout; time.Sleep(time.Millisecond) {
+	// Since Linux 6.8, a query applies the pending change at once.
+	if err := requestLink(unix.RTM_GETLINK, 0, nil); err != nil {
+		return fmt.Errorf("query link %s: %w", interfaceName, err)
+	}
+	for start := time.Now(); time.Since(start) < linkTimeout; time.Sleep(time.Millisecond + time.Since(start)/8) {
 		if err := unix.IoctlIfreq(socket, unix.SIOCGIFFLAGS, request); err != nil {
 			return fmt.Errorf("get flags of %s: %w", interfaceName, err)
 		}

@@ -22,11 +22,16 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
 const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNS |
 	unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+
+// startPermits bounds concurrent starts. They take turns on the kernel's network lock anyway, and a
+// long queue there delays every other network operation of the machine.
+var startPermits = semaphore.NewWeighted(8)
 
 // Sandbox is a running sandbox. It is safe for concurrent use.
 type Sandbox struct {
@@ -53,6 +58,10 @@ func Start(ctx context.Context, config Config) (*Sandbox, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
+	if err := startPermits.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("start sandbox: %w", err)
+	}
+	defer startPermits.Release(1)
 	sandbox, err := startInit(config.UID, config.GID)
 	if err != nil {
 		return nil, fmt.Errorf("start sandbox: %w", err)
