@@ -169,7 +169,7 @@ func (r *memoryRun) runCrashes(ctx context.Context) error {
 
 func (r *memoryRun) printFigure(name, unit string, values []float64, format string, arguments ...any) {
 	if len(values) > 0 {
-		printFigure(r.memoryCase.String(), name, unit, values, fmt.Sprintf(format, arguments...))
+		printFigure(r.String(), name, unit, values, fmt.Sprintf(format, arguments...))
 	}
 }
 
