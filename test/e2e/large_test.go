@@ -28,8 +28,8 @@ func testLargeJob(t *testing.T, mpi mpitest.Implementation) {
 	const hostCount, spareHostCount = 10, 2
 	rankCountPerHost := (*largeRankCount-1)/(hostCount-spareHostCount) + 1
 	f := newFixture(t, tc.Options{HostCount: hostCount, ReservedCPUCount: rankCountPerHost, CPUs: tc.Must(machine.ListCPUs())(t)})
-	w := newModel(getExamples(t, mpi), *largeRankCount, 60)
-	w.command = append(w.command, "--solver-iterations", "1", "--step-ms", "100")
+	w := newModel(getExamples(t, mpi), *largeRankCount, 30)
+	w.command = append(w.command, "--solver-iterations", "4", "--step-ms", "100")
 	startTime := time.Now()
 	logPhase := func(phase string) {
 		t.Logf("%s: %.1f s", phase, time.Since(startTime).Seconds())
