@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -23,10 +24,15 @@ const restorerCapabilities = 1<<unix.CAP_CHECKPOINT_RESTORE | 1<<unix.CAP_SYS_AD
 // lockedSecureBits is SECBIT_NOROOT and its lock: UID 0 gains no capability from execve.
 const lockedSecureBits = 1<<0 | 1<<1
 
-// identity is the single UID and GID that a sandbox's user namespace maps.
+// allIDCount is the size of the initial user namespace's map.
+const allIDCount = 1<<32 - 1
+
+// identity is the UID and GID of a guest, and the number of IDs from them on that its user
+// namespace maps.
 type identity struct {
 	guestUID, guestGID int
 	hostUID, hostGID   int
+	idCount            int
 	canSetGroups       bool
 }
 
@@ -41,19 +47,24 @@ func selectIdentity(uid, gid uint32) (identity, error) {
 	if err != nil {
 		return identity{}, err
 	}
-	selected := identity{guestUID: int(uid), guestGID: int(gid), hostUID: os.Geteuid(), hostGID: os.Getegid()}
+	selected := identity{guestUID: int(uid), guestGID: int(gid), hostUID: os.Geteuid(), hostGID: os.Getegid(), idCount: 1}
 	fields := strings.Fields(string(uidMap))
 	mapsSingleID := len(fields) == 3 && fields[2] == "1"
 	if os.Geteuid() == 0 && !mapsSingleID {
 		selected.hostUID, selected.hostGID = int(uid), int(gid)
 		selected.canSetGroups = strings.TrimSpace(string(setgroups)) == "allow"
 	}
+	// A capability applies only to files whose owner is mapped, and the init needs one to open root's
+	// mounts below a user's private directory. The guest has none, so it gains nothing.
+	if os.Geteuid() == 0 && uid == 0 && gid == 0 && len(fields) == 3 && fields[2] == strconv.Itoa(allIDCount) {
+		selected.idCount = allIDCount
+	}
 	return selected, nil
 }
 
 func (i identity) configureMappings(attributes *syscall.SysProcAttr) {
-	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestUID, HostID: i.hostUID, Size: 1}}
-	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestGID, HostID: i.hostGID, Size: 1}}
+	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestUID, HostID: i.hostUID, Size: i.idCount}}
+	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestGID, HostID: i.hostGID, Size: i.idCount}}
 	attributes.GidMappingsEnableSetgroups = i.canSetGroups
 }
 
