@@ -163,12 +163,13 @@ func findProgram(t *testing.T, path, debianPackage string) string {
 	return path
 }
 
-// formatLUInput returns an input file for ScaLAPACK's LU test with up to 20 problems.
+// formatLUInput returns an input file for ScaLAPACK's LU test with up to 20 problems. It omits
+// iterative refinement, which hangs with these problems under plain mpirun too.
 func formatLUInput(size, problemCount int) string {
 	sizes := strings.Repeat(strconv.Itoa(size)+" ", problemCount)
 	return strings.Join([]string{
 		"'LU factorization'", "'MPI'", "'LU.out'", "6", strconv.Itoa(problemCount), sizes, sizes,
-		"2", "8 32", "2", "1 9", "1", "3", "3", "2 1 4", "2 4 1", "16.0", "T", "",
+		"2", "8 32", "2", "1 9", "1", "3", "3", "2 1 4", "2 4 1", "16.0", "F", "",
 	}, "\n")
 }
 
@@ -180,7 +181,7 @@ func TestScaLAPACKSurvives(t *testing.T) {
 	program := findProgram(t, "/usr/lib/x86_64-linux-gnu/scalapack/mpich-tests/xdlu", "scalapack-mpi-test")
 	expectSurvival(t, mpitest.FindMPICH(t), func(scale int) workload {
 		return workload{
-			rankCount: 4, command: []string{program}, inputs: map[string]string{"LU.dat": formatLUInput(40*scale, 4)},
+			rankCount: 4, command: []string{program}, inputs: map[string]string{"LU.dat": formatLUInput(200*scale, 4)},
 			normalize: func(result tc.Result) string {
 				if !strings.Contains(result.Stdout, " 0 tests completed and failed") || !strings.Contains(result.Stdout, " 0 tests skipped") {
 					t.Errorf("ScaLAPACK's own checks did not all pass:\n%s", result.Stdout)
