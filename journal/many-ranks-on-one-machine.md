@@ -1,0 +1,38 @@
+# 256 ranks on one machine
+
+## Problem
+
+A 256-rank job on a local cluster of 10 hosts restarted without any fault. All runs used 10 shared
+CPUs of a 32-core AMD EPYC guest (Linux 6.18) on which other clusters ran at the same time, so the
+times below are upper bounds from single runs. The test is
+`go test ./test/e2e -run Large -large-ranks 256 -v`.
+
+## Causes, in the order found
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `host failed: no answer for 3s` during the start, also in an unrelated 3-rank cluster | 34 agent threads waited for the kernel's network lock inside `clone(CLONE_NEWNET)`. Go makes that call without releasing the processor, so it also blocks the garbage collector | The child calls `unshare` instead |
+| The same, during a checkpoint | Heartbeats read cgroup and `/proc` files, and agent threads were seen waiting for the kernfs lock | A report waits at most 0.4 s for its samples, and a heartbeat 0.5 s for the load |
+| `host-6 cannot reach host-3` during a checkpoint | Inferred, not traced: a probe was dropped after 1 s, and with it its session, so a host with a longer round trip never answered | An answer counts for up to 3 s |
+| `link eth0 is not running after 10s`, in every incarnation | The kernel's link worker needs the network lock, for which 206 starting VMs waited | A link query applies the pending change; at most 8 sandboxes start at once on a host; the timeout is 2 minutes |
+
+The first two changes were made together, so their separate effects are not measured. After them, a
+watchdog goroutine saw no agent stall of 0.7 s or more. Before them, the job restarted four times
+in 60 s and saved no checkpoint.
+
+## Result
+
+With MPICH 4.0.2, which connects all pairs, there was no false failure: 75 s to the second step, a
+checkpoint of 1.3 GiB in 15 s with a pause of 4.6 s, and 36 s from killing a host until the job ran
+again and the host was back. Output and files equaled those under `mpirun`.
+
+## What failed
+
+- Plain `mpirun` of MPICH 5 with its shared memory transport did not finish 60 steps in the 75 s that
+  it had. The reference therefore runs over TCP with the guest library, which makes waiting ranks block.
+- An agent that was killed after a checkpoint could not bind its stream port for a minute. The first
+  guess was a child that still held the listener. In fact, leaving `TCP_REPAIR` clears `SO_REUSEADDR`,
+  so accepted sockets in `TIME_WAIT` blocked the port.
+- ScaLAPACK's `xdlu` with iterative refinement and 40 x 40 problems never passed its second test under
+  plain `mpirun`. Under `gang` it finished once, and once aborted with `MPI_ERR_TRUNCATE` on an
+  overloaded machine. The cause was not traced. The test leaves refinement off.
