@@ -59,7 +59,11 @@ func New(t testing.TB, options Options) *Cluster {
 		options.Binary = Must(getTestBinary())(t)
 	}
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
-	c := Must(Up(t.Context(), options))(t)
+	c, err := Up(t.Context(), options)
+	if err != nil {
+		(&Cluster{options}).keepEvidence(t)
+		t.Fatal(err)
+	}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.keepEvidence(t)
