@@ -11,8 +11,8 @@ import (
 type target int
 
 const (
-	// The default: every reserved CPU of the host that has the episode's rank at its start.
-	_ target = iota
+	// onHost: every reserved CPU of the host that has the episode's rank at its start.
+	onHost target = iota
 	// followingRank: the same, but the noise moves whenever the rank does.
 	followingRank
 	onAllHosts
