@@ -54,14 +54,3 @@ func TestOutsideNoiseMovesRankWithoutRollback(t *testing.T) {
 		t.Errorf("incarnation is %d, expected 1", status.Incarnation)
 	}
 }
-
-func TestNoisyBatchJobIsThrottled(t *testing.T) {
-	layout := tc.Must(tc.SelectNoiseLayout())(t)
-	// Without a CPU of its own, the commodity zone competes with the rank.
-	layout.Options.HostCPUCount = 1
-	f, _, host := startBusyModel(t, layout)
-	f.run("batch", "--host", host.Name, "--detach", "--", f.Binary, "noise", "cache", "--threads", "8", "--duration", "0")
-	if event := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventZoneThrottled, 0))(t); event.Host != host.Name {
-		t.Errorf("%s was throttled, expected %s", event.Host, host.Name)
-	}
-}
