@@ -83,7 +83,7 @@ func (c *cluster) injectFault(kind string, inject func(*injection)) bool {
 }
 
 // mayDestroyCopies reports whether the jobs that may have a corrupted copy have ended. Corruption
-// is found only when a block is read, so no repair can be awaited.
+// may stay unnoticed for an hour, so no repair can be awaited.
 func (c *cluster) mayDestroyCopies() bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Keys(c.workload.ListJobs())), func(number int) bool { return number <= c.lastCorruptedJob })
 }
