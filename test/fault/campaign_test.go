@@ -20,6 +20,8 @@ var (
 	roundCountFlag  = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
 	roundFaultsFlag = flag.Int("faults", 8, "faults in each round")
 	reportFlag      = flag.String("report", "", "`file` that receives the campaign's report as JSON")
+	jobCountFlag    = flag.Int("jobs", len(CampaignShapes), "jobs that are submitted at a time; with 2, no recovery waits for slots")
+	keepFlag        = flag.Bool("keep", false, "keep the history and logs of a test that passes")
 	kindFlag        = flag.String("kind", "", "inject only faults of this `kind`")
 )
 
@@ -66,7 +68,9 @@ func runRound(t *testing.T, gangPath string, seed uint64) *Report {
 	c := startCluster(t, gangPath, seed, CampaignShapes)
 	c.stepFaultCount = int(seed) * *roundFaultsFlag
 	stop, loadResult := make(chan struct{}), make(chan error, 1)
-	c.tasks.Go(func() { loadResult <- c.workload.RunLoad(c.ctx, c.shapes, rand.New(rand.NewPCG(seed, 1)), stop) })
+	c.tasks.Go(func() {
+		loadResult <- c.workload.RunLoad(c.ctx, c.shapes[:*jobCountFlag], rand.New(rand.NewPCG(seed, 1)), stop)
+	})
 	c.waitForStep(1, 1)
 
 	kinds := listRoundKinds(c.random)

@@ -110,7 +110,7 @@ func (c *cluster) createDirectories(seed uint64) {
 	requireSuccess(c.t, err)
 	c.t.Cleanup(func() {
 		os.RemoveAll(c.directory)
-		if c.t.Failed() {
+		if c.t.Failed() || *keepFlag {
 			c.t.Logf("seed %d; the history and the nodes' logs are in %s", seed, c.recordDirectory)
 		} else {
 			os.RemoveAll(c.recordDirectory)

@@ -51,7 +51,7 @@ func (c *checker) measureFaults() {
 		for _, job := range c.jobs {
 			stall, stallEnd := job.findLongestStall(fault.Time, fault.Fault.EndTime)
 			switch {
-			case stall == 0 || job.hasWaitedForSlots(fault.Time, stallEnd):
+			case stall == 0 || job.steps[0].Time > fault.Time || job.hasWaitedForSlots(fault.Time, stallEnd):
 			case job.getStatus(fault.Time).Incarnation != job.getStatus(stallEnd).Incarnation:
 				statistics.RecoveryTimes = append(statistics.RecoveryTimes, stallEnd-fault.Time)
 			default:
