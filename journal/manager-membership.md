@@ -34,5 +34,7 @@ so the manager owns the peer port and mounts etcd's handler on it.
 Limits:
 
 - If the others have no quorum, a manager starts from its own disk, because that is how a cluster returns from a power loss. An old
-  disk together with a second missing manager is therefore not detected.
+  disk together with a second missing manager is therefore detected only if it meets the leader that knew it. Raft then panics, and
+  the manager marks its log as outdated first. Without the mark, a fault test lost two commits: the restarted manager and the lagging one
+  elected each other before the third was back.
 - If a majority of the disks is lost, the managers wait. There is no command yet that rebuilds the cluster from the remaining one.

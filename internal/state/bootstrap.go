@@ -7,10 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/gang-cluster/gang/internal/atomicfile"
 )
 
 const (
@@ -18,6 +22,8 @@ const (
 	// rejoinTimeout is how long a member with data waits for the others to replace it.
 	rejoinTimeout       = 4 * time.Second
 	waitingReportPeriod = 10 * time.Second
+	// outdatedFile exists in a member's directory if its log is known to lack acknowledged entries.
+	outdatedFile = "outdated"
 )
 
 // startWithPeers brings up a member of a cluster of several managers:
@@ -97,6 +103,18 @@ func (e *embedded) startAsLearner(ctx context.Context, members map[string]string
 	return os.RemoveAll(discarded)
 }
 
+// noteOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this
+// member has acknowledged and no longer has, which proves that its disk is old. At its next start it
+// could elect a leader that lacks committed entries, so it must remember not to use this log.
+func (e *embedded) noteOutdatedLog(entry zapcore.Entry) error {
+	if entry.Level != zapcore.PanicLevel || !strings.HasPrefix(entry.Message, "tocommit(") {
+		return nil
+	}
+	return atomicfile.Write(filepath.Join(e.config.Directory, "member", outdatedFile), nil)
+}
+
+// hasMemberData reports whether directory has a log with which a member may vote.
 func hasMemberData(directory string) bool {
-	return wal.Exist(filepath.Join(directory, "member", "wal"))
+	_, err := os.Stat(filepath.Join(directory, "member", outdatedFile))
+	return errors.Is(err, fs.ErrNotExist) && wal.Exist(filepath.Join(directory, "member", "wal"))
 }

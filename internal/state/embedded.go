@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
 
 	"github.com/gang-cluster/gang/internal/pki"
 )
@@ -87,7 +88,7 @@ func formatPeerURL(address string) url.URL {
 func (e *embedded) buildEtcdConfig(clusterState string, members map[string]string) *embed.Config {
 	config := embed.NewConfig()
 	config.Name, config.Dir = e.config.Name, e.config.Directory
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(e.config.Logger))
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(e.config.Logger).WithOptions(zap.Hooks(e.noteOutdatedLog)))
 	// peerService serves the peers, and nothing serves clients.
 	config.ListenPeerUrls, config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil, nil
 	config.AdvertisePeerUrls = []url.URL{formatPeerURL(e.getPeerAddress())}
