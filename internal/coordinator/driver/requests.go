@@ -51,7 +51,17 @@ func (d *Driver) execute(address string, command *workerpb.Command) (*workerpb.R
 	if err != nil {
 		return nil, err
 	}
-	return workerpb.NewWorkerClient(conn).Execute(d.ctx, command)
+	result, err := workerpb.NewWorkerClient(conn).Execute(d.ctx, command)
+	// Signals are not fenced.
+	if status.Code(err) != codes.Unavailable || command.GetSignal() != nil {
+		return result, err
+	}
+	// A connection that predates a host's power loss fails at its first use, although the host is
+	// back. The host's fence rejects the repeat of a step that did arrive.
+	if repeated, repeatErr := workerpb.NewWorkerClient(conn).Execute(d.ctx, command); repeatErr == nil && repeated.GetFailure().GetKind() != workerpb.Stale {
+		return repeated, nil
+	}
+	return nil, err
 }
 
 func (d *Driver) callLeader(message proto.Message) (proto.Message, error) {
