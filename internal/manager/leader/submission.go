@@ -137,7 +137,12 @@ func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, e
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
 	if reason := checkHostCount(cluster); reason != "" {
-		return nil, status.Errorf(codes.ResourceExhausted, "the job's input cannot be saved now: %s", reason)
+		code := codes.ResourceExhausted
+		if slices.ContainsFunc(c.hosts, (*host).isSuspect) {
+			// The client tries again. Agents need seconds to leave a leader that is paused or cut off.
+			code = codes.Unavailable
+		}
+		return nil, status.Errorf(code, "the job's input cannot be saved now: %s", reason)
 	}
 	placement, err := cluster.Place(request)
 	if err != nil && spec.GetNoQueue() {
