@@ -212,7 +212,7 @@ func (c *cluster) waitForRecovery() {
 
 func (c *cluster) startStoppedNodes() {
 	for _, n := range c.listNodes() {
-		if !n.isRunning() {
+		if !n.isRunning() || n.isKilled.Load() {
 			n.start()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,7 +47,8 @@ type node struct {
 	cgroupDirectory string
 	process         *os.Process
 	// exited is closed when process has been reaped.
-	exited chan struct{}
+	exited   chan struct{}
+	isKilled atomic.Bool
 }
 
 // getPath returns a path beside the node's disk.
@@ -173,6 +175,7 @@ func (n *node) start() {
 	requireSuccess(t, command.Start())
 	exited := make(chan struct{})
 	n.process, n.exited = command.Process, exited
+	n.isKilled.Store(false)
 	go func() {
 		defer close(exited)
 		if _ = command.Wait(); command.ProcessState.Exited() {
@@ -198,6 +201,7 @@ func (n *node) sendSignal(signal syscall.Signal) {
 
 // kill kills the manager or agent, and no other process. It does not block.
 func (n *node) kill() {
+	n.isKilled.Store(true)
 	n.sendSignal(syscall.SIGKILL)
 }
 
