@@ -1,0 +1,66 @@
+# When and where a rank moves
+
+## Problem
+
+The detector and the policy had seen only recorded traces and a simulation. `bench/episodes` and `bench/night`
+put them against real clusters. All runs were on a shared 32-vCPU KVM guest (AMD EPYC, Linux 6.18) with a load
+average of 15 to 65, unless they say "separate machines". Runs were short and not repeated, so small differences
+mean nothing.
+
+## Destinations
+
+| Option | Result |
+|---|---|
+| Avoid every host that had a straggler in the last 15 s, and take the quietest other one | 6 moves in 16 episodes with one spare host: the host that the rank had just left stayed barred although it was quiet. Nothing checked that the destination was quieter than the source |
+| Avoid it for 1.5 s if the cause is CPU noise, which a host measures by itself. Refuse a destination with more than 3/4 of the source's noise | 10 moves in the same 16 episodes. The other 6 were refused: the idle spare host seemed noisy |
+| The same, and one trial move when the stall is four times the cost | Chosen. Not run on the same 16 episodes. In 45 others, 3 moves followed a refusal: 2 restored the step time, and one ran into the next episode |
+
+The refusals were a surprise. The ranks' CPUs had no run-queue delay meanwhile, so the likely cause is unpinned work of
+other users, which the kernel puts on the one idle CPU and would take off it again. A spinning probe on the spare CPU
+could tell the two apart. It was not tried, because it would use the agent's whole budget of 2% of a core.
+
+Recovery first preferred a host that held the image, whatever its noise. A first fix skipped holders above 5% noise.
+In a 2-minute night the rank still went to a holder with 33%, and had to move again, which cost 0.3 s of blackout
+and 4 s of steps that were 50% slower. The other free host was probably above 5% too. Noise is now graded in steps of 10%.
+
+## Timing
+
+The ski-rental rule waits until the stall equals the cost of a move. At a 20% slowdown that is six times the cost, and a
+256 MiB rank waited 16.5 s in one run, because a single slow checkpoint had raised the predicted cost. Two changes:
+
+- One checkpoint can at most halve the bandwidth in the cost model.
+- A job has a credit of 0.5% of its running time for moves that the stall has not paid for. With both, the next such
+  rank (50% slower, predicted cost 0.86 s) moved 1.0 s after it was named. The rule alone would have waited 2 s. In a
+  simulation in which no move ever pays, the moves cost below 1% (`TestCreditMovesEarlyButBoundsTheLoss`).
+
+The wait of 1 s after naming stays. It costs 0.17 to 0.5 s of job time for each episode, or about 0.1% of a `night`,
+and it keeps bursts of up to 1.5 s from causing a move. Any fixed wait loses to bursts that end just after it. To bound
+that loss, the coordinator would have to learn whether the noise went on after the rank left. That is not built.
+
+## Noise that passes the zones
+
+With exclusive cores, one thread of CPU, cache or I/O load in the commodity zone did not slow the model (-1% over 5
+episodes). With 3 threads of cache load, the slowdown of a model with 24 MiB was lost in the jitter. On an 8-vCPU machine, 7 threads of cache load slowed a
+model that sweeps 512 MiB by 19% and by 43% (two machines), and that became the `bandwidth` scenario. Its first run, on
+separate machines, had 3 episodes that slowed the job by 15% or more. They were named after 0.8, 1.7 and 1.9 s, and showed three faults:
+
+| Fault | Change | Gain by itself |
+|---|---|---|
+| A third of a window holds 2 to 4 steps, so the count of calls in it is off by up to a third. Peers cancel that error, but a job on one host has none | The guest publishes the time of its last call, and pace is calls over the time between calls | Simulated, one host, 17 step times from 40 to 120 ms: named in time at 17, against 10 |
+| The slowdown began up to a second after the batch job, and the baseline had accepted the job as harmless by then | The baseline does not learn for 2 s after the commodity zone becomes busy | Simulated: named, against never. The price: 38 false detections and 32 throttles in the simulated hour of abrupt imbalance, against 20 and 20. No move in either |
+| The step time returned 0.45 s after the throttle, which had by then been judged useless. The next episode got no throttle for 15 s | Other than for CPU noise, a throttle is judged after 1.3 s, not 0.7 s | Not measured |
+
+The three changes were not run on separate machines again. Under that load the memory probe read 1.1 to 1.35 times its
+quiet value, which itself varied by 8%. So the threshold of 1.3 catches little, but a lower one is inside the jitter. It stays.
+
+The I/O threshold is still not calibrated. Job files go to the page cache of the coordinator's host, and no disk load that
+was tried slowed the model by other means than CPU time.
+
+## Faults that the benchmarks found elsewhere
+
+- The second freeze of every VM took 3 s. It waited for a netlink socket to close, which was the agent's own.
+- While other programs on the machine created hundreds of network namespaces, migrations took up to 27 s, and so did
+  `gang status`. The job ran on meanwhile, but once it was held for 4.7 s, because a cut cannot start during a migration.
+  The cause is probably the kernel's rtnl lock. That was not verified.
+- The benchmark itself first timed an episode from its planned start. When its `gang status` was slow, the noise began
+  up to 1.8 s late, and the detector was blamed.
