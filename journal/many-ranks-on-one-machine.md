@@ -26,6 +26,9 @@ With MPICH 4.0.2, which connects all pairs, there was no false failure: 75 s to 
 checkpoint of 1.3 GiB in 15 s with a pause of 4.6 s, and 36 s from killing a host until the job ran
 again and the host was back. Output and files equaled those under `mpirun`.
 
+With MPICH 5, on 6 CPUs, the same steps took 61 s, 15 s (1.4 GiB, a pause of 1.7 s) and 37 s, also
+without a false failure and with equal output.
+
 ## What failed
 
 - Plain `mpirun` of MPICH 5 with its shared memory transport did not finish 60 steps in the 75 s that
