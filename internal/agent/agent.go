@@ -199,7 +199,7 @@ func (a *agent) openWorker() error {
 		openGroup = ranks.OpenGroup
 	}
 	a.worker = worker.NewHost(worker.Config{
-		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: a.zones,
+		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
 		OpenGroup: openGroup, Ping: a.ping, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)

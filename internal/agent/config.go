@@ -45,8 +45,10 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// OnReady, if set, is called once the leader has accepted the host.
 	OnReady func()
-	// OpenGroup, if set, replaces real VMs. Scale tests use it.
+	// OpenGroup, if set, replaces real VMs, and Zones what their workers see of the host. bench/scale
+	// uses both.
 	OpenGroup func(worker.GroupConfig) (worker.Group, error)
+	Zones     worker.Zones
 }
 
 // The entries of an agent's data directory.

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/testcluster"
+)
+
+const managerCount = 3
+
+func formatManagerAddress(index, port int) string {
+	return fmt.Sprintf("127.77.0.%d:%d", 1+index, port)
+}
+
+func listManagerAddresses() (addresses []string) {
+	for index := range managerCount {
+		addresses = append(addresses, formatManagerAddress(index, 7400))
+	}
+	return addresses
+}
+
+// cluster is three `gang manager` processes, and one process of agents for each rack.
+type cluster struct {
+	*settings
+	client          *client.Client
+	managers, racks []*exec.Cmd
+}
+
+func (c *cluster) getConfigPath() string {
+	return filepath.Join(c.directory, "manager-0", "client.yaml")
+}
+
+// start returns when all hosts are ready. The caller must call stop, also after an error.
+func (c *cluster) start(ctx context.Context) error {
+	if _, err := pki.CreateAuthority(c.getAuthorityDirectory()); err != nil {
+		return err
+	}
+	var peers []string
+	for index := range managerCount {
+		peers = append(peers, fmt.Sprintf("manager-%d=%s", index, formatManagerAddress(index, 7401)))
+	}
+	for index, address := range listManagerAddresses() {
+		name := fmt.Sprintf("manager-%d", index)
+		if err := c.startProcess(&c.managers, name, c.gangPath, "manager", "--name", name, "--data-dir", filepath.Join(c.directory, name),
+			"--authority-dir", c.getAuthorityDirectory(), "--peers", strings.Join(peers, ","), "--listen", address,
+			"--peer-listen", formatManagerAddress(index, 7401)); err != nil {
+			return err
+		}
+	}
+	if err := testcluster.WaitUntil(ctx, "a client configuration exists", func() (isOpen bool, _ error) {
+		var err error
+		c.client, err = client.Open(c.getConfigPath())
+		return err == nil, nil
+	}); err != nil {
+		return err
+	}
+	for index := range c.hostCount / c.rackSize {
+		if err := c.startProcess(&c.racks, formatRackName(index), "/proc/self/exe", "--rack-index", strconv.Itoa(index), "--directory", c.directory,
+			"--rack-size", strconv.Itoa(c.rackSize), "--slots", strconv.Itoa(c.slotCount)); err != nil {
+			return err
+		}
+	}
+	return c.waitForHosts(ctx, c.hostCount)
+}
+
+func (c *cluster) startProcess(processes *[]*exec.Cmd, name, path string, arguments ...string) error {
+	log, err := os.Create(filepath.Join(c.directory, name+".log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(path, arguments...)
+	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Unshareflags: syscall.CLONE_NEWNS}
+	if processes == &c.racks {
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	*processes = append(*processes, command)
+	return nil
+}
+
+func (c *cluster) stop() {
+	for _, process := range append(c.managers, c.racks...) {
+		// It may have been killed as a fault.
+		_, _ = process.Process.Kill(), process.Wait()
+	}
+}
+
+func (c *cluster) waitForHosts(ctx context.Context, expectedCount int) error {
+	return testcluster.WaitUntil(ctx, fmt.Sprint(expectedCount, " hosts are ready"), func() (bool, error) {
+		reply, err := c.client.ListHosts(ctx, &emptypb.Empty{})
+		readyCount := 0
+		for _, host := range reply.GetHosts() {
+			if host.State == gangpb.HostState_HOST_STATE_READY {
+				readyCount++
+			}
+		}
+		return readyCount == expectedCount, err
+	})
+}
+
+// listEvents returns the retained events by type, from startTime on.
+func (c *cluster) listEvents(ctx context.Context, startTime time.Time) (map[string][]*gangpb.Event, error) {
+	events := map[string][]*gangpb.Event{}
+	return events, c.client.ReadEvents(ctx, "", false, func(event *gangpb.Event) error {
+		if !event.Time.AsTime().Before(startTime) {
+			events[event.Type] = append(events[event.Type], event)
+		}
+		return nil
+	})
+}
+
+func (c *cluster) findLeader() (*exec.Cmd, error) {
+	for index, manager := range c.managers {
+		log, err := os.ReadFile(filepath.Join(c.directory, fmt.Sprintf("manager-%d.log", index)))
+		if err != nil || strings.Contains(string(log), gangpb.EventLeaderElected) {
+			return manager, err
+		}
+	}
+	return nil, errors.New("no manager has logged its election")
+}
+
+// processUsage holds a process's cumulative counters.
+type processUsage struct {
+	cpuTime                    time.Duration
+	peakKibibytes, diskWritten int64
+}
+
+func readUsage(process *exec.Cmd) (usage processUsage, err error) {
+	scan := func(name, separator, format string, values ...any) {
+		contents, readErr := os.ReadFile(fmt.Sprintf("/proc/%d/%s", process.Process.Pid, name))
+		_, rest, _ := strings.Cut(string(contents), separator)
+		_, scanErr := fmt.Sscanf(rest, format, values...)
+		err = errors.Join(err, readErr, scanErr)
+	}
+	var userTicks, systemTicks time.Duration
+	var skipped string
+	scan("stat", ") ", strings.Repeat("%s ", 11)+"%d %d", append(slices.Repeat([]any{&skipped}, 11), &userTicks, &systemTicks)...)
+	scan("status", "VmHWM:", "%d", &usage.peakKibibytes)
+	scan("io", "\nwrite_bytes:", "%d", &usage.diskWritten)
+	usage.cpuTime = (userTicks + systemTicks) * 10 * time.Millisecond
+	return usage, err
+}

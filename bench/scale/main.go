@@ -1,0 +1,81 @@
+// Command scale runs real managers, agents, stores and coordinators over loopback sockets, with
+// modelled VMs, and prints what the control plane costs. It needs root. docs/performance.md has the
+// method and the results.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	rankMemoryBytes = 8 << 30
+	runTimeout      = 10 * time.Minute
+)
+
+type settings struct {
+	gangPath, directory                                 string
+	hostCount, rackSize, slotCount, jobCount, rankCount int
+	stepDuration, interval                              time.Duration
+}
+
+func (s *settings) getAuthorityDirectory() string { return filepath.Join(s.directory, "authority") }
+
+func main() {
+	s, rackIndex := &settings{}, -1
+	command := &cobra.Command{
+		Use: "scale", Args: cobra.NoArgs, SilenceUsage: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if rackIndex >= 0 {
+				return runRack(command.Context(), s, rackIndex)
+			}
+			return runBenchmark(command.Context(), s)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&s.gangPath, "gang", "bin/gang", "`path` of the gang binary")
+	flags.StringVar(&s.directory, "directory", "build/scale", "new `directory` for the nodes' data and logs")
+	flags.IntVar(&s.hostCount, "hosts", 1200, "number of hosts")
+	flags.IntVar(&s.rackSize, "rack-size", 40, "hosts in a rack, whose agents share a process")
+	flags.IntVar(&s.slotCount, "slots", 9, "ranks that fit on a host")
+	flags.IntVar(&s.jobCount, "jobs", 40, "number of jobs")
+	flags.IntVar(&s.rankCount, "ranks", 256, "ranks of each job")
+	flags.DurationVar(&s.stepDuration, "step", 50*time.Millisecond, "duration of a step")
+	flags.DurationVar(&s.interval, "interval", 30*time.Second, "checkpoint interval, and the period over which usage is measured")
+	flags.IntVar(&rackIndex, "rack-index", rackIndex, "run only the agents of this rack (the benchmark sets it)")
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := command.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func runBenchmark(ctx context.Context, s *settings) error {
+	if s.rackSize < 1 || s.hostCount%s.rackSize != 0 {
+		return fmt.Errorf("hosts is %d, expected a multiple of rack-size %d", s.hostCount, s.rackSize)
+	}
+	if err := os.Mkdir(s.directory, 0o700); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	b := &benchmark{cluster: cluster{settings: s}}
+	defer b.stop()
+	fmt.Printf("%d hosts, %d jobs of %d ranks, modelled VMs\n", s.hostCount, s.jobCount, s.rankCount)
+	for _, phase := range []func(context.Context) error{
+		b.start, b.measureLaunch, b.measureSteadyState, b.measureReads, b.measureRackPause, b.measureRackCrash, b.measureFailover,
+	} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

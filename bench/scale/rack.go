@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/agent"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+func formatRackName(index int) string { return fmt.Sprintf("rack-%d", index) }
+
+// quietZones implements worker.Zones for a host without neighbors.
+type quietZones struct{ startTime time.Time }
+
+func (quietZones) Throttle(time.Duration) bool { return false }
+
+func (z quietZones) GetSignals() *stragglerpb.HostSignals {
+	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime)), MemoryLatencyNanoseconds: 100}
+}
+
+// runRack runs the agents of one rack in this process, which has its own mount namespace.
+func runRack(ctx context.Context, s *settings, rackIndex int) error {
+	// Without cgroups the agents leave nothing behind when they are killed.
+	if err := unix.Mount("tmpfs", "/sys/fs/cgroup", "tmpfs", unix.MS_RDONLY, ""); err != nil {
+		return fmt.Errorf("hide the cgroups: %w", err)
+	}
+	authority, err := pki.LoadAuthority(s.getAuthorityDirectory())
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	agents, ctx := errgroup.WithContext(ctx)
+	for index := rackIndex * s.rackSize; index < (rackIndex+1)*s.rackSize; index++ {
+		name := fmt.Sprintf("host-%d", index)
+		credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleAgent, Name: name}, 24*time.Hour)
+		if err != nil {
+			return err
+		}
+		// Each host has its own address, and so its own range of ports.
+		address := fmt.Sprintf("127.77.%d.%d:0", 1+index/250, 1+index%250)
+		agents.Go(func() error {
+			return agent.Run(ctx, agent.Config{
+				Name: name, Rack: formatRackName(rackIndex), DataDirectory: filepath.Join(s.directory, name), Credentials: credentials,
+				Managers: listManagerAddresses(), ListenAddress: address, StreamListenAddress: address,
+				CPUs: []int{0}, SharedCPUs: true, ReservedCPUCount: s.slotCount, ReservedMemoryBytes: uint64(s.slotCount) * rankMemoryBytes,
+				Logger: logger.With("host", name), OpenGroup: openModelledGroup, Zones: quietZones{time.Now()},
+			})
+		})
+	}
+	return agents.Wait()
+}
