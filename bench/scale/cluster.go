@@ -17,6 +17,8 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/daemon"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
@@ -42,12 +44,19 @@ type cluster struct {
 }
 
 func (c *cluster) getConfigPath() string {
-	return filepath.Join(c.directory, "manager-0", "client.yaml")
+	return filepath.Join(c.directory, config.ClientFileName)
 }
 
 // start returns when all hosts are ready. The caller must call stop, also after an error.
 func (c *cluster) start(ctx context.Context) error {
-	if _, err := pki.CreateAuthority(c.getAuthorityDirectory()); err != nil {
+	authority, err := pki.CreateAuthority(c.getAuthorityDirectory())
+	if err != nil {
+		return err
+	}
+	if err := daemon.WriteAdminConfig(authority, c.directory, listManagerAddresses(), 0, 0); err != nil {
+		return err
+	}
+	if c.client, err = client.Open(c.getConfigPath()); err != nil {
 		return err
 	}
 	var peers []string
@@ -61,13 +70,6 @@ func (c *cluster) start(ctx context.Context) error {
 			"--peer-listen", formatManagerAddress(index, 7401)); err != nil {
 			return err
 		}
-	}
-	if err := testcluster.WaitUntil(ctx, "a client configuration exists", func() (isOpen bool, _ error) {
-		var err error
-		c.client, err = client.Open(c.getConfigPath())
-		return err == nil, nil
-	}); err != nil {
-		return err
 	}
 	for index := range c.hostCount / c.rackSize {
 		if err := c.startProcess(&c.racks, formatRackName(index), "/proc/self/exe", "--rack-index", strconv.Itoa(index), "--directory", c.directory,

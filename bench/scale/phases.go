@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -44,10 +43,11 @@ func printEventTimes(name string, events []*gangpb.Event, getSeconds func(*gangp
 
 // measureLaunch submits all jobs at once. The times include the upload of the input to two hosts.
 func (b *benchmark) measureLaunch(ctx context.Context) error {
-	inputDirectory, err := filepath.Abs(filepath.Join(b.directory, "input"))
-	if err := errors.Join(err, os.Mkdir(inputDirectory, 0o755)); err != nil {
+	inputDirectory, err := os.MkdirTemp("", "input")
+	if err != nil {
 		return err
 	}
+	defer os.Remove(inputDirectory)
 	// The agents' start-up is not part of the measurement.
 	time.Sleep(5 * time.Second)
 	b.jobIDs = make([]string, b.jobCount)
