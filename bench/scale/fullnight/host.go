@@ -1,0 +1,158 @@
+package main
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+)
+
+// The noise of the night benchmark.
+const (
+	medianEpisodeDuration = 45 * time.Second
+	hotEpisodeShare       = 0.8
+	hotHostShare          = 0.05
+)
+
+const (
+	// leadTime is how long before an episode the detector starts to receive the host's samples.
+	leadTime = 15 * time.Second
+	// rampTime stands for the gradual end of a throttle.
+	rampTime = 1500 * time.Millisecond
+	// averageTimeConstant is that of package zone.
+	averageTimeConstant = 10 * time.Minute
+)
+
+type noiseKind int
+
+const (
+	// noiseCPU slows one slot. The other kinds slow the whole host.
+	noiseCPU noiseKind = iota
+	noiseCache
+	noiseIO
+	noiseKindCount
+)
+
+// slowdowns are indexed by noiseKind. 0.2 makes a rank 20% slower.
+type slowdowns [noiseKindCount]float64
+
+func (s slowdowns) getFactor() float64 { return 1 + min(1, s[noiseCPU]+s[noiseCache]+s[noiseIO]) }
+
+type episode struct {
+	kind        noiseKind
+	isCommodity bool
+	slot        int
+	slowdown    float64
+	start, end  time.Duration
+}
+
+type resource int
+
+const (
+	disk resource = iota
+	linkIn
+	linkOut
+	resourceCount
+)
+
+type host struct {
+	*scheduler.Host
+	// episodes are those that have not ended, in the order of their start. current is a prefix.
+	episodes, current []episode
+	throttleEnd       time.Duration
+	rebootEnd         time.Duration
+	isSlotTaken       []bool
+	// periodBytes counts the transfers of this checkpoint interval, and peakBytes of the busiest.
+	periodBytes, peakBytes [resourceCount]float64
+	busyUntil              [resourceCount]time.Duration
+}
+
+func (n *night) drawEpisodes(random *rand.Rand) {
+	order, hotCount := random.Perm(n.hostCount), int(math.Ceil(hotHostShare*float64(n.hostCount)))
+	for start := time.Duration(0); start < 2*n.duration; {
+		start += time.Duration(random.ExpFloat64() * float64(n.episodeGap) / float64(n.jobCount))
+		candidates := order[hotCount:]
+		if random.Float64() < hotEpisodeShare {
+			candidates = order[:hotCount]
+		}
+		h := n.hosts[candidates[random.IntN(len(candidates))]]
+		h.episodes = append(h.episodes, episode{
+			kind: noiseKind(random.IntN(int(noiseKindCount))), isCommodity: random.IntN(2) == 0, slot: random.IntN(n.slotCount),
+			slowdown: []float64{0.2, 0.5, 1}[random.IntN(3)],
+			start:    start, end: start + time.Duration(math.Exp(random.NormFloat64())*float64(medianEpisodeDuration)),
+		})
+	}
+}
+
+// updateNoise is called once a second. As on a real host, the scheduler sees only CPU noise.
+func (h *host) updateNoise(now time.Duration) {
+	count := 0
+	for count < len(h.episodes) && h.episodes[count].start <= now {
+		if h.episodes[count].end <= now {
+			h.episodes = slices.Delete(h.episodes, count, count+1)
+		} else {
+			count++
+		}
+	}
+	h.current = h.episodes[:count]
+	var meanNoise, freeNoise, freeCount float64
+	for slot := 0; slot < len(h.isSlotTaken) && count > 0; slot++ {
+		noise := 1 - 1/(1+h.getSlowdowns(now, slot)[noiseCPU])
+		meanNoise += noise / float64(len(h.isSlotTaken))
+		if !h.isSlotTaken[slot] {
+			freeNoise, freeCount = freeNoise+noise, freeCount+1
+		}
+	}
+	h.Noise = max(meanNoise, freeNoise/max(1, freeCount))
+	h.AverageNoise += (meanNoise - h.AverageNoise) / averageTimeConstant.Seconds()
+}
+
+func (h *host) isNoiseNear(now time.Duration) bool {
+	return len(h.episodes) > 0 && h.episodes[0].start <= now+leadTime
+}
+
+func (h *host) hasCommodityWork() bool {
+	return slices.ContainsFunc(h.current, func(e episode) bool { return e.isCommodity })
+}
+
+// getSlowdowns assumes that cpusets keep the commodity zone off the reserved CPUs.
+func (h *host) getSlowdowns(now time.Duration, slot int) (result slowdowns) {
+	for _, e := range h.current {
+		isHarmless := e.isCommodity && (e.kind == noiseCPU || now < h.throttleEnd+rampTime) || e.kind == noiseCPU && e.slot != slot
+		if !isHarmless {
+			result[e.kind] = max(result[e.kind], e.slowdown)
+		}
+	}
+	return result
+}
+
+// takeSlot returns the quietest free slot.
+func (h *host) takeSlot(now time.Duration) int {
+	best := -1
+	for slot, isTaken := range h.isSlotTaken {
+		if !isTaken && (best < 0 || h.getSlowdowns(now, slot)[noiseCPU] < h.getSlowdowns(now, best)[noiseCPU]) {
+			best = slot
+		}
+	}
+	h.isSlotTaken[best] = true
+	return best
+}
+
+// advanceSignals returns the host's signals one tick after previous.
+func (h *host) advanceSignals(now time.Duration, previous *stragglerpb.HostSignals) *stragglerpb.HostSignals {
+	const quietLatencyNanoseconds = 100
+	hostWide := h.getSlowdowns(now, -1)
+	signals := &stragglerpb.HostSignals{
+		ElapsedNanoseconds: previous.GetElapsedNanoseconds() + int64(tick), CommodityNanoseconds: previous.GetCommodityNanoseconds(),
+		IoStallNanoseconds:       previous.GetIoStallNanoseconds() + int64(float64(tick)*min(1, 4*hostWide[noiseIO])),
+		MemoryLatencyNanoseconds: quietLatencyNanoseconds * (1 + 4*hostWide[noiseCache]),
+		CommodityThrottled:       now < h.throttleEnd+rampTime, CommodityConfined: true,
+	}
+	if h.hasCommodityWork() && !signals.CommodityThrottled {
+		signals.CommodityNanoseconds += int64(tick)
+	}
+	return signals
+}

@@ -1,0 +1,87 @@
+// Command fullnight simulates a night in virtual time. The scheduler, the straggler detector and its
+// cost model are the product's. Ranks, noise, disks, links and the order of a job's operations are
+// modelled. docs/performance.md has the assumptions and the results.
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+type settings struct {
+	seed                                                  uint64
+	hostCount, slotCount, jobCount, rankCount, crashCount int
+	duration, interval, episodeGap                        time.Duration
+	rankBytes, dirtyShare                                 float64
+	linkBytesPerSecond, diskBytesPerSecond                float64
+	// copyTime is the pause for capturing or loading 1 GiB, and fixedPause the rest of any pause.
+	copyTime, fixedPause time.Duration
+	mitigates            bool
+}
+
+func main() {
+	s := &settings{}
+	command := &cobra.Command{
+		Use: "fullnight", Args: cobra.NoArgs, SilenceUsage: true,
+		RunE: func(*cobra.Command, []string) error {
+			n, err := newNight(s)
+			if err == nil {
+				err = n.run()
+			}
+			if err == nil {
+				n.printReport()
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&s.seed, "seed", 1, "seed of the noise and the crashes")
+	flags.IntVar(&s.hostCount, "hosts", 1200, "number of hosts")
+	flags.IntVar(&s.slotCount, "slots", 9, "ranks that fit on a host")
+	flags.IntVar(&s.jobCount, "jobs", 40, "number of jobs")
+	flags.IntVar(&s.rankCount, "ranks", 256, "ranks of each job")
+	flags.IntVar(&s.crashCount, "crashes", 3, "number of host crashes")
+	flags.DurationVar(&s.duration, "duration", 10*time.Hour, "undisturbed running time of each job")
+	flags.DurationVar(&s.interval, "interval", 10*time.Minute, "checkpoint interval")
+	flags.DurationVar(&s.episodeGap, "episode-gap", 10*time.Minute, "mean time between noise episodes, for each job")
+	flags.Float64Var(&s.rankBytes, "rank-bytes", 8e9, "memory of a rank")
+	flags.Float64Var(&s.dirtyShare, "dirty-share", 0.42, "share of that memory that keeps changing")
+	flags.Float64Var(&s.linkBytesPerSecond, "link", 1.25e9, "bytes per second of a host's link, each way")
+	flags.Float64Var(&s.diskBytesPerSecond, "disk", 1e9, "bytes per second that a host's disk writes")
+	flags.DurationVar(&s.copyTime, "copy-time", 600*time.Millisecond, "pause for capturing or loading 1 GiB")
+	flags.DurationVar(&s.fixedPause, "fixed-pause", 200*time.Millisecond, "pause of a cut or a migration that copies nothing")
+	flags.BoolVar(&s.mitigates, "mitigation", true, "throttle and migrate")
+	if command.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func (n *night) printReport() {
+	var goodputs []float64
+	var meanGoodput float64
+	var losses [lossCount]float64
+	for _, j := range n.jobs {
+		goodput := n.duration.Seconds() / j.endTime.Seconds()
+		goodputs, meanGoodput = append(goodputs, goodput), meanGoodput+goodput/float64(n.jobCount)
+		for cause, seconds := range j.lostSeconds {
+			losses[cause] += 100 * seconds / j.endTime.Seconds() / float64(n.jobCount)
+		}
+	}
+	var peaks [resourceCount]float64
+	for _, h := range n.hosts {
+		for r := range resourceCount {
+			peaks[r] = max(peaks[r], h.peakBytes[r], h.periodBytes[r])
+		}
+	}
+	fmt.Printf("modelled goodput: mean %.4f, worst job %.4f\n", meanGoodput, slices.Min(goodputs))
+	fmt.Printf("lost time: noise %.2f%%, cuts %.2f%%, holds %.2f%%, migrations %.2f%%, restarts %.2f%%\n",
+		losses[lossNoise], losses[lossCut], losses[lossHold], losses[lossMigration], losses[lossRestart])
+	fmt.Printf("%d migrations, %d restarts; the commodity zones ran for %.0f%% of their episodes\n",
+		n.migrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
+	fmt.Printf("busiest host in one interval: disk %.0f MB/s, link in %.0f MB/s, link out %.0f MB/s\n",
+		peaks[disk]/n.interval.Seconds()/1e6, peaks[linkIn]/n.interval.Seconds()/1e6, peaks[linkOut]/n.interval.Seconds()/1e6)
+}
