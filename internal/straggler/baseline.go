@@ -9,8 +9,8 @@ type rankWindow struct {
 
 // jobWindow is the ranks that have enough recent samples.
 type jobWindow struct {
-	ranks  []rankWindow
-	byHost map[string][]rankWindow
+	ranks  []*rankWindow
+	byHost map[string][]*rankWindow
 }
 
 // baseline is what is normal among a job's ranks in one part of the window. What all ranks suffer
@@ -26,12 +26,12 @@ type baseline struct {
 
 func (j jobWindow) getBaselines() (baselines [1 + partCount]baseline) {
 	for part := range baselines {
-		getContention := func(r rankWindow) float64 { return r.window[part].getContention() }
+		getContention := func(r *rankWindow) float64 { return r.window[part].getContention() }
 		b := baseline{
 			contention:   min(getRankQuantile(j.ranks, 0.25, getContention), j.getHostQuantile(0.25, getContention)),
-			workRatio:    j.getHostQuantile(0.5, func(r rankWindow) float64 { return r.window[part].getWorkRatio(r.quiet) }),
-			work:         j.getHostQuantile(0.5, func(r rankWindow) float64 { return r.window[part].getWork() }),
-			latency:      j.getHostQuantile(0.5, func(r rankWindow) float64 { return r.window[part][latencyIntegral] }),
+			workRatio:    j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part].getWorkRatio(r.quiet) }),
+			work:         j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part].getWork() }),
+			latency:      j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part][latencyIntegral] }),
 			isSingleHost: len(j.byHost) == 1,
 		}
 		if b.isSingleHost {
@@ -42,7 +42,7 @@ func (j jobWindow) getBaselines() (baselines [1 + partCount]baseline) {
 	return baselines
 }
 
-func getRankQuantile(ranks []rankWindow, fraction float64, measure func(rankWindow) float64) float64 {
+func getRankQuantile(ranks []*rankWindow, fraction float64, measure func(*rankWindow) float64) float64 {
 	values := make([]float64, len(ranks))
 	for index, rank := range ranks {
 		values[index] = measure(rank)
@@ -52,7 +52,7 @@ func getRankQuantile(ranks []rankWindow, fraction float64, measure func(rankWind
 
 // getHostQuantile returns a quantile of the hosts' medians, so that a host with many of the ranks
 // cannot make its noise the norm.
-func (j jobWindow) getHostQuantile(fraction float64, measure func(rankWindow) float64) float64 {
+func (j jobWindow) getHostQuantile(fraction float64, measure func(*rankWindow) float64) float64 {
 	var medians []float64
 	for _, ranks := range j.byHost {
 		medians = append(medians, getRankQuantile(ranks, 0.5, measure))
@@ -66,7 +66,7 @@ type loss struct {
 	cause Cause
 }
 
-func (r rankWindow) estimateLosses(baselines [1 + partCount]baseline) (losses [1 + partCount]loss) {
+func (r *rankWindow) estimateLosses(baselines [1 + partCount]baseline) (losses [1 + partCount]loss) {
 	for part, rates := range r.window {
 		cpuShare := r.estimateCPULoss(rates, baselines[part])
 		work := r.estimateWorkLoss(rates, baselines[part])
@@ -79,7 +79,7 @@ func (r rankWindow) estimateLosses(baselines [1 + partCount]baseline) (losses [1
 }
 
 // estimateCPULoss returns the share of time that the rank waits for a CPU, beyond the baseline.
-func (r rankWindow) estimateCPULoss(rates usage, b baseline) float64 {
+func (r *rankWindow) estimateCPULoss(rates usage, b baseline) float64 {
 	normal := b.contention
 	if b.isSingleHost {
 		normal = min(normal, r.quiet.getContention())
@@ -95,7 +95,7 @@ func (r rankWindow) estimateCPULoss(rates usage, b baseline) float64 {
 
 // estimateWorkLoss returns the share of time by which the rank's own work has slowed, as far as a
 // signal of its host explains that.
-func (r rankWindow) estimateWorkLoss(rates usage, b baseline) loss {
+func (r *rankWindow) estimateWorkLoss(rates usage, b baseline) loss {
 	ratio := rates.getWorkRatio(r.quiet) / b.workRatio
 	cause := rates.explainSlowWork(r.quiet, b.latency)
 	if cause == "" && r.cause != CauseCPU && rates[commodityThrottled] > 0 {

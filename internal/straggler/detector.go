@@ -74,10 +74,12 @@ type detector struct {
 	ranks    []rankHistory
 	hosts    map[string]*hostHistory
 	pauseEnd time.Time
+	// windows is indexed by rank, and overwritten by each evaluation.
+	windows []rankWindow
 }
 
 func newDetector(rankCount int) *detector {
-	return &detector{ranks: make([]rankHistory, rankCount), hosts: map[string]*hostHistory{}}
+	return &detector{ranks: make([]rankHistory, rankCount), windows: make([]rankWindow, rankCount), hosts: map[string]*hostHistory{}}
 }
 
 func (d *detector) setPlacement(hosts []string) {
@@ -187,7 +189,7 @@ func (d *detector) evaluate(now time.Time) []finding {
 	return findings
 }
 
-func (r rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, windowSeconds float64) {
+func (r *rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, windowSeconds float64) {
 	if r.cause == "" {
 		r.findingTime = r.sampleTime
 	}
@@ -219,17 +221,21 @@ func isPersistent(losses [1 + partCount]loss) bool {
 }
 
 func (d *detector) getJobWindow(now time.Time, seconds float64) jobWindow {
-	job := jobWindow{byHost: map[string][]rankWindow{}}
+	job := jobWindow{byHost: map[string][]*rankWindow{}}
 	for index := range d.ranks {
 		history := &d.ranks[index]
+		if history.sample.GetEpoch() == 0 || now.Sub(history.sampleTime) > maxSampleAge {
+			continue
+		}
 		w, ok := history.series.getWindow(seconds)
-		if !ok || history.sample.GetEpoch() == 0 || now.Sub(history.sampleTime) > maxSampleAge {
+		if !ok {
 			continue
 		}
 		if history.quietTime.IsZero() {
 			history.quiet, history.quietTime = w[whole], now
 		}
-		rank := rankWindow{rankHistory: history, rank: index, window: w}
+		rank := &d.windows[index]
+		*rank = rankWindow{rankHistory: history, rank: index, window: w}
 		job.ranks = append(job.ranks, rank)
 		job.byHost[history.host] = append(job.byHost[history.host], rank)
 	}

@@ -102,7 +102,7 @@ func decideByHostEvidence(m *Mitigator, now time.Time) (ranks []int) {
 
 // newTimingDetector returns a detector for comparison that uses no evidence from hosts. It has the
 // product's window, and names a rank whose ratio is at least 1.1 in it and 1.05 in each third.
-func newTimingDetector(getRatio func(job jobWindow, rank rankWindow, part int) float64) func(*Mitigator, time.Time) []int {
+func newTimingDetector(getRatio func(job jobWindow, rank *rankWindow, part int) float64) func(*Mitigator, time.Time) []int {
 	slowTimes := map[int]time.Time{}
 	return func(m *Mitigator, now time.Time) (ranks []int) {
 		job := m.detector.getJobWindow(now, minWindowSeconds)
@@ -125,14 +125,14 @@ func newTimingDetector(getRatio func(job jobWindow, rank rankWindow, part int) f
 }
 
 // getRatioToPeers compares the rank's time outside MPI with the median rank's.
-func getRatioToPeers(job jobWindow, rank rankWindow, part int) float64 {
-	getOutside := func(r rankWindow) float64 { return 1 - r.window[part][insideMPI] }
+func getRatioToPeers(job jobWindow, rank *rankWindow, part int) float64 {
+	getOutside := func(r *rankWindow) float64 { return 1 - r.window[part][insideMPI] }
 	return getOutside(rank) / getRankQuantile(job.ranks, 0.5, getOutside)
 }
 
 // getRatioToHistory compares the growth of the rank's time outside MPI with the median rank's.
-func getRatioToHistory(job jobWindow, rank rankWindow, part int) float64 {
-	getGrowth := func(r rankWindow) float64 { return (1 - r.window[part][insideMPI]) / (1 - r.quiet[insideMPI]) }
+func getRatioToHistory(job jobWindow, rank *rankWindow, part int) float64 {
+	getGrowth := func(r *rankWindow) float64 { return (1 - r.window[part][insideMPI]) / (1 - r.quiet[insideMPI]) }
 	return getGrowth(rank) / getRankQuantile(job.ranks, 0.5, getGrowth)
 }
 
