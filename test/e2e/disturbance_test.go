@@ -100,7 +100,7 @@ var endingPattern = regexp.MustCompile(`the job (has ended|is ending)|succeeded|
 func expectSurvival(t *testing.T, mpi mpitest.Implementation, newWorkload func(scale int) workload) {
 	t.Helper()
 	f := newFixture(t, defaultOptions)
-	for scale, isComplete := 1, false; !isComplete; scale *= 2 {
+	for scale, isComplete := 1, false; !isComplete && !t.Failed(); scale *= 2 {
 		w, name := newWorkload(scale), fmt.Sprint("scale-", scale)
 		expected := f.startReference(mpi, w)
 		actual := f.start(name, w, "--mitigation", "off")
@@ -163,6 +163,9 @@ func findProgram(t *testing.T, path, debianPackage string) string {
 	return path
 }
 
+// maxLUSize fits in the fixed workspace of the LU test.
+const maxLUSize = 800
+
 // formatLUInput returns an input file for ScaLAPACK's LU test with up to 20 problems. It omits
 // iterative refinement, which hangs with these problems under plain mpirun too.
 func formatLUInput(size, problemCount int) string {
@@ -181,7 +184,7 @@ func TestScaLAPACKSurvives(t *testing.T) {
 	program := findProgram(t, "/usr/lib/x86_64-linux-gnu/scalapack/mpich-tests/xdlu", "scalapack-mpi-test")
 	expectSurvival(t, mpitest.FindMPICH(t), func(scale int) workload {
 		return workload{
-			rankCount: 4, command: []string{program}, inputs: map[string]string{"LU.dat": formatLUInput(200*scale, 4)},
+			rankCount: 4, command: []string{program}, inputs: map[string]string{"LU.dat": formatLUInput(min(300+100*scale, maxLUSize), min(10*scale, 20))},
 			normalize: func(result tc.Result) string {
 				if !strings.Contains(result.Stdout, " 0 tests completed and failed") || !strings.Contains(result.Stdout, " 0 tests skipped") {
 					t.Errorf("ScaLAPACK's own checks did not all pass:\n%s", result.Stdout)
