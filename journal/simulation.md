@@ -58,4 +58,5 @@ The counts are from the first 12,000 schedules, on the code before any fix.
 - The first model of an agent's session reordered its reports, which a gRPC stream never does. An old list of stored jobs replaced
   a new one, and five seeds reported pins that were never released. The model was wrong, not the leader.
 - The first broken build for "blame the program for a peer's crash" skipped Stop altogether. Every job then failed for another
-  reason, which showed nothing about that check. Each broken build now has to be caught by the check that it names.
+  reason, which showed nothing about that check. Each broken build now has to be caught by the check that it names. The second
+  version ignored a failed Stop in one function and passed 20,000 schedules, because the handling of a broken stream restarts the job too.

@@ -70,6 +70,8 @@ var brokenBuilds = []struct {
 	}},
 	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
 		{File: coordinatorDirectory + "ending.go", Old: "c.requestRestart(cause.Error(), getBlamedHost(cause))", New: "c.ending.stopped = true"},
+		{File: coordinatorDirectory + "operation.go", Old: "c.requestRestart(failure.Message, failure.Host)",
+			New: "if c.ending.result == nil { c.requestRestart(failure.Message, failure.Host) }"},
 	}},
 }
 
