@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -20,9 +21,9 @@ var (
 	roundCountFlag  = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
 	roundFaultsFlag = flag.Int("faults", 8, "faults in each round")
 	reportFlag      = flag.String("report", "", "`file` that receives the campaign's report as JSON")
-	jobCountFlag    = flag.Int("jobs", len(CampaignShapes), "jobs that are submitted at a time; with 2, no recovery waits for slots")
+	lightFlag       = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else")
 	keepFlag        = flag.Bool("keep", false, "keep the history and logs of a test that passes")
-	kindFlag        = flag.String("kind", "", "inject only faults of this `kind`")
+	kindFlag        = flag.String("kind", "", "inject only the kinds of faults that match this `regexp`")
 )
 
 // TestCampaign injects seeded faults into loaded clusters. A seed fixes the sequence of faults, but
@@ -56,7 +57,7 @@ func TestCampaign(t *testing.T) {
 // listRoundKinds returns a shuffled cycle of the fault kinds.
 func listRoundKinds(random *rand.Rand) (kinds []faultKind) {
 	for _, kind := range faultKinds {
-		if *kindFlag == "" || *kindFlag == kind.name {
+		if regexp.MustCompile(*kindFlag).MatchString(kind.name) {
 			kinds = append(kinds, slices.Repeat([]faultKind{kind}, kind.weight)...)
 		}
 	}
@@ -68,9 +69,11 @@ func runRound(t *testing.T, gangPath string, seed uint64) *Report {
 	c := startCluster(t, gangPath, seed, CampaignShapes)
 	c.stepFaultCount = int(seed) * *roundFaultsFlag
 	stop, loadResult := make(chan struct{}), make(chan error, 1)
-	c.tasks.Go(func() {
-		loadResult <- c.workload.RunLoad(c.ctx, c.shapes[:*jobCountFlag], rand.New(rand.NewPCG(seed, 1)), stop)
-	})
+	shapes, operations := c.shapes, rand.New(rand.NewPCG(seed, 1))
+	if *lightFlag {
+		shapes, operations = shapes[:2], nil
+	}
+	c.tasks.Go(func() { loadResult <- c.workload.RunLoad(c.ctx, shapes, operations, stop) })
 	c.waitForStep(1, 1)
 
 	kinds := listRoundKinds(c.random)

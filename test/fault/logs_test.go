@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // logRecord holds the fields of a node's log record that triggers use.
@@ -50,8 +53,12 @@ func startLogServer(t *testing.T, mountPoint, outputPath string) *logServer {
 	requireSuccess(t, err)
 	requireSuccess(t, os.MkdirAll(mountPoint, 0o755))
 	s := &logServer{mountPoint: mountPoint, file: file}
+	// go-fuse opens the device without O_CLOEXEC. A node that inherited it would keep the connection
+	// open after this process is killed, and wait forever for its own write.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	_, err = fs.Mount(mountPoint, s, &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, DisableXAttrs: true}})
-	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(err, unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)))
 	t.Cleanup(func() {
 		_ = syscall.Unmount(mountPoint, syscall.MNT_DETACH)
 		file.Close()

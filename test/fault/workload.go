@@ -176,8 +176,8 @@ func (w *Workload) RequestOperation(ctx context.Context, operation Operation) (e
 	return err
 }
 
-// RunLoad keeps one job of each shape submitted, and migrates and checkpoints them at random, until
-// stop is closed. It returns when those jobs have ended, or ctx has.
+// RunLoad keeps one job of each shape submitted, until stop is closed. Unless random is nil, it
+// also migrates and checkpoints them. It returns when those jobs have ended, or ctx has.
 func (w *Workload) RunLoad(ctx context.Context, shapes []Shape, random *rand.Rand, stop <-chan struct{}) error {
 	var tasks sync.WaitGroup
 	errs := make([]error, len(shapes))
@@ -188,7 +188,7 @@ func (w *Workload) RunLoad(ctx context.Context, shapes []Shape, random *rand.Ran
 			}
 		})
 	}
-	for sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(2*time.Second)))) {
+	for random != nil && sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(2*time.Second)))) {
 		if number, job := w.PickRunningJob(random); job != nil {
 			name := []string{OperationMigrate, OperationMigrate, OperationCheckpoint}[random.IntN(3)]
 			operation := Operation{Job: number, Name: name, Rank: random.IntN(len(job.Ranks))}
