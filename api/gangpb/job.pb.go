@@ -703,7 +703,9 @@ type HostAddress struct {
 	// Mutual TLS: gRPC, checkpoint blocks and job directories.
 	Control string `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
 	// Streams between ranks.
-	Stream        string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// In a job's record: the host is down, or is suspected of the job's latest failure. Its copies are read last.
+	IsSuspect     bool `protobuf:"varint,3,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +752,13 @@ func (x *HostAddress) GetStream() string {
 		return x.Stream
 	}
 	return ""
+}
+
+func (x *HostAddress) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
+	}
+	return false
 }
 
 type Migration struct {
@@ -1532,10 +1541,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
 	"\rRankPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03pid\x18\x02 \x01(\x05R\x03pid\"?\n" +
+	"\x03pid\x18\x02 \x01(\x05R\x03pid\"^\n" +
 	"\vHostAddress\x12\x18\n" +
 	"\acontrol\x18\x01 \x01(\tR\acontrol\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\"a\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x03 \x01(\bR\tisSuspect\"a\n" +
 	"\tMigration\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\x04R\toperation\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +

@@ -25,6 +25,12 @@ var _ sparse.Reader = (*Image)(nil)
 // the addresses in sources, and kept. If a block cannot be read, the error is ErrLost when every
 // source answered, and ErrUnavailable otherwise.
 func (s *Store) OpenImage(ctx context.Context, jobID string, reference Reference, sources []string) (*Image, error) {
+	return s.OpenImageWithSuspects(ctx, jobID, reference, sources, nil)
+}
+
+// OpenImageWithSuspects is OpenImage for sources of which those in suspects are probably silent. They
+// are tried last, which saves a failoverTimeout for each image of a restart.
+func (s *Store) OpenImageWithSuspects(ctx context.Context, jobID string, reference Reference, sources, suspects []string) (*Image, error) {
 	image, err := s.openReference(jobID, reference)
 	if err != nil {
 		return nil, fmt.Errorf("open image of job %s: %w", jobID, err)
@@ -32,6 +38,9 @@ func (s *Store) OpenImage(ctx context.Context, jobID string, reference Reference
 	for _, sourceAddress := range sources {
 		image.sources.sources = append(image.sources.sources, peer{image.lineage, sourceAddress})
 		image.lineage.addPeer(sourceAddress)
+	}
+	for _, suspectAddress := range suspects {
+		image.sources.noteFailure(peer{image.lineage, suspectAddress})
 	}
 	if top := image.root.top; !top.isHole() {
 		if err := image.readBlocks(ctx, []block{top}, make([]byte, pageSize), keepIfPossible); err != nil {

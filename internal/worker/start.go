@@ -68,13 +68,16 @@ func (j *job) prepareRank(ctx context.Context, description *gangpb.Job, index in
 
 // OpenSavedImage opens an image of job's checkpoint, with its holders as the sources.
 func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, saved *gangpb.SavedImage) (*store.Image, error) {
-	var sources []string
+	var sources, suspects []string
 	for _, holder := range saved.GetHolders() {
 		if address := job.Addresses[holder.Host].GetControl(); address != "" && holder.StoreId != blocks.GetID() {
 			sources = append(sources, address)
+			if job.Addresses[holder.Host].IsSuspect {
+				suspects = append(suspects, address)
+			}
 		}
 	}
-	return blocks.OpenImage(ctx, job.Id, saved.GetReference(), sources)
+	return blocks.OpenImageWithSuspects(ctx, job.Id, saved.GetReference(), sources, suspects)
 }
 
 // describeRestoreError makes the loss of every copy of an image fatal, once a restart has confirmed

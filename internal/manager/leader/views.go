@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -56,6 +58,11 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 		names = append(names, listHolderHosts(image)...)
 	}
 	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
+	for name, address := range view.Addresses {
+		if c.hostsByName[name].isDown() || slices.Contains(j.saved.GetSuspectHosts(), name) {
+			view.Addresses[name] = &gangpb.HostAddress{Control: address.GetControl(), Stream: address.GetStream(), IsSuspect: true}
+		}
+	}
 	return view
 }
 
