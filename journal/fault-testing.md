@@ -1,0 +1,55 @@
+# Testing the promises on real processes
+
+## How to see lost work from outside
+
+The product reports its own work at risk, which proves nothing. Files and stdout roll back with a cut, so they cannot show what was lost.
+
+| Option | Result |
+|---|---|
+| Timestamps on stderr, read from the live stream | Not built. The stream withholds unconfirmed output, which is exactly the lost part |
+| A side channel out of the VM | Not built. It needs a hole in the sandbox, and its state would have to be saved |
+| The step number in the process name, read from `/proc` every 10 ms | Chosen. A restore brings back the name, so the first sample of a new process is the step at which it resumed |
+
+## How to crash at an exact step
+
+| Option | Result |
+|---|---|
+| Failpoints behind a build tag | Not built. The tested executable would not be the shipped one |
+| Tail the debug log, then kill | Not built. Freeze and Capture take 1 to 2 ms, so the kill would land a step or two later |
+| The log is a FUSE file that the test serves | Chosen. The node's write returns only after the kill |
+
+go-fuse opens `/dev/fuse` without `O_CLOEXEC`. Nodes inherited it, and when the test was killed they waited forever for their own log writes.
+
+Power loss is `EXT4_IOC_SHUTDOWN` without a flush, on a loop device. The build without `fdatasync` loses its checkpoint under it.
+
+## Defects found in the product
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A restarted agent could not bind its stream port for a minute | Leaving `TCP_REPAIR` clears `SO_REUSEADDR` | Set it again. The end-to-end tests found it at the same time |
+| Jobs with intervals of 1 to 3 s restarted, or failed, with "cannot checkpoint a netlink socket" | `MPI_Init` lists the interfaces a dozen times. On a busy machine one query waited 2.2 s for the rtnl lock, the hold stopped the rank there, and its slack of 8 x 4 ms never got it out | A freeze waits up to 3 s for the socket to close |
+| After that fix, rollbacks of up to 3.1 intervals | The fix counted the agent's own `sock_diag` socket, so the second freeze of every VM was 3 s late. Its regression test passed; the P2 check failed in about half of 30 rounds | Leave that socket out |
+| A job never ran again after a power loss or partition during a migration (2 of 30 rounds) | The destination's sandbox waited for the dead file server. Only members were abandoned at the end of an incarnation, and an arriving rank is not one. The next incarnation waited for it | Every rank is abandoned when its incarnation's context ends |
+| Two commits were lost, and a job failed with no intact copy | One manager was down, and a second returned with an old disk. It panicked in Raft, restarted, and was elected by the first while the third was restarting | [manager-membership.md](manager-membership.md) |
+| A new job restarted 7 s after its host had returned from a power loss | The pooled connection predated the loss, and failed at first use. Seen on separate machines only | Repeat a fenced command once |
+| `gang run` was refused with "available hosts: 0" | The leader was paused, and agents take 3 s to leave it, but the new leader waited 1 s | The client repeats the request while hosts are unaccounted for |
+| A restore after a pause or partition took 2 to 3 s instead of 0.4 s | Each image waited 1 s for its silent holder, and the directory and logs are opened one after the other | The leader marks suspects, whose copies are read last |
+
+The old-disk case came from a defect of the test: it took a manager that it had just killed for running, and began the next fault.
+
+Not fixed: a migration can go to a host that reaches the source but not the rank's peers. The job then stalls until the partition is
+detected again, and restarts. Under partitions between two hosts, this and waiting for slots made the longest recovery 14 s.
+
+## Mistakes in the checks
+
+- `mpirun` interleaves ranks' output within lines, so the first reference was wrong. It now uses one file for each rank.
+- Twice, P1 was reported broken for a checkpoint that was requested before a restart and cut after it. A client's status can lag by
+  seconds behind a paused leader, so the checker now takes the incarnation from the reply.
+- A crash of a migration's source just after the commit restarts the job, although the status no longer names that host. Its sockets are
+  still in use, so the checker counts it for one more second.
+
+## Why the campaign does not scale on one machine
+
+Five clusters on six cores made no progress. Every VM creates a network namespace under the machine-wide rtnl and sysfs locks, whose
+holders were waiting for a CPU: `ip link` took 1 to 25 s for everyone. Three clusters on eight otherwise idle cores inject about 0.7
+faults a second, so the large campaigns ran on ten such machines.
