@@ -27,13 +27,15 @@ const (
 	rankCount   = 4
 	jobName     = "model"
 	testTimeout = 4 * time.Minute
-	// stepInterval bounds the step rate, and with it the duration of the reference run.
-	stepInterval = 15 * time.Millisecond
+	// The interval between steps grows during an operation. The step count, and with it the duration
+	// of the reference run, then grows only with the logarithm of a slow machine's delays.
+	minStepInterval    = 15 * time.Millisecond
+	stepIntervalGrowth = 1.25
 	// maxPendingStepCount is the number of steps that the input is ahead of the output.
 	maxPendingStepCount = 2
 )
 
-var isFull = flag.Bool("full", false, "run each program with every MPI and through more operations, and run LAMMPS")
+var isFull = flag.Bool("full", false, "use more MPI implementations and operations, and run LAMMPS")
 
 func TestMain(m *testing.M) { os.Exit(RunTests(m)) }
 
@@ -68,7 +70,9 @@ func (s scenario) compareWithMpirun(t *testing.T) {
 	MustSucceed(t, os.Rename(root.directory, actualRoot.directory))
 
 	s.createFiles(root)
-	reference := s.mpi.NewPlainCommand(ctx, s.listArguments()...)
+	referenceCtx, cancelReference := context.WithTimeout(t.Context(), testTimeout)
+	defer cancelReference()
+	reference := s.mpi.NewPlainCommand(referenceCtx, s.listArguments()...)
 	s.configureCommand(reference, root)
 	reference.Stdin = strings.NewReader(input)
 	expected := Must(Must(StartProcess(reference))(t).WaitForSuccess())(t)
@@ -98,7 +102,9 @@ func (s scenario) listArguments() []string {
 func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Cluster, root tree) (output, input string) {
 	command := cluster.NewCommand(ctx, slices.Concat([]string{"run", "--name", jobName, "--mitigation", "off"}, s.listArguments())...)
 	s.configureCommand(command, root)
-	driver := &stepDriver{stdin: Must(command.StdinPipe())(t), stop: make(chan struct{}), stopped: make(chan struct{})}
+	driver := &stepDriver{
+		stdin: Must(command.StdinPipe())(t), stop: make(chan struct{}), stopped: make(chan struct{}), resetInterval: make(chan struct{}, 1),
+	}
 	command.Stdout = &driver.completed
 	driver.process = Must(StartProcess(command))(t)
 	go driver.writeSteps(ctx)
@@ -156,31 +162,40 @@ type stepDriver struct {
 	stdin         io.WriteCloser
 	completed     stepCounter
 	stop, stopped chan struct{}
+	resetInterval chan struct{}
 	input         strings.Builder // Valid once stopped is closed.
 }
 
 func (d *stepDriver) writeSteps(ctx context.Context) {
 	defer close(d.stopped)
 	defer d.stdin.Close()
+	interval := minStepInterval
 	for step := int64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.stop:
 			return
-		case <-time.After(stepInterval):
+		case <-d.resetInterval:
+			interval = minStepInterval
+		case <-time.After(interval):
 		}
 		if step < d.completed.count.Load()+maxPendingStepCount {
 			if _, err := fmt.Fprintln(io.MultiWriter(d.stdin, &d.input), step); err != nil {
 				return
 			}
 			step++
+			interval = time.Duration(float64(interval) * stepIntervalGrowth)
 		}
 	}
 }
 
 // waitForProgress returns when the job has completed a step whose input was written after the call.
 func (d *stepDriver) waitForProgress(ctx context.Context) error {
+	select {
+	case d.resetInterval <- struct{}{}:
+	default:
+	}
 	targetCount := d.completed.count.Load() + maxPendingStepCount + 1
 	err := WaitUntil(ctx, fmt.Sprintf("%d steps are complete", targetCount), func() (bool, error) {
 		if d.process.HasExited() {
