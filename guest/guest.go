@@ -8,7 +8,7 @@
 package guest
 
 import (
-	"embed"
+	_ "embed" // for the libraries
 	"fmt"
 	"os"
 	"path"
@@ -36,31 +36,44 @@ const (
 	pmiLibraryName = "libpmi.so"
 )
 
-//go:embed lib/*.so
-var libraries embed.FS
+var (
+	//go:embed lib/libgang.so
+	preloadLibrary []byte
+	//go:embed lib/libpmi.so
+	pmiLibrary []byte
+)
+
+// Libraries holds the contents of the library files.
+type Libraries struct{ Preload, PMI []byte }
+
+// GetLibraries returns this release's libraries, which the caller must not modify.
+func GetLibraries() Libraries {
+	return Libraries{Preload: preloadLibrary, PMI: pmiLibrary}
+}
+
+// Install installs this release's libraries.
+func Install(directory string) error {
+	return GetLibraries().Install(directory)
+}
 
 // Install writes the libraries into directory, which it creates if necessary. It replaces each
 // file atomically, so processes that have an older file mapped are not affected.
-func Install(directory string) error {
+func (l Libraries) Install(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("install guest libraries: %w", err)
 	}
 	if err := os.Chmod(directory, 0o755); err != nil {
 		return fmt.Errorf("install guest libraries: %w", err)
 	}
-	for _, name := range []string{PreloadLibraryName, pmiLibraryName} {
-		if err := installLibrary(directory, name); err != nil {
+	for name, contents := range map[string][]byte{PreloadLibraryName: l.Preload, pmiLibraryName: l.PMI} {
+		if err := installLibrary(directory, name, contents); err != nil {
 			return fmt.Errorf("install guest library %s in %s: %w", name, directory, err)
 		}
 	}
 	return nil
 }
 
-func installLibrary(directory, name string) error {
-	contents, err := libraries.ReadFile(path.Join("lib", name))
-	if err != nil {
-		return err
-	}
+func installLibrary(directory, name string, contents []byte) error {
 	temporaryPath := filepath.Join(directory, name+".new")
 	if err := os.WriteFile(temporaryPath, contents, 0o644); err != nil {
 		return err

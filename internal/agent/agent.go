@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/batch"
 	"github.com/gang-cluster/gang/internal/metrics"
 	"github.com/gang-cluster/gang/internal/pki"
@@ -119,7 +118,7 @@ func (a *agent) prepareDirectory() error {
 		}
 	}
 	a.config.DataDirectory, a.config.HiddenPaths = paths[0], paths
-	return errors.Join(os.RemoveAll(a.getPath(scratchDirectoryName)), guest.Install(a.getPath(libraryDirectoryName)))
+	return os.RemoveAll(a.getPath(scratchDirectoryName))
 }
 
 func (a *agent) openNetwork() (err error) {
@@ -192,7 +191,7 @@ func (a *agent) openWorker() error {
 		}
 		ranks := &rank.Host{
 			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging,
-			LibraryDirectory: a.getPath(libraryDirectoryName), HiddenPaths: a.config.HiddenPaths,
+			HiddenPaths:   a.config.HiddenPaths,
 			ConnectShared: a.connectShared, Dial: a.dial, Logger: a.config.Logger,
 		}
 		a.onClose(ranks.Network.Close)

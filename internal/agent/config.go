@@ -56,7 +56,6 @@ const (
 	storeDirectoryName   = "store"
 	scratchDirectoryName = "scratch"
 	batchDirectoryName   = "batch"
-	libraryDirectoryName = "lib"
 	clusterIDFileName    = "cluster-id"
 )
 

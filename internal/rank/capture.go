@@ -23,8 +23,12 @@ const (
 	maxUnsupportedCount = 12
 )
 
-// stateRegion holds a rankpb.State. Package vm uses the other regions.
-var stateRegion = sparse.GetRegion(0)
+// Region 0 holds a rankpb.State and a rankpb.Libraries, whose pages never change and are therefore
+// stored once. Package vm uses the other regions.
+var (
+	stateRegion   = sparse.Extent{Length: sparse.GetRegion(0).Length / 2}
+	libraryRegion = sparse.Extent{Offset: stateRegion.End(), Length: stateRegion.Length}
+)
 
 // capture is a capture in progress.
 type capture struct {
@@ -34,7 +38,8 @@ type capture struct {
 
 // snapshot implements worker.Snapshot.
 type snapshot struct {
-	state *rankpb.State
+	state     *rankpb.State
+	libraries *rankpb.Libraries
 	// machine is nil for a rank that has exited.
 	machine *vm.Snapshot
 }
@@ -44,7 +49,7 @@ func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer spars
 	r.capture = &capture{}
 	exit := r.GetExit()
 	if writer != nil {
-		r.capture.snapshot = &snapshot{state: &rankpb.State{Exit: exit}}
+		r.capture.snapshot = &snapshot{state: &rankpb.State{Exit: exit}, libraries: r.libraries}
 	}
 	scope := vnet.Scope{MovingRanks: movingRanks}
 	switch {
@@ -133,7 +138,7 @@ func (r *Rank) Precopy(ctx context.Context, writer sparse.Writer) (worker.Snapsh
 	if err != nil {
 		return nil, fmt.Errorf("copy memory: %w", err)
 	}
-	return &snapshot{state: &rankpb.State{}, machine: machine}, nil
+	return &snapshot{state: &rankpb.State{}, libraries: r.libraries, machine: machine}, nil
 }
 
 func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
@@ -144,6 +149,9 @@ func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 		err = writer.Clear(ctx, sparse.Everything)
 	}
 	if err != nil {
+		return err
+	}
+	if err := sparse.WriteMessage(ctx, writer, libraryRegion, formatVersion, s.libraries); err != nil {
 		return err
 	}
 	return sparse.WriteMessage(ctx, writer, stateRegion, formatVersion, s.state)

@@ -31,13 +31,11 @@ const partitionTimeout = 3500 * time.Millisecond
 
 // Host is what all ranks of a host share.
 type Host struct {
-	Name    string
-	Zones   *zone.Zones
-	Network *vnet.Host
-	Staging *memory.Pool
-	// LibraryDirectory holds the guest libraries.
-	LibraryDirectory string
-	HiddenPaths      []string
+	Name        string
+	Zones       *zone.Zones
+	Network     *vnet.Host
+	Staging     *memory.Pool
+	HiddenPaths []string
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
 	// Dial opens a connection for protocol to the agent at address.

@@ -51,6 +51,7 @@ type Rank struct {
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint
 	channels    *channels
+	libraries   *rankpb.Libraries
 	restoration *vm.Restoration
 	// loaded is the state of the final image, until Start.
 	loaded *rankpb.State
@@ -133,7 +134,7 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
 	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
 	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
 	config.Mounts = append(config.Mounts,
-		sandbox.Mount{Source: host.LibraryDirectory, Target: guest.LibraryDirectory},
+		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
 	r.vmConfig = vm.Config{
 		Sandbox: config, Pool: host.Staging,

@@ -48,6 +48,9 @@ func (r *Rank) loadVM(ctx context.Context, image sparse.Reader, changed []sparse
 	case hasExited:
 		return nil
 	case r.restoration == nil:
+		if err := r.installSavedLibraries(ctx, image); err != nil {
+			return err
+		}
 		if r.restoration, err = vm.PrepareRestore(ctx, r.vmConfig); err != nil {
 			return err
 		}
@@ -81,6 +84,9 @@ func (r *Rank) Start(ctx context.Context, operation uint64) error {
 }
 
 func (r *Rank) launch(ctx context.Context) (err error) {
+	if err := r.installCurrentLibraries(); err != nil {
+		return err
+	}
 	if r.channels, err = r.openChannels(nil); err != nil {
 		return err
 	}

@@ -104,6 +104,59 @@ func (x *State) GetFileIds() []uint64 {
 	return nil
 }
 
+// Libraries holds the files of the guest libraries with which the rank started.
+type Libraries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Preload       []byte                 `protobuf:"bytes,1,opt,name=preload,proto3" json:"preload,omitempty"`
+	Pmi           []byte                 `protobuf:"bytes,2,opt,name=pmi,proto3" json:"pmi,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Libraries) Reset() {
+	*x = Libraries{}
+	mi := &file_internal_rank_rankpb_rank_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Libraries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Libraries) ProtoMessage() {}
+
+func (x *Libraries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rank_rankpb_rank_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Libraries.ProtoReflect.Descriptor instead.
+func (*Libraries) Descriptor() ([]byte, []int) {
+	return file_internal_rank_rankpb_rank_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Libraries) GetPreload() []byte {
+	if x != nil {
+		return x.Preload
+	}
+	return nil
+}
+
+func (x *Libraries) GetPmi() []byte {
+	if x != nil {
+		return x.Pmi
+	}
+	return nil
+}
+
 var File_internal_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
@@ -114,7 +167,10 @@ const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
 	"\x03pmi\x18\x03 \x01(\v2\x19.gang.pmi.v1.SessionStateR\x03pmi\x12%\n" +
 	"\x0estream_offsets\x18\x04 \x03(\x04R\rstreamOffsets\x12\x19\n" +
-	"\bfile_ids\x18\x05 \x03(\x04R\afileIdsB3Z1github.com/gang-cluster/gang/internal/rank/rankpbb\x06proto3"
+	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\"7\n" +
+	"\tLibraries\x12\x18\n" +
+	"\apreload\x18\x01 \x01(\fR\apreload\x12\x10\n" +
+	"\x03pmi\x18\x02 \x01(\fR\x03pmiB3Z1github.com/gang-cluster/gang/internal/rank/rankpbb\x06proto3"
 
 var (
 	file_internal_rank_rankpb_rank_proto_rawDescOnce sync.Once
@@ -128,17 +184,18 @@ func file_internal_rank_rankpb_rank_proto_rawDescGZIP() []byte {
 	return file_internal_rank_rankpb_rank_proto_rawDescData
 }
 
-var file_internal_rank_rankpb_rank_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_rank_rankpb_rank_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_rank_rankpb_rank_proto_goTypes = []any{
 	(*State)(nil),              // 0: gang.rank.v1.State
-	(*workerpb.RankExit)(nil),  // 1: gang.worker.v1.RankExit
-	(*vnetpb.Endpoint)(nil),    // 2: gang.vnet.v1.Endpoint
-	(*pmipb.SessionState)(nil), // 3: gang.pmi.v1.SessionState
+	(*Libraries)(nil),          // 1: gang.rank.v1.Libraries
+	(*workerpb.RankExit)(nil),  // 2: gang.worker.v1.RankExit
+	(*vnetpb.Endpoint)(nil),    // 3: gang.vnet.v1.Endpoint
+	(*pmipb.SessionState)(nil), // 4: gang.pmi.v1.SessionState
 }
 var file_internal_rank_rankpb_rank_proto_depIdxs = []int32{
-	1, // 0: gang.rank.v1.State.exit:type_name -> gang.worker.v1.RankExit
-	2, // 1: gang.rank.v1.State.endpoint:type_name -> gang.vnet.v1.Endpoint
-	3, // 2: gang.rank.v1.State.pmi:type_name -> gang.pmi.v1.SessionState
+	2, // 0: gang.rank.v1.State.exit:type_name -> gang.worker.v1.RankExit
+	3, // 1: gang.rank.v1.State.endpoint:type_name -> gang.vnet.v1.Endpoint
+	4, // 2: gang.rank.v1.State.pmi:type_name -> gang.pmi.v1.SessionState
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -157,7 +214,7 @@ func file_internal_rank_rankpb_rank_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rank_rankpb_rank_proto_rawDesc), len(file_internal_rank_rankpb_rank_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
