@@ -10,10 +10,13 @@ SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.
 RACE_PACKAGES := ./api/... ./internal/...
 
-.PHONY: demo examples setup-go setup-examples night build test test-race lint generate setup clean
+.PHONY: deb demo examples setup-go setup-examples night build test test-race lint generate setup clean
 
 build: setup-go ## Write bin/gang
 	CGO_ENABLED=0 go build -trimpath -o bin/gang ./cmd/gang
+
+deb: build ## Write dist/gang_VERSION_ARCHITECTURE.deb
+	packaging/build-deb bin/gang dist
 
 examples: setup-examples ## Write build/examples
 	$(MAKE) --no-print-directory -C examples

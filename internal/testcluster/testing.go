@@ -41,6 +41,9 @@ func RunTests(m *testing.M) int {
 	return m.Run()
 }
 
+// GetTestBinary returns the executable that New uses by default.
+func GetTestBinary(t testing.TB) string { return Must(getTestBinary())(t) }
+
 // GetSharedDirectory returns a temporary directory that lasts until RunTests returns.
 func GetSharedDirectory() string { return binaryDirectory }
 

@@ -1,0 +1,20 @@
+# The keys are the flags of `gang agent`; see `gang agent --help`. A change needs a restart.
+
+# Required: all managers.
+#managers: [manager-a:7400, manager-b:7400, manager-c:7400]
+
+# The output of `gang token`. It is read only while the agent has no valid certificate.
+join_token_file: /etc/gang/token
+
+# The reserved zone. The defaults are three quarters of the CPUs and half of the memory.
+#reserved_cpus: 48
+#reserved_memory: 192 GiB
+# Further memory that shortens checkpoint pauses. The default is half of reserved_memory.
+#staging_memory: 32 GiB
+
+# The two copies of a checkpoint go to different racks.
+#rack: r12
+
+# Prometheus metrics, without authentication.
+#metrics_listen: ":7412"
+#log_format: json

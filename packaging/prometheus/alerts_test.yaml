@@ -1,0 +1,27 @@
+# Run with: promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: the leader disappears after 5 minutes
+    interval: 1m
+    input_series:
+      - {series: 'gang_manager_is_leader{instance="a"}', values: "1x5 stale"}
+      - {series: 'gang_manager_is_leader{instance="b"}', values: "0x20"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: GangNoLeader}
+      - eval_time: 9m
+        alertname: GangNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No manager leads. Jobs are held after one checkpoint interval."}
+  - name: a hold outlasts a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'gang_job_held{instance="a", job_id="j1", job_name="atlantic"}', values: "0 1 1 stale"}
+      - {series: 'gang_job_held{instance="b", job_id="j1", job_name="atlantic"}', values: "_ _ _ 1 1"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: GangJobHeld}
+      - eval_time: 3m
+        alertname: GangJobHeld
+        exp_alerts:
+          - exp_labels: {severity: critical, job_id: j1, job_name: atlantic}
+            exp_annotations: {summary: "Job atlantic cannot save a checkpoint, and stands still."}
