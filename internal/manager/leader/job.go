@@ -54,7 +54,9 @@ type job struct {
 	repairAt time.Duration
 	// drainCall is the outstanding move or handover for a drain.
 	drainCall CallID
-	drainAt   time.Duration
+	// drainSource is the source of drainCall, if that is a move.
+	drainSource string
+	drainAt     time.Duration
 }
 
 func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }
