@@ -14,12 +14,11 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/internal/backup"
+	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/state/statepb"
 )
-
-const defaultManagerDirectory = "/var/lib/gang/manager"
 
 func (a *application) newBackupCommand() *cobra.Command {
 	var authorityDirectory string
@@ -47,7 +46,7 @@ func (a *application) newBackupCommand() *cobra.Command {
 }
 
 func buildBackup(ctx context.Context, cluster *client.Client, authorityDirectory string) (*statepb.Backup, error) {
-	directory := daemon.GetAuthorityDirectory(cmp.Or(cluster.GetDataDirectory(), defaultManagerDirectory), authorityDirectory)
+	directory := daemon.GetAuthorityDirectory(cmp.Or(cluster.GetDataDirectory(), config.DefaultManagerDirectory), authorityDirectory)
 	authority, err := pki.LoadAuthority(directory)
 	if err != nil {
 		return nil, fmt.Errorf("%w; run the backup on a manager's machine, or set --authority-dir", err)
@@ -100,7 +99,7 @@ func (a *application) newRestoreCommand() *cobra.Command {
 		a.printMessage("%s holds %s; do the same for every manager, then start them", dataDirectory, describeBackup(contents))
 		return nil
 	}
-	command.Flags().StringVar(&dataDirectory, "data-dir", defaultManagerDirectory, "the manager's data `directory`")
+	command.Flags().StringVar(&dataDirectory, "data-dir", config.DefaultManagerDirectory, "the manager's data `directory`")
 	command.Flags().StringVar(&authorityDirectory, "authority-dir", "", "`directory` of the certificate authority (default DATA-DIR/authority)")
 	command.Flags().BoolVar(&finishes, "finish", false, "let hosts delete all data that the restored records do not refer to")
 	return command

@@ -75,6 +75,9 @@ func GetDefaultDataDirectory() (string, error) {
 	return filepath.Join(directory, "cluster"), err
 }
 
+// DefaultManagerDirectory is the data directory of `gang manager`, which only its user can read.
+const DefaultManagerDirectory = "/var/lib/gang/manager"
+
 // FindClientPath returns $GANG_CONFIG, or else the first that exists of the default local
 // cluster's configuration and ~/.config/gang/client.yaml.
 func FindClientPath() (string, error) {
@@ -88,10 +91,11 @@ func FindClientPath() (string, error) {
 	if directory, err := os.UserConfigDir(); err == nil {
 		candidates = append(candidates, filepath.Join(directory, "gang", ClientFileName))
 	}
-	for _, path := range candidates {
+	for _, path := range append(candidates, filepath.Join(DefaultManagerDirectory, ClientFileName)) {
 		if _, err := os.Stat(path); err == nil {
 			return path, nil
 		}
 	}
-	return "", errors.New("no cluster is configured: start one with `gang up`, or set " + ClientPathVariable + " to a " + ClientFileName)
+	return "", errors.New("no cluster is configured: save your credentials as ~/.config/gang/" + ClientFileName +
+		", set " + ClientPathVariable + " to such a file, or start a local cluster with `gang up`")
 }

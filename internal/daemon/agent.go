@@ -44,7 +44,7 @@ type Agent struct {
 // Run serves until ctx ends. It re-executes the process once, in a private mount namespace.
 func (a Agent) Run(ctx context.Context) error {
 	if len(a.Managers) == 0 {
-		return errors.New("no manager address: set --managers HOST:PORT")
+		return errors.New("no manager address: set --managers HOST:PORT, or `managers: [HOST:PORT]` in the file of --config")
 	}
 	if !machine.IsPrivileged() {
 		return errors.New("an agent needs CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_SYS_PTRACE: run it as root, or start a local cluster with `gang up`")

@@ -1,32 +1,40 @@
 package operations
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
 
-// buildNextRelease builds gang with another guest library, which is what checkpoints depend on most.
-func buildNextRelease(t *testing.T) string {
-	directory := t.TempDir()
-	original, changed := testcluster.Must(filepath.Abs(repositoryRoot+"/guest/lib/libgang.so"))(t), filepath.Join(directory, "libgang.so")
-	testcluster.MustSucceed(t, os.WriteFile(changed, append(testcluster.Must(os.ReadFile(original))(t), "next release"...), 0o644))
-	overlay, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "gang")
-	testcluster.MustSucceed(t, os.WriteFile(overlay, testcluster.Must(json.Marshal(map[string]map[string]string{"Replace": {original: changed}}))(t), 0o644))
-	runProgram(t, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlay, "-o", binary, repositoryRoot+"/cmd/gang")
-	return binary
+// createNextRelease copies gang with a change to its guest library, on which checkpoints depend most.
+// The library's last byte belongs to its section headers, which the loader does not read.
+func createNextRelease(t *testing.T) string {
+	executable, library := testcluster.Must(os.ReadFile(testcluster.GetTestBinary(t)))(t), guest.GetLibraries().Preload
+	offset := bytes.Index(executable, library)
+	if offset < 0 {
+		t.Fatal("the executable does not contain the guest library")
+	}
+	executable[offset+len(library)-1] ^= 1
+	// Another process writes the file, because one that this process forks meanwhile would keep it busy.
+	source, path := filepath.Join(t.TempDir(), "contents"), filepath.Join(t.TempDir(), "gang")
+	testcluster.MustSucceed(t, os.WriteFile(source, executable, 0o755))
+	runProgram(t, "cp", source, path)
+	return path
 }
 
-// TestRollingUpgradeLosesNoWork follows the operator guide. $GANG_TEST_BINARY may name an older release.
+// TestRollingUpgradeLosesNoWork follows the operator guide. It starts from $GANG_TEST_PREVIOUS_BINARY
+// if that names an older release.
 func TestRollingUpgradeLosesNoWork(t *testing.T) {
 	t.Parallel()
 	const managerCount, hostCount = 3, 4
-	c := testcluster.New(t, testcluster.Options{ManagerCount: managerCount, HostCount: hostCount, ReservedCPUCount: 1})
-	program, nextRelease := newModel(t, 800), buildNextRelease(t)
+	c := testcluster.New(t, testcluster.Options{Binary: os.Getenv("GANG_TEST_PREVIOUS_BINARY"), ManagerCount: managerCount, HostCount: hostCount, ReservedCPUCount: 1})
+	program, nextRelease := newModel(t, 800), createNextRelease(t)
 	ctx := newContext(t)
 	program.submit(ctx, t, c, "suspended")
 	testcluster.Must(c.Run(ctx, "suspend", "suspended"))(t)
