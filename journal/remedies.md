@@ -59,8 +59,11 @@ was tried slowed the model by other means than CPU time.
 ## Faults that the benchmarks found elsewhere
 
 - The second freeze of every VM took 3 s. It waited for a netlink socket to close, which was the agent's own.
-- While other programs on the machine created hundreds of network namespaces, migrations took up to 27 s, and so did
-  `gang status`. The job ran on meanwhile, but once it was held for 4.7 s, because a cut cannot start during a migration.
-  The cause is probably the kernel's rtnl lock. That was not verified.
+- Several times, migrations and `gang status` took up to 35 s, in two clusters at once. The first guess was the kernel's
+  rtnl lock. But in the longest case both managers lost their leadership, so it is more likely etcd waiting for the
+  machine's one disk. Neither was verified. Usually the job ran on. Once it was held for 4.7 s, because a cut cannot start
+  during a migration. Twice the stall met the commit of the placement, and the job stayed frozen for 24 and 32 s.
+- That one cost raised the cost model's correction 300 times, and the job never moved again, with no event to say why. One
+  migration now counts as at most four times its prediction, and a move that waits for its cost is reported.
 - The benchmark itself first timed an episode from its planned start. When its `gang status` was slow, the noise began
   up to 1.8 s late, and the detector was blamed.

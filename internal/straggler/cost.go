@@ -13,6 +13,9 @@ const (
 	fixedRestartCost     = 3 * time.Second
 	// A noisy source also slows the copy, but is never assumed to slow it more than this.
 	maxSourceSlowdown = 20
+	// One migration counts as at most this many times its prediction. A far higher cost, as when the
+	// managers stall, would prevent the later migrations that could correct it.
+	maxCostRatio = 4
 )
 
 // costModel predicts the job time that a remedy loses.
@@ -50,7 +53,7 @@ func (c *costModel) noteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64,
 func (c *costModel) noteMigration(predicted, actual time.Duration) {
 	if predicted > 0 && actual > 0 {
 		// Halfway, because one migration is a noisy measurement.
-		c.correction *= (1 + actual.Seconds()/predicted.Seconds()) / 2
+		c.correction *= (1 + min(actual.Seconds()/predicted.Seconds(), maxCostRatio)) / 2
 	}
 }
 

@@ -159,6 +159,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 	}
 	advance := max(0, action.PredictedCost-costSoFar)
 	if advance > 0 && (action.Kind == Restart || advance > m.credit) {
+		m.reportRefusal(now, e, action, "that is predicted to cost more than the noise has so far")
 		return nil
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",

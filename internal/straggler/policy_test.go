@@ -116,6 +116,7 @@ func TestCostlyMigrationWaitsUntilStallAndCreditEqualIt(t *testing.T) {
 	if len(s.actions) != 1 {
 		t.Fatalf("actions are %v, expected 1", s.actions)
 	}
+	checkResults(t, s, "migrate skipped", "migrate effective")
 	action := s.actions[0]
 	stall := (action.time-onset)/6 + initialCredit
 	if action.PredictedCost < 2*time.Second || (stall-action.PredictedCost).Abs() > action.PredictedCost/5 {
@@ -255,5 +256,17 @@ func TestMeasuredCostCorrectsThePrediction(t *testing.T) {
 	}
 	if predicted := costs.predictMigration(1, 0); (predicted - 2*time.Second).Abs() > 20*time.Millisecond {
 		t.Errorf("predicted cost is %s, expected 2 s", predicted)
+	}
+}
+
+func TestOneStalledMigrationDoesNotPreventTheNext(t *testing.T) {
+	s := newSimulation(16, 4, 1, true)
+	s.moveCost = 30 * time.Second
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	s.run(2 * onset)
+	s.disturbHost("host-2", s.now, disturbance{cpu: 0.5})
+	s.run(onset)
+	if moves := s.listActions(Migrate); len(moves) != 2 {
+		t.Errorf("migrations are %v, expected 2", moves)
 	}
 }
