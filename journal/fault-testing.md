@@ -28,7 +28,7 @@ Power loss is `EXT4_IOC_SHUTDOWN` without a flush, on a loop device. The build w
 |---|---|---|
 | A restarted agent could not bind its stream port for a minute | Leaving `TCP_REPAIR` clears `SO_REUSEADDR` | Set it again. The end-to-end tests found it at the same time |
 | Jobs with intervals of 1 to 3 s restarted, or failed, with "cannot checkpoint a netlink socket" | `MPI_Init` lists the interfaces a dozen times. On a busy machine one query waited 2.2 s for the rtnl lock, the hold stopped the rank there, and its slack of 8 x 4 ms never got it out | A freeze waits up to 3 s for the socket to close |
-| After that fix, rollbacks of up to 3.1 intervals | The fix counted the agent's own `sock_diag` socket, so the second freeze of every VM was 3 s late. Its regression test passed; the P2 check failed in about half of 30 rounds | Leave that socket out |
+| After that fix, rollbacks of up to 3.1 intervals | The fix counted the agent's own `sock_diag` socket, so the second freeze of every VM was 3 s late. Its regression test passed; the P2 check failed in 13 of 30 rounds | Leave that socket out |
 | A job never ran again after a power loss or partition during a migration (2 of 30 rounds) | The destination's sandbox waited for the dead file server. Only members were abandoned at the end of an incarnation, and an arriving rank is not one. The next incarnation waited for it | Every rank is abandoned when its incarnation's context ends |
 | Two commits were lost, and a job failed with no intact copy | One manager was down, and a second returned with an old disk. It panicked in Raft, restarted, and was elected by the first while the third was restarting | [manager-membership.md](manager-membership.md) |
 | A new job restarted 7 s after its host had returned from a power loss | The pooled connection predated the loss, and failed at first use. Seen on separate machines only | Repeat a fenced command once |
@@ -51,5 +51,5 @@ detected again, and restarts. Under partitions between two hosts, this and waiti
 ## Why the campaign does not scale on one machine
 
 Five clusters on six cores made no progress. Every VM creates a network namespace under the machine-wide rtnl and sysfs locks, whose
-holders were waiting for a CPU: `ip link` took 1 to 25 s for everyone. Three clusters on eight otherwise idle cores inject about 0.7
+holders were waiting for a CPU: `ip link` took 1 to 25 s for everyone. Three clusters on eight otherwise idle cores inject about 0.6
 faults a second, so the large campaigns ran on ten such machines.

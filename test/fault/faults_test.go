@@ -32,8 +32,8 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"agent crash", 2, false, (*injection).crashAgent},
 	{"agent crash, quick return", 1, false, func(i *injection) { i.pickVictim().kill(); i.sleepUpTo(time.Second) }},
-	{"crash at a step", 16, false, func(i *injection) { i.disturbAtStep(i.cluster.pickStepFault(), false) }},
-	{"pause at a step", 2, false, func(i *injection) { i.disturbAtStep(i.cluster.pickStepFault(), true) }},
+	{"crash at a step", 16, false, func(i *injection) { i.disturbAtStep(i.pickStepFault(), false) }},
+	{"pause at a step", 2, false, func(i *injection) { i.disturbAtStep(i.pickStepFault(), true) }},
 	{"second crash during recovery", 2, false, (*injection).crashDuringRecovery},
 	{"host power loss", 1, false, (*injection).cutHostPower},
 	{"cluster power loss", 1, false, func(i *injection) { i.cutPower(i.listNodes()...); i.blameHosts(i.hosts...) }},
