@@ -31,13 +31,14 @@ var guestSources embed.FS
 type benchmark struct {
 	binary string
 	// directory is temporary, and holds the guests and the clusters' data.
-	directory     string
-	logDirectory  string
-	mpiSuffix     string
-	repeatCount   int
-	sizes         []int
-	dirtyPercents []int
-	phases        []string
+	directory      string
+	logDirectory   string
+	mpiSuffix      string
+	repeatCount    int
+	sizes          []int
+	dirtyPercents  []int
+	sweepStepCount int
+	phases         []string
 }
 
 func main() {
@@ -60,6 +61,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.repeatCount, "repeats", 3, "measurements of each figure")
 	flags.IntSliceVar(&b.sizes, "mebibytes", []int{64, 1024}, "sizes of the large rank")
 	flags.IntSliceVar(&b.dirtyPercents, "dirty-percent", []int{1, 40, 100}, "shares of its memory that change")
+	flags.IntVar(&b.sweepStepCount, "sweep-steps", maxSweepStepCount, "steps of about 4 ms in which the guest rewrites its changing memory")
 	flags.StringSliceVar(&b.phases, "phases", []string{"checkpoint", "migration", "crash"}, "what the memory command measures")
 	addCommand := func(name, summary string, run func(context.Context) error) {
 		root.AddCommand(&cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {

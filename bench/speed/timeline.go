@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// sweepStepCount is SWEEP_STEP_COUNT of the memory guest.
-const sweepStepCount = 200
+// maxSweepStepCount steps of the memory guest take about a second.
+const maxSweepStepCount = 200
 
 // window is the wall time of an operation and of the sweep that follows it.
 type window struct{ start, end time.Time }
@@ -29,8 +29,8 @@ func parseTimeline(output string) (timeline, error) {
 			steps = append(steps, time.Unix(0, nanoseconds))
 		}
 	}
-	if len(steps) <= sweepStepCount {
-		return nil, fmt.Errorf("the guest made %d steps, expected more than %d", len(steps), sweepStepCount)
+	if len(steps) < 2 {
+		return nil, fmt.Errorf("the guest made %d steps, expected at least 2", len(steps))
 	}
 	return steps, nil
 }
@@ -71,12 +71,12 @@ func toMilliseconds(duration time.Duration) float64 {
 }
 
 // memoryCase is one configuration of the memory guest.
-type memoryCase struct{ mebibytes, dirtyPercent int }
+type memoryCase struct{ mebibytes, dirtyPercent, sweepStepCount int }
 
 func (c memoryCase) String() string { return fmt.Sprintf("%d MiB %d%%", c.mebibytes, c.dirtyPercent) }
 
 func (c memoryCase) listArguments() []string {
-	return []string{strconv.Itoa(c.mebibytes), strconv.Itoa(c.dirtyPercent)}
+	return []string{strconv.Itoa(c.mebibytes), strconv.Itoa(c.dirtyPercent), strconv.Itoa(c.sweepStepCount)}
 }
 
 func (c memoryCase) getBytes() float64 { return float64(c.mebibytes) * mebibyte }
@@ -126,9 +126,12 @@ func (t timeline) measureLosses(windows []window, quiet window) (pauses, totals 
 }
 
 func (b *benchmark) forEachMemoryCase(measure func(memoryCase) error) error {
+	if b.sweepStepCount < 1 || b.sweepStepCount > maxSweepStepCount {
+		return fmt.Errorf("--sweep-steps is %d, expected 1 to %d", b.sweepStepCount, maxSweepStepCount)
+	}
 	for _, mebibytes := range b.sizes {
 		for _, dirtyPercent := range b.dirtyPercents {
-			c := memoryCase{mebibytes, dirtyPercent}
+			c := memoryCase{mebibytes, dirtyPercent, b.sweepStepCount}
 			if mebibytes < 7 || dirtyPercent < 1 || dirtyPercent > 100 {
 				return fmt.Errorf("case %v: expected at least 7 MiB, and 1%% to 100%% dirty", c)
 			}

@@ -1,4 +1,4 @@
-// Usage: memory MEBIBYTES DIRTY_PERCENT
+// Usage: memory MEBIBYTES DIRTY_PERCENT SWEEP_STEP_COUNT
 //
 // Rank 0 holds incompressible memory and rewrites a part of it every SWEEP_STEP_COUNT steps, in
 // scattered runs of 64 KiB to 8 MiB. On SIGUSR1 it verifies every word and prints the time at which
@@ -15,7 +15,6 @@
 
 enum {
   UNIT_WORD_COUNT = 64 * 1024 / sizeof(uint64_t),
-  SWEEP_STEP_COUNT = 200,
   MAX_STEP_COUNT = 1 << 20,
   ITERATIONS_PER_STEP = 2000000,  // About 4 ms.
 };
@@ -64,7 +63,7 @@ static size_t count_wrong_words(const uint64_t *memory, const uint32_t *write_co
 
 int main(int argument_count, char **arguments) {
   int rank = 0;
-  if (argument_count != 3) return 2;
+  if (argument_count != 4) return 2;
 #ifndef WITHOUT_MPI
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -72,6 +71,7 @@ int main(int argument_count, char **arguments) {
   signal(SIGUSR1, request_stop);
   size_t unit_count = rank == 0 ? strtoul(arguments[1], NULL, 10) * 16 : 0;
   size_t dirty_count = unit_count * strtoul(arguments[2], NULL, 10) / 100;
+  size_t sweep_step_count = strtoul(arguments[3], NULL, 10);
   size_t *dirty_units = choose_dirty_units(unit_count, dirty_count);
   uint32_t *write_counts = calloc(unit_count + 1, sizeof *write_counts);
   uint64_t *memory = malloc((unit_count * UNIT_WORD_COUNT + 1) * sizeof *memory);
@@ -81,8 +81,8 @@ int main(int argument_count, char **arguments) {
   int step = 0;
   for (int stops = 0; !stops && step < MAX_STEP_COUNT; step++) {
     compute_step();
-    size_t phase = step % SWEEP_STEP_COUNT;
-    for (size_t i = dirty_count * phase / SWEEP_STEP_COUNT; i < dirty_count * (phase + 1) / SWEEP_STEP_COUNT; i++) {
+    size_t phase = step % sweep_step_count;
+    for (size_t i = dirty_count * phase / sweep_step_count; i < dirty_count * (phase + 1) / sweep_step_count; i++) {
       uint64_t *unit = memory + dirty_units[i] * UNIT_WORD_COUNT;
       for (size_t index = 0; index < UNIT_WORD_COUNT; index++) unit[index] += INCREMENT;
       write_counts[dirty_units[i]]++;
