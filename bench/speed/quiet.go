@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,8 +37,12 @@ func (b *benchmark) measureQuietRunning(ctx context.Context) error {
 		subject := map[int]string{1: "across hosts", 2: "within a host"}[ranksPerHost]
 		options := testcluster.Options{HostCount: 4 - ranksPerHost, HostCPUCount: ranksPerHost + 1, ReservedCPUCount: ranksPerHost}
 		if err := b.runOnCluster(ctx, options, func(cluster *testcluster.Cluster) error {
+			cpus, err := b.findRankCPUs(ctx, cluster)
+			if err != nil {
+				return err
+			}
 			for _, c := range quietCases {
-				if err := b.measureQuietCase(ctx, cluster, subject, c); err != nil {
+				if err := b.measureQuietCase(ctx, cluster, cpus, subject, c); err != nil {
 					return fmt.Errorf("%s %s: %w", c.name, subject, err)
 				}
 			}
@@ -49,7 +54,7 @@ func (b *benchmark) measureQuietRunning(ctx context.Context) error {
 	return nil
 }
 
-func (b *benchmark) measureQuietCase(ctx context.Context, cluster *testcluster.Cluster, subject string, c quietCase) error {
+func (b *benchmark) measureQuietCase(ctx context.Context, cluster *testcluster.Cluster, cpus []string, subject string, c quietCase) error {
 	program, err := b.compileGuest(ctx, "mpicc"+b.mpiSuffix, c.guest)
 	if err != nil {
 		return err
@@ -57,7 +62,7 @@ func (b *benchmark) measureQuietCase(ctx context.Context, cluster *testcluster.C
 	guest := append([]string{program}, c.arguments...)
 	var gangTimes, mpirunTimes []float64
 	for range b.repeatCount {
-		gangTime, cpus, err := b.runUnderGang(ctx, cluster, c, guest)
+		gangTime, err := b.runUnderGang(ctx, cluster, c, guest)
 		if err != nil {
 			return err
 		}
@@ -72,21 +77,18 @@ func (b *benchmark) measureQuietCase(ctx context.Context, cluster *testcluster.C
 	return nil
 }
 
-// runUnderGang also returns the CPUs on which the ranks ran.
-func (b *benchmark) runUnderGang(ctx context.Context, cluster *testcluster.Cluster, c quietCase, guest []string) (milliseconds float64, cpus []string, err error) {
-	command := cluster.NewCommand(ctx, append([]string{"run", "-n", "2", "--name", jobName, "--"}, guest...)...)
-	process, milliseconds, err := b.waitForResult(ctx, command, c)
+// findRankCPUs returns the CPUs that a job of 2 ranks gets on the idle cluster.
+func (b *benchmark) findRankCPUs(ctx context.Context, cluster *testcluster.Cluster) (cpus []string, err error) {
+	job, err := cluster.Start(ctx, b.getJobDirectory(), "run", "-n", "2", "--name", jobName, "--", "sleep", "600")
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	if _, err := process.WaitForSuccess(); err != nil {
-		return 0, nil, err
+	status, statusErr := cluster.WaitForState(ctx, jobName, "running")
+	hosts, hostsErr := cluster.ListHosts(ctx)
+	if err := errors.Join(statusErr, hostsErr, job.Signal(syscall.SIGTERM)); err != nil {
+		return nil, err
 	}
-	status, err := cluster.GetStatus(ctx, jobName)
-	if err != nil {
-		return 0, nil, err
-	}
-	hosts, err := cluster.ListHosts(ctx)
+	job.Wait()
 	for _, host := range hosts {
 		if slices.ContainsFunc(status.Ranks, func(rank testcluster.Rank) bool { return rank.Host == host.Name }) {
 			for _, cpu := range host.CPUs[:host.Reserved.CPUsTotal] {
@@ -94,10 +96,18 @@ func (b *benchmark) runUnderGang(ctx context.Context, cluster *testcluster.Clust
 			}
 		}
 	}
-	if err == nil && len(cpus) != 2 {
-		err = fmt.Errorf("the job's hosts reserve CPUs %v, expected 2", cpus)
+	if len(cpus) != 2 {
+		return nil, fmt.Errorf("the job's hosts reserve CPUs %v, expected 2", cpus)
 	}
-	return milliseconds, cpus, err
+	return cpus, nil
+}
+
+func (b *benchmark) runUnderGang(ctx context.Context, cluster *testcluster.Cluster, c quietCase, guest []string) (milliseconds float64, err error) {
+	process, milliseconds, err := b.waitForResult(ctx, cluster.NewCommand(ctx, append([]string{"run", "-n", "2", "--"}, guest...)...), c)
+	if err == nil {
+		_, err = process.WaitForSuccess()
+	}
+	return milliseconds, err
 }
 
 func (b *benchmark) runUnderMpirun(ctx context.Context, cpus []string, c quietCase, guest []string) (milliseconds float64, err error) {
