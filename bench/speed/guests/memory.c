@@ -16,7 +16,7 @@
 enum {
   UNIT_WORD_COUNT = 64 * 1024 / sizeof(uint64_t),
   MAX_STEP_COUNT = 1 << 20,
-  ITERATIONS_PER_STEP = 2000000,  // About 4 ms.
+  COMPUTE_NANOSECONDS = 4000000,
 };
 
 static const uint64_t INCREMENT = 0x9e3779b97f4a7c15;
@@ -31,11 +31,21 @@ static uint64_t hash_word(uint64_t word) {
   return word ^ word >> 29;
 }
 
+static int64_t read_clock(clockid_t clock) {
+  struct timespec now;
+  clock_gettime(clock, &now);
+  return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+}
+
+// Uses a fixed CPU time. Fixed work would not do: on a shared machine its speed drifts by more than
+// a checkpoint costs.
 static void compute_step(void) {
-  static volatile double state = 0.3;
-  double value = state;
-  for (int iteration = 0; iteration < ITERATIONS_PER_STEP; iteration++) value = 3.9 * value * (1 - value);
-  state = value;
+  int64_t previous = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  for (int64_t used = 0; used < COMPUTE_NANOSECONDS;) {
+    int64_t elapsed = read_clock(CLOCK_THREAD_CPUTIME_ID) - previous;
+    previous += elapsed;
+    if (elapsed > 0 && elapsed < COMPUTE_NANOSECONDS) used += elapsed;  // The clock jumps at a restore.
+  }
 }
 
 // Returns the indexes of dirty_count units, in runs of random position and length.
@@ -91,9 +101,7 @@ int main(int argument_count, char **arguments) {
 #ifndef WITHOUT_MPI
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
 #endif
-    struct timespec now;
-    clock_gettime(CLOCK_REALTIME, &now);
-    step_end_times[step] = now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+    step_end_times[step] = read_clock(CLOCK_REALTIME);
   }
 
   size_t wrong_count = count_wrong_words(memory, write_counts, unit_count);
