@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gang-cluster/gang/internal/machine"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
 
@@ -31,8 +32,10 @@ var guestSources embed.FS
 type benchmark struct {
 	binary string
 	// directory is temporary, and holds the guests and the clusters' data.
-	directory      string
-	logDirectory   string
+	directory    string
+	logDirectory string
+	// cpus are those that the benchmark was started on.
+	cpus           []int
 	mpiSuffix      string
 	repeatCount    int
 	sizes          []int
@@ -79,6 +82,9 @@ func (b *benchmark) runInDirectory(ctx context.Context, run func(context.Context
 	if b.repeatCount < 1 {
 		return fmt.Errorf("--repeats is %d, expected at least 1", b.repeatCount)
 	}
+	if b.cpus, err = machine.ListCPUs(); err != nil {
+		return err
+	}
 	if b.directory, err = filepath.Abs(b.directory); err != nil {
 		return err
 	}
@@ -107,11 +113,16 @@ func (b *benchmark) compileGuest(ctx context.Context, compiler, name string, fla
 // runOnCluster calls run with a new cluster, which it removes afterwards.
 func (b *benchmark) runOnCluster(ctx context.Context, options testcluster.Options, run func(*testcluster.Cluster) error) error {
 	options.Binary, options.Directory = b.binary, filepath.Join(b.directory, "cluster")
+	options.CPUs = b.cpus
 	cluster, err := testcluster.Up(ctx, options)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(run(cluster), cluster.Down())
+	clients, err := keepClientsOffRanks(ctx, cluster)
+	if err == nil {
+		err = run(clients)
+	}
+	err = errors.Join(err, cluster.Down(), setAffinity(os.Getpid(), b.cpus))
 	if b.logDirectory != "" {
 		err = errors.Join(err, cluster.SaveLogs(b.logDirectory))
 	}

@@ -162,7 +162,9 @@ func (r *memoryRun) runCrashes(ctx context.Context) error {
 		if _, err := r.cluster.WaitForRestart(ctx, jobName, status.Incarnation); err != nil {
 			return err
 		}
-		return r.cluster.Revive(ctx)
+		nodes := *r.cluster
+		nodes.CPUs = r.cpus
+		return nodes.Revive(ctx)
 	})
 	return err
 }

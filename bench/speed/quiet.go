@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/mpitest"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
@@ -114,7 +115,8 @@ func (b *benchmark) runUnderMpirun(ctx context.Context, cpus []string, c quietCa
 	// MPICH 4.0.2 can hang in MPI_Finalize over TCP, so mpirun is ended once it has printed the result.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	command := exec.CommandContext(ctx, "mpirun"+b.mpiSuffix, append([]string{"-n", "2", "-bind-to", "user:" + strings.Join(cpus, ",")}, guest...)...)
+	arguments := []string{"--cpu-list", config.CPUList(b.cpus).String(), "mpirun" + b.mpiSuffix, "-n", "2", "-bind-to", "user:" + strings.Join(cpus, ",")}
+	command := exec.CommandContext(ctx, "taskset", append(arguments, guest...)...)
 	command.Env = append(os.Environ(), mpitest.ListTCPEnvironment()...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	process, milliseconds, err := b.waitForResult(ctx, command, c)
