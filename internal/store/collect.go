@@ -49,7 +49,18 @@ func (s *Store) runCollector() {
 		case <-s.collectionWakeup:
 		case <-ticker.C:
 		}
-		s.collect()
+		if s.deferralCount.Load() == 0 || s.wasDiskFullRecently() {
+			s.collect()
+		}
+	}
+}
+
+// DeferCollection starts no sweep in the background until resume is called, unless the disk is full.
+func (s *Store) DeferCollection() (resume func()) {
+	s.deferralCount.Add(1)
+	return func() {
+		s.deferralCount.Add(-1)
+		s.wakeCollector()
 	}
 }
 

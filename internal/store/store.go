@@ -51,6 +51,8 @@ type Store struct {
 	writeSlots       taskSlots
 	readSlots        taskSlots
 	collectionWakeup chan struct{}
+	// deferralCount counts the calls of DeferCollection that are in force.
+	deferralCount atomic.Int64
 	// diskFullTime is the time of the latest write that found the disk full, or nil.
 	diskFullTime atomic.Pointer[time.Time]
 

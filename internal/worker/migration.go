@@ -14,6 +14,7 @@ import (
 )
 
 func (j *job) precopyRanks(current *operation, step *workerpb.Precopy, result *workerpb.Result) error {
+	j.deferCollection(current)
 	var members []*member
 	for _, rank := range step.Ranks {
 		m := j.members[int(rank)]
@@ -28,6 +29,11 @@ func (j *job) precopyRanks(current *operation, step *workerpb.Precopy, result *w
 		}
 		return exportImage(ctx, current, m, result)
 	})
+}
+
+// deferCollection keeps the sweep of a pre-copy round's garbage out of the blackout.
+func (j *job) deferCollection(current *operation) {
+	current.update(func() { current.cleanups = append(current.cleanups, j.config.Store.DeferCollection()) })
 }
 
 // exportImage writes a rank's pending snapshot to the local store, where its destination reads it.
@@ -52,7 +58,7 @@ func exportFinalImage(ctx context.Context, current *operation, m *member, result
 	}
 	overlay, byteCount := partial.GetOverlay()
 	current.update(func() {
-		current.withdrawOverlays = append(current.withdrawOverlays, m.images.base.ServeOverlay(overlay))
+		current.cleanups = append(current.cleanups, m.images.base.ServeOverlay(overlay))
 		result.StoredBytes += byteCount
 	})
 	return nil
@@ -62,6 +68,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	if err := j.openGroup(step.Job); err != nil {
 		return err
 	}
+	j.deferCollection(current)
 	if step.Final {
 		if err := j.adoptWorkAtRisk(current.ctx, step); err != nil {
 			return err

@@ -31,8 +31,8 @@ type operation struct {
 	mu sync.Mutex
 	// arriving are ranks that are loaded here but not placed here yet.
 	arriving map[int]*member
-	// withdrawOverlays are called before the moving ranks resume or are killed.
-	withdrawOverlays []func()
+	// cleanups are called when the operation is over, before moving ranks resume or are killed.
+	cleanups []func()
 }
 
 // update runs change with o.mu held.
@@ -90,8 +90,8 @@ func (j *job) dropOperation() {
 	if j.operation == nil {
 		return
 	}
-	for _, withdraw := range j.operation.withdrawOverlays {
-		withdraw()
+	for _, cleanUp := range j.operation.cleanups {
+		cleanUp()
 	}
 	for _, m := range j.listMembers() {
 		m.EndCapture()
