@@ -178,11 +178,3 @@ func (r *Rank) adoptMachine(machine *vm.VM) {
 	r.tasks.Go(func() { r.waitForExit(machine) })
 	r.tasks.Go(func() { r.populateStaging(machine.GetPID()) })
 }
-
-// WaitForMemory returns once a migrated rank no longer depends on its source.
-func (r *Rank) WaitForMemory() error {
-	if machine := r.getMachine(); machine != nil {
-		return machine.WaitForMemory()
-	}
-	return nil
-}

@@ -44,9 +44,6 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 		return err
 	}
 	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
-	if r.state.IsPrecopy && usesPostCopy {
-		return memory.Load(ctx, p.pid, region, image, extents)
-	}
 	if r.state.IsPrecopy {
 		// Loading the omitted pages, holes too, allocates them before the blackout.
 		return memory.Load(ctx, p.pid, region, image, uniteExtents(extents, subtractExtents(omitted, previouslyOmitted)))
@@ -57,9 +54,6 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	overlay, hasOverlay := image.(sparse.Overlay)
 	if !hasOverlay {
 		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
-	}
-	if usesPostCopy {
-		return r.startPostCopy(p, overlay, omitted)
 	}
 	return memory.LoadOverlay(ctx, p.pid, region, overlay, omitted)
 }

@@ -21,8 +21,6 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -83,8 +81,6 @@ type Config struct {
 // VM is a running guest. One goroutine at a time may freeze it and use the Frozen; all other
 // methods are safe for concurrent use.
 type VM struct {
-	postCopies errgroup.Group
-
 	config  Config
 	sandbox *sandbox.Sandbox
 	pid     int

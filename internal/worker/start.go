@@ -124,15 +124,7 @@ func (j *job) startRanks(current *operation, result *workerpb.Result) error {
 		return err
 	}
 	result.Pids = listPIDs(members)
-	if err := j.setPaused(current.ctx, false); err != nil {
-		return err
-	}
-	return forEachMember(current.ctx, members, func(_ context.Context, m *member) error {
-		if arriving, usesPostCopy := m.Rank.(interface{ WaitForMemory() error }); usesPostCopy {
-			return arriving.WaitForMemory()
-		}
-		return nil
-	})
+	return j.setPaused(current.ctx, false)
 }
 
 func listPIDs(members []*member) map[uint32]int32 {
