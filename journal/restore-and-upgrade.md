@@ -37,3 +37,9 @@ The layout of the timing page is now an interface between an old library and a n
 
 A new key and certificate are two files. A crash between the two writes, or etcd reading them for a handshake, would see a pair
 that does not match. With the same key, renewal is one atomic rename. The price is that renewal does not retire a leaked key.
+
+## A drain ended too early
+
+The upgrade test's events showed `host_drained` 58 ms before `migration_completed`. The ledger frees the source at the placement's
+commit, but the switchover still sends it a step. The test passed only because it stopped the agent 200 ms later. A drain now waits for
+the migration's call to return. A new leader does not know its predecessor's call, so a failover in that moment reopens the gap.
