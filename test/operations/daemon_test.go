@@ -36,7 +36,8 @@ func fetchText(ctx context.Context, t *testing.T, method, url, token string) str
 	t.Helper()
 	request := testcluster.Must(http.NewRequestWithContext(ctx, method, url, nil))(t)
 	request.Header.Set("Authorization", "Bearer "+token)
-	response := testcluster.Must(http.DefaultClient.Do(request))(t)
+	response, err := http.DefaultClient.Do(request)
+	testcluster.MustSucceed(t, err)
 	defer response.Body.Close()
 	return string(testcluster.Must(io.ReadAll(response.Body))(t))
 }
