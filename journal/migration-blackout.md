@@ -73,8 +73,9 @@ into the product, so this is an estimate, and not a comparison of two builds.
 ## What remains
 
 A trace at 1% showed 7 ms to freeze and capture, 3 ms to write the image, 9 ms to open it and list its changes, 18 ms to resolve job files beside a sweep, 3 ms to commit and 7 to 15 ms to
-reconnect and resume. The overlay took 23 ms for 6 MiB. New TLS connections are the suspect, since pre-copy opens few when the destination
-holds a replica. Opening them beforehand is not tried.
+reconnect and resume. The overlay took 23 ms for 6 MiB. New TLS connections were the first suspect, but a trace showed none in the
+blackout. Smaller and preallocated buffers were the second, and were not kept: the blackout of 64 MiB at 20% was 50 to 143 ms with them and
+46 to 103 ms without, on a loaded machine. The first touch of 16 sets of cold buffers, in both agents and the kernel, remains a candidate.
 
 A migration of 8 GiB on a machine with 31 GiB made hosts unreachable for seconds, and the job restarted twice. Two VMs and two staging pools
 need more than 32 GiB, so lack of memory is the likely cause, but it is not confirmed. On a machine with 125 GiB, two such moves completed
