@@ -256,7 +256,11 @@ func TestLiveCaptureDoesNotMissDirectReadInProgress(t *testing.T) {
 	if err != nil {
 		t.Skipf("mount FUSE: %v", err)
 	}
-	t.Cleanup(func() { check(t, server.Unmount()) })
+	t.Cleanup(func() {
+		// MNT_FORCE ends the connection even if a mount namespace that was created meanwhile has a copy.
+		check(t, unix.Unmount(directory, unix.MNT_FORCE|unix.MNT_DETACH))
+		server.Wait()
+	})
 	f := newArrayFixture(t, withTracking)
 	var descriptor int
 	check(t, f.client.Call("ChildService.Open", directory+"/input", &descriptor))
