@@ -5,8 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 )
 
 // A node publishes its state as POSIX record locks on single bytes of one file. Children do not
@@ -17,12 +22,21 @@ const (
 	readyOffset   = 1
 )
 
+const (
+	// pidFileName names the last process that held the lock, which it can release before its sockets.
+	pidFileName = "node.pid"
+	// exitTimeout bounds the wait for a killed node. A zombie that nobody reaps does not count.
+	exitTimeout      = 10 * time.Second
+	exitPollInterval = 10 * time.Millisecond
+)
+
 // LockDirectory creates directory and makes this process its only user, until the file is closed
 // or the process dies.
 func LockDirectory(directory string) (*os.File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
+	releaseErr := ReleaseKilledNode(directory)
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory: %w", err)
@@ -30,11 +44,42 @@ func LockDirectory(directory string) (*os.File, error) {
 	if err := lockByte(file, runningOffset); err != nil {
 		file.Close()
 		if pid, isLocked, _ := FindLockHolder(directory); isLocked {
-			return nil, fmt.Errorf("data directory %s is in use by process %d", directory, pid)
+			return nil, errors.Join(fmt.Errorf("data directory %s is in use by process %d", directory, pid), releaseErr)
 		}
 		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 	}
+	// A node must also start on a full disk.
+	_ = os.WriteFile(filepath.Join(directory, pidFileName), fmt.Appendln(nil, os.Getpid()), 0o600)
 	return file, nil
+}
+
+// ReleaseKilledNode completes the exit of the last node in directory, if it was killed or crashed
+// while it waited for a job directory that it served. It has no effect on a node that runs.
+func ReleaseKilledNode(directory string) error {
+	text, _ := os.ReadFile(filepath.Join(directory, pidFileName))
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	if pid <= 0 {
+		return nil
+	}
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return nil //nolint:nilerr // The process is gone.
+	}
+	defer unix.Close(pidfd)
+	for deadline := time.Now().Add(exitTimeout); time.Now().Before(deadline); {
+		isExiting, err := fusedev.AbortMountsOfExitingServer(pid, directory)
+		if !isExiting {
+			return nil
+		}
+		exited := []unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}
+		if readyCount, _ := unix.Poll(exited, int(exitPollInterval.Milliseconds())); readyCount > 0 {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("release killed process %d: %w", pid, err)
+		}
+	}
+	return fmt.Errorf("killed process %d has not exited after %v", pid, exitTimeout)
 }
 
 // FindLockHolder returns the other process that called LockDirectory. Its pid is 0 if it is in a

@@ -97,7 +97,9 @@ func listAddresses(nodes []node) []string {
 }
 
 // isRunning is true also if the lock cannot be read, since the node may then run.
+// It first completes the exit of a killed node.
 func (n node) isRunning() bool {
+	_ = daemon.ReleaseKilledNode(n.directory) // After a failure the node still has its lock.
 	_, isLocked, err := daemon.FindLockHolder(n.directory)
 	return isLocked || err != nil
 }

@@ -82,6 +82,8 @@ func stopHost(host node) error {
 
 // stop returns when the node's process has exited.
 func (n node) stop(terminateTimeout time.Duration) error {
+	// If a killed node that this cannot release still has its lock, the wait below reports it.
+	_ = daemon.ReleaseKilledNode(n.directory)
 	pidfd, err := n.openProcess()
 	if err != nil || pidfd < 0 {
 		return err
@@ -90,7 +92,11 @@ func (n node) stop(terminateTimeout time.Duration) error {
 	// SIGCONT lets a stopped process act on SIGTERM.
 	exited, err := signalAndWait(pidfd, terminateTimeout, unix.SIGTERM, unix.SIGCONT)
 	if err == nil && !exited {
-		exited, err = signalAndWait(pidfd, killTimeout, unix.SIGKILL)
+		exited, err = signalAndWait(pidfd, time.Second, unix.SIGKILL)
+	}
+	if err == nil && !exited {
+		_ = daemon.ReleaseKilledNode(n.directory)
+		exited, err = signalAndWait(pidfd, killTimeout)
 	}
 	if err == nil && !exited {
 		err = fmt.Errorf("it still runs %v after SIGKILL", killTimeout)

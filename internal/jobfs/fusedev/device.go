@@ -61,7 +61,7 @@ func Mount(path string, handler Handler) (*Device, error) {
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other",
 		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxTransferSize)
-	if err := unix.Mount("gang", path, "fuse.gang", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	if err := unix.Mount("gang", path, fileSystemType, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("mount FUSE file system at %s: %w", path, err), unix.Close(descriptor))
 	}
 	// The descriptor joins the runtime's poller only now, because it reports EPOLLERR before the mount.
