@@ -6,7 +6,9 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/store/vfs"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -164,6 +167,23 @@ type testHost struct {
 	*worker.Host
 	*fakeGroup
 	store *store.Store
+	disk  *testDisk
+}
+
+// testDisk is the file system of a store.
+type testDisk struct {
+	vfs.OS
+	directory string
+	// onPin, if set, is called after each update of a pin record.
+	onPin atomic.Pointer[func()]
+}
+
+func (d *testDisk) Rename(oldPath, newPath string) error {
+	err := d.OS.Rename(oldPath, newPath)
+	if onPin := d.onPin.Load(); onPin != nil && filepath.Base(newPath) == "pins" {
+		(*onPin)()
+	}
+	return err
 }
 
 // harness plays the coordinator of a job whose rank 0 is on host a and whose rank 1 is on host b.
@@ -190,7 +210,8 @@ func (h *harness) startHost(name string) *testHost {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	blocks, err := store.Open(store.Config{Directory: h.t.TempDir(), Dial: dial})
+	disk := &testDisk{directory: h.t.TempDir()}
+	blocks, err := store.Open(store.Config{Directory: disk.directory, Dial: dial, FS: disk})
 	h.check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	h.check(err)
@@ -207,7 +228,7 @@ func (h *harness) startHost(name string) *testHost {
 		host.Close()
 		h.check(blocks.Close())
 	})
-	return &testHost{host, group, blocks}
+	return &testHost{host, group, blocks, disk}
 }
 
 func (h *harness) getIncarnation() *gangpb.JobIncarnation {

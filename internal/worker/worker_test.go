@@ -1,6 +1,9 @@
 package worker_test
 
 import (
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,6 +47,29 @@ func TestRestartLoadsTheCutFromTheReplica(t *testing.T) {
 	}
 	if !rank.getState().isClosed {
 		t.Error("the rank of incarnation 1 outlived the start of incarnation 2")
+	}
+}
+
+func TestStoreThatIsWipedAfterItsPinIsNoHolder(t *testing.T) {
+	h := newHarness(t, longInterval)
+	setMemory(h.a.getRank(0), 1)
+	pinned, previousID := make(chan struct{}), h.a.store.GetID()
+	h.a.disk.onPin.Store(new(sync.OnceFunc(func() { close(pinned) })))
+	// Host b has every block by now, and has not answered yet.
+	h.b.disk.onPin.Store(new(sync.OnceFunc(func() {
+		<-pinned
+		time.Sleep(200 * time.Millisecond) // If the pin of a has not returned by then, the save fails.
+		if err := os.Remove(filepath.Join(h.a.disk.directory, "identity")); err != nil {
+			t.Error(err)
+		}
+	})))
+	h.runSteps(h.a, 2, newFreeze(), newCapture())
+	result := h.execute(h.a, h.addFence(2, h.newSave()))
+	if h.a.store.GetID() == previousID {
+		t.Fatalf("the store of a was not wiped; the save's failure is %v", result.Failure)
+	}
+	if result.Failure == nil && result.Images[0].Image.Holders[0].StoreId != previousID {
+		t.Errorf("holders are %v, expected the store %s, which pinned the image", result.Images[0].Image.Holders, previousID)
 	}
 }
 
