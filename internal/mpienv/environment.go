@@ -34,6 +34,8 @@ var mpichSettings = []string{
 	"UCX_KEEPALIVE_INTERVAL=inf",
 	// Memory events patch the code pages of libc, and only RDMA transports need them.
 	"UCX_MEM_EVENTS=no",
+	// By default its diagnostics go to standard output, among the results.
+	"UCX_LOG_FILE=stderr",
 	"FI_PROVIDER=tcp",
 	"FI_TCP_IFACE=eth0",
 }
