@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/memory"
@@ -20,12 +21,19 @@ func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, err
 	defer vm.captureMu.Unlock()
 	snapshot, err := vm.capturePrecopy(ctx, writer)
 	if err != nil {
-		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie {
+		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie || vm.isExiting() {
 			err = ErrExited
 		}
 		return nil, fmt.Errorf("precopy: %w", err)
 	}
 	return snapshot, nil
+}
+
+// isExiting reports whether the main process has given up its address space, which is the first
+// thing that an exit releases. It becomes a zombie only later.
+func (vm *VM) isExiting() bool {
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", vm.pid))
+	return errors.Is(err, os.ErrNotExist)
 }
 
 func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {

@@ -72,8 +72,7 @@ func (j *job) admit(command *workerpb.Command) (*operation, error) {
 // settleOperation cleans up after an operation that is over, and resumes the ranks that it paused.
 // It requires stepMu.
 func (j *job) settleOperation() error {
-	isSettled, isClosing := j.operation != nil && j.operation.ctx.Err() != nil, j.ctx.Err() != nil
-	if !isSettled || isClosing {
+	if j.operation == nil || !hasEnded(j.operation.ctx) || hasEnded(j.ctx) {
 		return nil
 	}
 	if j.operation.captureFailed {
@@ -83,6 +82,10 @@ func (j *job) settleOperation() error {
 	}
 	j.dropOperation()
 	return j.setPaused(j.ctx, false)
+}
+
+func hasEnded(ctx context.Context) bool {
+	return ctx.Err() != nil
 }
 
 // dropOperation frees what the current operation holds. It requires stepMu.

@@ -132,7 +132,11 @@ func (f *fixture) start(name string, w workload, flags ...string) execution {
 	}
 	directory := w.createDirectory(f.t)
 	process := tc.Must(f.Start(f.ctx, directory, slices.Concat(arguments, []string{"--"}, w.command)...))(f.t)
-	f.t.Cleanup(func() { process.Wait() })
+	f.t.Cleanup(func() {
+		if result := process.Wait(); f.t.Failed() {
+			f.t.Logf("standard error of job %s ends with:\n%s", name, result.Stderr[max(0, len(result.Stderr)-4096):])
+		}
+	})
 	return execution{process, w, directory}
 }
 
