@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -33,6 +34,11 @@ func runRack(ctx context.Context, s *settings, rackIndex int) error {
 	if err := unix.Mount("tmpfs", "/sys/fs/cgroup", "tmpfs", unix.MS_RDONLY, ""); err != nil {
 		return fmt.Errorf("hide the cgroups: %w", err)
 	}
+	// One disk cannot take the syncs of a whole cluster.
+	rackDirectory := filepath.Join(s.directory, formatRackName(rackIndex))
+	if err := errors.Join(os.Mkdir(rackDirectory, 0o700), unix.Mount("tmpfs", rackDirectory, "tmpfs", 0, "")); err != nil {
+		return fmt.Errorf("mount a tmpfs on %s: %w", rackDirectory, err)
+	}
 	authority, err := pki.LoadAuthority(s.getAuthorityDirectory())
 	if err != nil {
 		return err
@@ -49,7 +55,7 @@ func runRack(ctx context.Context, s *settings, rackIndex int) error {
 		address := fmt.Sprintf("127.77.%d.%d:0", 1+index/250, 1+index%250)
 		agents.Go(func() error {
 			return agent.Run(ctx, agent.Config{
-				Name: name, Rack: formatRackName(rackIndex), DataDirectory: filepath.Join(s.directory, name), Credentials: credentials,
+				Name: name, Rack: formatRackName(rackIndex), DataDirectory: filepath.Join(rackDirectory, name), Credentials: credentials,
 				Managers: listManagerAddresses(), ListenAddress: address, StreamListenAddress: address,
 				CPUs: []int{0}, SharedCPUs: true, ReservedCPUCount: s.slotCount, ReservedMemoryBytes: uint64(s.slotCount) * rankMemoryBytes,
 				Logger: logger.With("host", name), OpenGroup: openModelledGroup, Zones: quietZones{time.Now()},

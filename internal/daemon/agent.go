@@ -66,6 +66,7 @@ func (a Agent) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		go releaseIdleMemory(ctx)
 		return agent.Run(ctx, agent.Config{
 			Metrics:               registry,
 			Name:                  a.Name,
