@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,13 +27,13 @@ import (
 
 const managerCount = 3
 
-func formatManagerAddress(index, port int) string {
-	return fmt.Sprintf("127.77.0.%d:%d", 1+index, port)
+func (s *settings) formatManagerAddress(index, basePort int) string {
+	return net.JoinHostPort(s.managerHost, strconv.Itoa(basePort+2*index))
 }
 
-func listManagerAddresses() (addresses []string) {
+func (s *settings) listManagerAddresses() (addresses []string) {
 	for index := range managerCount {
-		addresses = append(addresses, formatManagerAddress(index, 7400))
+		addresses = append(addresses, s.formatManagerAddress(index, 7400))
 	}
 	return addresses
 }
@@ -49,11 +51,14 @@ func (c *cluster) getConfigPath() string {
 
 // start returns when all hosts are ready. The caller must call stop, also after an error.
 func (c *cluster) start(ctx context.Context) error {
-	authority, err := pki.CreateAuthority(c.getAuthorityDirectory())
+	authority, err := pki.LoadAuthority(c.authorityDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		authority, err = pki.CreateAuthority(c.authorityDirectory)
+	}
 	if err != nil {
 		return err
 	}
-	if err := daemon.WriteAdminConfig(authority, c.directory, listManagerAddresses(), 0, 0); err != nil {
+	if err := daemon.WriteAdminConfig(authority, c.directory, c.listManagerAddresses(), 0, 0); err != nil {
 		return err
 	}
 	if c.client, err = client.Open(c.getConfigPath()); err != nil {
@@ -61,19 +66,20 @@ func (c *cluster) start(ctx context.Context) error {
 	}
 	var peers []string
 	for index := range managerCount {
-		peers = append(peers, fmt.Sprintf("manager-%d=%s", index, formatManagerAddress(index, 7401)))
+		peers = append(peers, fmt.Sprintf("manager-%d=%s", index, c.formatManagerAddress(index, 7401)))
 	}
-	for index, address := range listManagerAddresses() {
+	for index, address := range c.listManagerAddresses() {
 		name := fmt.Sprintf("manager-%d", index)
 		if err := c.startProcess(&c.managers, name, c.gangPath, "manager", "--name", name, "--data-dir", filepath.Join(c.directory, name),
-			"--authority-dir", c.getAuthorityDirectory(), "--peers", strings.Join(peers, ","), "--listen", address,
-			"--peer-listen", formatManagerAddress(index, 7401)); err != nil {
+			"--authority-dir", c.authorityDirectory, "--peers", strings.Join(peers, ","), "--listen", address,
+			"--peer-listen", c.formatManagerAddress(index, 7401)); err != nil {
 			return err
 		}
 	}
-	for index := range c.hostCount / c.rackSize {
+	for index := range cmp.Or(c.localRackCount, c.hostCount/c.rackSize) {
 		if err := c.startProcess(&c.racks, formatRackName(index), "/proc/self/exe", "--rack-index", strconv.Itoa(index), "--directory", c.directory,
-			"--rack-size", strconv.Itoa(c.rackSize), "--slots", strconv.Itoa(c.slotCount)); err != nil {
+			"--rack-size", strconv.Itoa(c.rackSize), "--slots", strconv.Itoa(c.slotCount), "--authority-dir", c.authorityDirectory,
+			"--manager-host", c.managerHost, "--agent-host", c.agentHost); err != nil {
 			return err
 		}
 	}
@@ -87,7 +93,7 @@ func (c *cluster) startProcess(processes *[]*exec.Cmd, name, path string, argume
 	}
 	defer log.Close()
 	command := exec.Command(path, arguments...)
-	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Unshareflags: syscall.CLONE_NEWNS}
+	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if processes == &c.racks {
 		command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	}

@@ -1,4 +1,4 @@
-// Command scale runs real managers, agents, stores and coordinators over loopback sockets, with
+// Command scale runs real managers, agents, stores and coordinators over real sockets, with
 // modelled VMs, and prints what the control plane costs. It needs root. docs/performance.md has the
 // method and the results.
 package main
@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -21,12 +20,12 @@ const (
 )
 
 type settings struct {
+	managerHost, agentHost, authorityDirectory          string
+	localRackCount                                      int
 	gangPath, directory                                 string
 	hostCount, rackSize, slotCount, jobCount, rankCount int
 	stepDuration, interval                              time.Duration
 }
-
-func (s *settings) getAuthorityDirectory() string { return filepath.Join(s.directory, "authority") }
 
 func main() {
 	s, rackIndex := &settings{}, -1
@@ -49,7 +48,11 @@ func main() {
 	flags.IntVar(&s.rankCount, "ranks", 256, "ranks of each job")
 	flags.DurationVar(&s.stepDuration, "step", 50*time.Millisecond, "duration of a step")
 	flags.DurationVar(&s.interval, "interval", 30*time.Second, "checkpoint interval, and the period over which usage is measured")
-	flags.IntVar(&rackIndex, "rack-index", rackIndex, "run only the agents of this rack (the benchmark sets it)")
+	flags.IntVar(&rackIndex, "rack-index", rackIndex, "run only the agents of this rack")
+	flags.IntVar(&s.localRackCount, "local-racks", 0, "racks to start here (default: all); start the others with --rack-index on other machines")
+	flags.StringVar(&s.managerHost, "manager-host", "127.77.0.1", "`host` of the machine that runs the benchmark and its managers")
+	flags.StringVar(&s.agentHost, "agent-host", "127.77.0.2", "`host` at which this machine's agents listen")
+	flags.StringVar(&s.authorityDirectory, "authority-dir", "build/scale-authority", "`directory` of the certificate authority, which is created if absent")
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := command.ExecuteContext(ctx)
 	stop()

@@ -148,22 +148,24 @@ func (b *benchmark) measureRackCrash(ctx context.Context) error {
 	return err
 }
 
-// measureRackFault sends signal to the rack of the first job's middle rank.
+// measureRackFault sends signal to the local rack that has the most ranks.
 func (b *benchmark) measureRackFault(ctx context.Context, name string, signal syscall.Signal) (*exec.Cmd, error) {
-	rackIndex, affectedCount := 0, 0
-	for index, id := range b.jobIDs {
+	rankCounts, jobIDs := make([]int, b.hostCount/b.rackSize), map[int]map[string]bool{}
+	for _, id := range b.jobIDs {
 		job, err := b.client.GetJob(ctx, &gangpb.JobRequest{Job: id})
 		if err != nil || len(job.Ranks) == 0 {
 			return nil, errors.Join(fmt.Errorf("job %s has no ranks before the %s", id, name), err)
 		}
-		if index == 0 {
-			rackIndex = b.getRackIndex(job.Ranks[b.rankCount/2])
-		}
-		if slices.ContainsFunc(job.Ranks, func(rank *gangpb.RankPlacement) bool { return b.getRackIndex(rank) == rackIndex }) {
-			affectedCount++
+		for _, rank := range job.Ranks {
+			index := b.getRackIndex(rank)
+			if rankCounts[index]++; jobIDs[index] == nil {
+				jobIDs[index] = map[string]bool{}
+			}
+			jobIDs[index][id] = true
 		}
 	}
-	fmt.Printf("%s: %d hosts with ranks of %d jobs\n", name, b.rackSize, affectedCount)
+	rackIndex := slices.Index(rankCounts, slices.Max(rankCounts[:len(b.racks)]))
+	fmt.Printf("%s: %d hosts with ranks of %d jobs\n", name, b.rackSize, len(jobIDs[rackIndex]))
 	return b.racks[rackIndex], b.measureFault(ctx, b.racks[rackIndex], signal)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/internal/agent"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
 func formatRackName(index int) string { return fmt.Sprintf("rack-%d", index) }
@@ -28,22 +30,26 @@ func (z quietZones) GetSignals() *stragglerpb.HostSignals {
 	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime)), MemoryLatencyNanoseconds: 100}
 }
 
-// runRack runs the agents of one rack in this process, which has its own mount namespace.
+// runRack runs the agents of one rack in this process, in a private mount namespace.
 func runRack(ctx context.Context, s *settings, rackIndex int) error {
+	if err := sandbox.EnterPrivateMountNamespace(); err != nil {
+		return err
+	}
 	// Without cgroups the agents leave nothing behind when they are killed.
 	if err := unix.Mount("tmpfs", "/sys/fs/cgroup", "tmpfs", unix.MS_RDONLY, ""); err != nil {
 		return fmt.Errorf("hide the cgroups: %w", err)
 	}
 	// One disk cannot take the syncs of a whole cluster.
 	rackDirectory := filepath.Join(s.directory, formatRackName(rackIndex))
-	if err := errors.Join(os.Mkdir(rackDirectory, 0o700), unix.Mount("tmpfs", rackDirectory, "tmpfs", 0, "")); err != nil {
+	if err := errors.Join(os.MkdirAll(rackDirectory, 0o700), unix.Mount("tmpfs", rackDirectory, "tmpfs", 0, "")); err != nil {
 		return fmt.Errorf("mount a tmpfs on %s: %w", rackDirectory, err)
 	}
-	authority, err := pki.LoadAuthority(s.getAuthorityDirectory())
+	authority, err := pki.LoadAuthority(s.authorityDirectory)
 	if err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	address := net.JoinHostPort(s.agentHost, "0")
 	agents, ctx := errgroup.WithContext(ctx)
 	for index := rackIndex * s.rackSize; index < (rackIndex+1)*s.rackSize; index++ {
 		name := fmt.Sprintf("host-%d", index)
@@ -51,12 +57,10 @@ func runRack(ctx context.Context, s *settings, rackIndex int) error {
 		if err != nil {
 			return err
 		}
-		// Each host has its own address, and so its own range of ports.
-		address := fmt.Sprintf("127.77.%d.%d:0", 1+index/250, 1+index%250)
 		agents.Go(func() error {
 			return agent.Run(ctx, agent.Config{
 				Name: name, Rack: formatRackName(rackIndex), DataDirectory: filepath.Join(rackDirectory, name), Credentials: credentials,
-				Managers: listManagerAddresses(), ListenAddress: address, StreamListenAddress: address,
+				Managers: s.listManagerAddresses(), ListenAddress: address, StreamListenAddress: address,
 				CPUs: []int{0}, SharedCPUs: true, ReservedCPUCount: s.slotCount, ReservedMemoryBytes: uint64(s.slotCount) * rankMemoryBytes,
 				Logger: logger.With("host", name), OpenGroup: openModelledGroup, Zones: quietZones{time.Now()},
 			})
