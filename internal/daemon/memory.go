@@ -13,7 +13,7 @@ import (
 const (
 	memoryCheckInterval = 5 * time.Second
 	// maxIdleCPUTime is the CPU time in one memoryCheckInterval above which a transfer may be running.
-	maxIdleCPUTime = memoryCheckInterval / 10
+	maxIdleCPUTime = memoryCheckInterval / 3
 	// minReleasedBytes is the growth that justifies two collections.
 	minReleasedBytes = 16 << 20
 )

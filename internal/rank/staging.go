@@ -6,8 +6,11 @@ import (
 	"github.com/gang-cluster/gang/internal/proctree"
 )
 
-// stagingInterval is how often the staging memory follows the growth of a rank.
-const stagingInterval = 500 * time.Millisecond
+// The interval at which the staging memory follows a rank's size doubles while the rank does not grow.
+const (
+	minStagingInterval = 500 * time.Millisecond
+	maxStagingInterval = 4 * time.Second
+)
 
 // populateStaging keeps as much staging memory resident as the host's ranks use, so that no capture
 // takes its page faults during a pause. It returns when the rank has ended.
@@ -15,15 +18,13 @@ func (r *Rank) populateStaging(pid int) {
 	host := r.group.host
 	var peakBytes uint64
 	defer func() { host.stagingDemand.Add(-peakBytes) }()
-	ticker := time.NewTicker(stagingInterval)
-	defer ticker.Stop()
-	for {
+	for interval := minStagingInterval; ; interval = min(2*interval, maxStagingInterval) {
 		if usedBytes := proctree.CountAnonymousBytes(pid); usedBytes > peakBytes {
 			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
-			peakBytes = usedBytes
+			peakBytes, interval = usedBytes, minStagingInterval
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(interval):
 		case <-r.exited:
 			return
 		}

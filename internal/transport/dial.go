@@ -19,6 +19,7 @@ const (
 	// A connection without calls closes after idleTimeout, and reopens for the next call.
 	idleTimeout       = time.Minute
 	maxReconnectDelay = 200 * time.Millisecond
+	windowBytes       = 4 << 20
 )
 
 type dialFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -51,13 +52,16 @@ func newDialer(config *tls.Config, protocol string) dialFunc {
 }
 
 // newClientConn returns a gRPC connection over dial, which provides the TLS.
-func newClientConn(address string, dial dialFunc, connectTimeout time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("parse address %q: %w", address, err)
 	}
-	return grpc.NewClient("passthrough:///"+address, append(options,
+	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		// Dynamic windows would answer every directive and report with a ping; see journal/manager-scale.md.
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
@@ -65,5 +69,5 @@ func newClientConn(address string, dial dialFunc, connectTimeout time.Duration, 
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-	)...)
+	)
 }

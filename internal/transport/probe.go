@@ -16,8 +16,6 @@ const (
 	probeTimeout  = 1500 * time.Millisecond
 	// No server implements probeMethod. The refusal shows that the process runs.
 	probeMethod = "/gang.transport.Probe/Probe"
-
-	windowBytes = 4 << 20
 )
 
 // managerConn is the connection to one manager. gRPC keepalive needs more than 10 s to notice a
@@ -31,10 +29,8 @@ type managerConn struct {
 // newManagerConn probes only if hasAlternative: leaving the only manager gains nothing.
 func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager *managerConn, err error) {
 	manager = &managerConn{}
-	// Dynamic windows would answer every directive with a ping; see journal/manager-scale.md.
-	windows := []grpc.DialOption{grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)}
 	if !hasAlternative {
-		manager.conn, err = newClientConn(address, dial, agentConnectTimeout, windows...)
+		manager.conn, err = newClientConn(address, dial, agentConnectTimeout)
 		return manager, err
 	}
 	manager.conn, err = newClientConn(address, func(ctx context.Context, address string) (net.Conn, error) {
@@ -46,7 +42,7 @@ func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager
 		probed := &probedConn{Conn: conn, stopProbing: cancel}
 		go manager.closeWhenSilent(openCtx, probed)
 		return probed, nil
-	}, probeTimeout, windows...)
+	}, probeTimeout)
 	return manager, err
 }
 

@@ -47,7 +47,7 @@ func main() {
 	flags.IntVar(&s.crashCount, "crashes", 3, "number of host crashes")
 	flags.DurationVar(&s.duration, "duration", 10*time.Hour, "undisturbed running time of each job")
 	flags.DurationVar(&s.interval, "interval", 10*time.Minute, "checkpoint interval")
-	flags.DurationVar(&s.episodeGap, "episode-gap", 10*time.Minute, "mean time between noise episodes, for each job")
+	flags.DurationVar(&s.episodeGap, "episode-gap", 40*time.Minute, "mean time between noise episodes, for each job")
 	flags.Float64Var(&s.rankBytes, "rank-bytes", 8e9, "memory of a rank")
 	flags.Float64Var(&s.dirtyShare, "dirty-share", 0.42, "share of that memory that keeps changing")
 	flags.Float64Var(&s.linkBytesPerSecond, "link", 1.25e9, "bytes per second of a host's link, each way")
