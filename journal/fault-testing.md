@@ -47,6 +47,10 @@ detected again, and restarts. Under partitions between two hosts, this and waiti
   seconds behind a paused leader, so the checker now takes the incarnation from the reply.
 - A crash of a migration's source just after the commit restarts the job, although the status no longer names that host. Its sockets are
   still in use, so the checker counts it for one more second.
+- In the last 1,092 faults, two restarts were reported as having no cause. In seed 1065 the client watched a paused leader and missed
+  a migration to the host that then crashed; the checker now also uses the hosts on which observers saw the job. In seed 1062 a full disk
+  ended the incarnation, and the next began 7 s later, after the fault; a restart now dates from the end of the old incarnation. The kept
+  histories were judged again. The campaign was not repeated.
 
 ## Why the campaign does not scale on one machine
 

@@ -277,11 +277,18 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 	}
 }
 
+// listRestartTimes returns when each incarnation was first seen to be over. The next one can begin
+// much later, if it waits for slots.
 func (j *jobHistory) listRestartTimes() (times []time.Duration) {
-	incarnation := uint64(1)
+	var endedIncarnation uint64
 	for _, record := range j.statuses {
-		if record.Status.Incarnation > incarnation {
-			incarnation, times = record.Status.Incarnation, append(times, record.Time)
+		status := record.Status
+		ended := max(status.Incarnation, 1) - 1
+		if status.State == gangpb.JobState_JOB_STATE_RECOVERING.String() && len(status.Hosts) == 0 {
+			ended = status.Incarnation
+		}
+		if ended > endedIncarnation {
+			endedIncarnation, times = ended, append(times, record.Time)
 		}
 	}
 	return times
@@ -298,6 +305,12 @@ func (j *jobHistory) isAffected(fault Record, restartTime time.Duration) bool {
 	for _, record := range j.statuses {
 		if startTime <= record.Time && record.Time < restartTime {
 			hosts = append(hosts, record.Status.Hosts...)
+		}
+	}
+	// A client that watches a paused leader misses statuses, so the observers' evidence counts too.
+	for _, record := range j.steps {
+		if startTime <= record.Time && record.Time < restartTime {
+			hosts = append(hosts, record.Step.Host)
 		}
 	}
 	// A job that had no hosts yet may have been placed and restarted between two statuses.
