@@ -78,5 +78,5 @@ blackout. Smaller and preallocated buffers were the second, and were not kept: t
 46 to 103 ms without, on a loaded machine. The first touch of 16 sets of cold buffers, in both agents and the kernel, remains a candidate.
 
 A migration of 8 GiB on a machine with 31 GiB made hosts unreachable for seconds, and the job restarted twice. Two VMs and two staging pools
-need more than 32 GiB, so lack of memory is the likely cause, but it is not confirmed. On a machine with 125 GiB, two such moves completed
-with no warning. That run was stopped before the guest had verified its memory.
+need more than 32 GiB, so lack of memory is the likely cause, but it is not confirmed. On a machine with 125 GiB, four such moves in two runs
+completed with no restart. The run that went to its end verified the guest's memory.
