@@ -16,15 +16,16 @@ None was timed; the choice is about correctness.
    end a wait early.
 4. **Make the call from a trampoline** (chosen). About 30 bytes at the end of the guest's copy of the vDSO make the call with
    modified arguments, restore the registers from a frame below the red zone, and return. The frame holds the deadline, so the next
-   freeze knows exactly which call it is. The same code continues a short `write` and adds the counts.
+   freeze knows exactly which call it is. The same code continues a short `write`, or `recv` with `MSG_WAITALL` on a
+   stream, and adds the counts.
 
-`testdata/waits.c` runs ten kinds of wait and a 1 MiB write, with 10 ms of running time between cuts. With checkpoints and with
+`testdata/waits.c` runs ten kinds of wait, a 1 MiB write and a `recv` of 40 pieces, with 10 ms of running time between cuts. With checkpoints and with
 restarts, each wait ends, none ends early, and the timeout register is unchanged.
 
 ## Limits
 
 - Unless the kernel reports the remaining time, the deadline is counted from the first interruption. Such a wait ends late once,
   by less than its timeout, and never early.
-- `writev`, `sendmsg` and `recv` with `MSG_WAITALL` can return a short count, as after `SIGSTOP`. The timeouts of `SO_RCVTIMEO`,
+- `writev`, `sendmsg` and `recvmsg` with `MSG_WAITALL` can return a short count, as after `SIGSTOP`. The timeouts of `SO_RCVTIMEO`,
   `SO_SNDTIMEO` and `io_getevents` start again.
 - If something else stopped the thread first, only `restart_syscall` is visible, and a restored thread gets `EINTR`.

@@ -1,6 +1,7 @@
 package ptrace
 
 import (
+	"fmt"
 	"math"
 	"time"
 	"unsafe"
@@ -13,7 +14,7 @@ import (
 //
 //   - Some fail with EINTR although no handler ran. They are restarted.
 //   - Some would restart with their full timeout. They continue with what remains of it.
-//   - A blocking write returns a short count. It continues with the rest of the data.
+//   - A blocking write, or a recv with MSG_WAITALL, returns a short count. It continues with the rest.
 //
 // The last two need modified arguments, while the program expects the argument registers to be
 // preserved. So the call is made by a trampoline that afterwards restores them from a stack frame.
@@ -197,6 +198,21 @@ func (t *Thread) buildPortableRegisters() unix.PtraceRegs {
 	return registers
 }
 
+// isReceivingWholeBuffer reports whether the thread's call is a recv with MSG_WAITALL on a stream.
+// Other sockets ignore that flag, and their short count is a complete datagram.
+func (t *Thread) isReceivingWholeBuffer() bool {
+	if t.registers.Orig_rax != unix.SYS_RECVFROM || uint32(t.registers.R10)&^unix.MSG_NOSIGNAL != unix.MSG_WAITALL {
+		return false
+	}
+	var protocol [32]byte
+	length, err := unix.Getxattr(fmt.Sprintf("/proc/%d/fd/%d", t.TID, int32(t.registers.Rdi)), "system.sockprotoname", protocol[:])
+	if err != nil {
+		return false
+	}
+	name := unix.ByteSliceToString(protocol[:length])
+	return name == "TCP" || name == "UNIX-STREAM"
+}
+
 // prepareContinuation returns the registers with which the thread continues its interrupted call.
 func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
 	registers := t.registers
@@ -215,7 +231,7 @@ func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
 			value = uint64((remaining + time.Millisecond - 1) / time.Millisecond)
 		}
 		*listArguments(&registers)[argument.index] = value
-	case isWrite && int64(registers.Rax) > 0 && registers.Rax < registers.Rdx:
+	case int64(registers.Rax) > 0 && registers.Rax < registers.Rdx && (isWrite || t.isReceivingWholeBuffer()):
 		// If the count was short for another reason, the second call fails and the count stands.
 		frame.TransferredBytes = registers.Rax
 		registers.Rsi += registers.Rax

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/select.h>
+#include <sys/socket.h>
 
 #define MILLISECONDS 300
 #define TIMEOUT (&(struct timespec){0, MILLISECONDS * 1000000})
@@ -48,8 +49,18 @@ static void *write_data(void *descriptor) {
   return 0;
 }
 
+#define PIECE_BYTES 1000
+#define PIECE_COUNT 40
+
+static void *receive_whole_stream(void *descriptor) {
+  static char buffer[PIECE_BYTES * PIECE_COUNT];
+  EXPECT(recv(*(int *)descriptor, buffer, sizeof buffer, MSG_WAITALL) == sizeof buffer);
+  EXPECT(memcmp(data, buffer, sizeof buffer) == 0);
+  return 0;
+}
+
 int main(void) {
-  pthread_t threads[11];
+  pthread_t threads[12];
   int ends[2];
   CHECK(pipe(ends));
   for (int index = 0; index < COUNT(data); index++) data[index] = index / 1000;
@@ -57,6 +68,9 @@ int main(void) {
   for (long kind = 0; kind < 10; kind++) pthread_create(&threads[kind], 0, run_wait, (void *)kind);
   for (size_t count = 0; count < sizeof data; usleep(5000)) count += CHECK(read(ends[0], received + count, sizeof data - count));
   EXPECT(memcmp(data, received, sizeof data) == 0);
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+  pthread_create(&threads[11], 0, receive_whole_stream, &ends[0]);
+  for (int index = 0; index < PIECE_COUNT; index++, usleep(5000)) CHECK(write(ends[1], data + index * PIECE_BYTES, PIECE_BYTES));
   for (int index = 0; index < COUNT(threads); index++) pthread_join(threads[index], 0);
   puts("done");
 }
