@@ -39,6 +39,6 @@ without a false failure and with equal output.
 - ScaLAPACK's `xdlu` with iterative refinement and 40 x 40 problems never passed its second test under
   plain `mpirun`. Under `gang` it finished once, and once aborted with `MPI_ERR_TRUNCATE` on an
   overloaded machine. The defect is ScaLAPACK's: in 2.2.1, `pdlacon` reads an uninitialized `EST`, so ranks take different
-  branches (Reference-ScaLAPACK issue 121, fixed by pull request 122). In 16 runs under `mpirun` over TCP, with the guest library
-  but no VM, 5 passed, 10 timed out and 1 aborted with "Message truncated". With a preloaded wrapper that zeroes `EST`, all 16
+  branches (Reference-ScaLAPACK issue 121, fixed by pull request 122). In 20 runs under `mpirun` over TCP, with the guest library
+  but no VM, 5 passed, 14 timed out and 1 aborted with "Message truncated". With a preloaded wrapper that zeroes `EST`, all 20
   alternating runs passed. The test leaves refinement off.
