@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/guestenv"
@@ -113,7 +115,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	if r.mount, err = r.group.files.Mount(mountConfig); err != nil {
 		return err
 	}
-	return r.buildVMConfig(mountPath, timingPath)
+	return r.buildVMConfig(mountPath, timingPath, isRestored)
 }
 
 func (r *Rank) reserveSlot(ctx context.Context) error {
@@ -125,9 +127,14 @@ func (r *Rank) reserveSlot(ctx context.Context) error {
 	})
 }
 
-func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
+func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) error {
 	host, jobDirectory := r.group.host, r.getSpec().WorkingDirectory
-	config, err := guestenv.BuildSandboxConfig(r.group.config.Job, mountPath, host.HiddenPaths)
+	job := r.group.config.Job
+	var missingMounts []string
+	if isRestored {
+		job, missingMounts = removeMissingMounts(job)
+	}
+	config, err := guestenv.BuildSandboxConfig(job, mountPath, host.HiddenPaths)
 	if err != nil {
 		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
 	}
@@ -140,12 +147,30 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string) error {
 		Sandbox: config, Pool: host.Staging,
 		JobDirectory:     jobDirectory,
 		ReopenPath:       func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
+		MissingMounts:    missingMounts,
 		VolatilePaths:    []string{guest.TimingPath},
 		BeginFreeze:      func() { r.freezes.begin(r.endpoint) },
 		CountFlagChanges: func() uint64 { return r.endpoint.CountOtherSyscalls() },
 		EndFreeze:        func() { r.freezes.end(r.endpoint) },
 	}
 	return nil
+}
+
+// removeMissingMounts returns job without the mounts that this host lacks, and those mounts.
+func removeMissingMounts(job *gangpb.Job) (*gangpb.Job, []string) {
+	var present, missing []string
+	for _, path := range job.Spec.Mounts {
+		if _, err := os.Stat(path); os.IsNotExist(err) {
+			missing = append(missing, path)
+		} else {
+			present = append(present, path)
+		}
+	}
+	if len(missing) > 0 {
+		job = proto.CloneOf(job)
+		job.Spec.Mounts = present
+	}
+	return job, missing
 }
 
 func (r *Rank) getMachine() *vm.VM {

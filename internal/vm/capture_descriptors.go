@@ -166,8 +166,9 @@ func (c *descriptorCapture) captureOpenFile(ctx context.Context, pid, number int
 	if err != nil {
 		return nil, err
 	}
+	reference.isDescriptor, reference.isPathOnly = true, flags&unix.O_PATH != 0
 	file, err := c.files.describeFile(ctx, reference)
-	if err != nil || reference.mode&unix.S_IFMT != unix.S_IFIFO || flags&unix.O_PATH != 0 {
+	if err != nil || reference.mode&unix.S_IFMT != unix.S_IFIFO || reference.isPathOnly {
 		return file, err
 	}
 	if inode := c.snapshot.state.Inodes[file.Inode]; inode.PipeCapacity == 0 {

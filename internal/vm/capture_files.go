@@ -69,6 +69,11 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 	if index, found := c.inodes[reference.key]; found {
 		return &vmpb.File{Kind: vmpb.File_KIND_SAVED, Inode: uint64(index)}, nil
 	}
+	if file, err := c.findHostFile(reference); err != nil {
+		return nil, err
+	} else if file != nil {
+		return &vmpb.File{Kind: vmpb.File_KIND_HOST, Path: []byte(file.path), Inode: file.id}, nil
+	}
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
 	class, mountPoint := c.vm.paths.classify(path)
 	isPipe := reference.mode&unix.S_IFMT == unix.S_IFIFO
@@ -92,8 +97,7 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 	if c.snapshot.state.IsPrecopy {
 		return nil, nil
 	}
-	// What remains has no name: unlinked files, pipes, memfds, shared anonymous memory, and host
-	// files that an upgrade has replaced.
+	// What remains has no name: unlinked files, pipes, memfds and shared anonymous memory.
 	file, err := openHandle(reference.procPath, unix.O_PATH)
 	if errors.Is(err, unix.EPERM) {
 		return nil, newUnsupportedError("a mapping of %s without CAP_CHECKPOINT_RESTORE on the host", reference.path)
@@ -121,7 +125,7 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 // checkHostFile verifies that path leads to a file that is open.
 func (c *fileCapture) checkHostFile(path string, reference fileReference) error {
 	if reference.mode == 0 {
-		return nil // The digest covers a mapped file.
+		return nil // A mapped file is volatile here.
 	}
 	file, err := c.root.openBelow(path, unix.O_PATH, 0)
 	if err != nil {
@@ -145,20 +149,7 @@ func (c *fileCapture) describeMappedFile(ctx context.Context, pid int, mapping p
 	if strings.HasPrefix(path, "[anon_shmem:") {
 		path = "/dev/zero" + deletedSuffix
 	}
-	file, err := c.describeFile(ctx, fileReference{path: path, key: key, procPath: procPath})
-	if err != nil || file.GetKind() != vmpb.File_KIND_HOST {
-		return file, err
-	}
-	if class, _ := c.vm.paths.classify(string(file.Path)); class != classHost {
-		return file, nil
-	}
-	if digest := c.vm.digests[key]; digest == nil || digest.hasFailed() {
-		if c.vm.digests[key], err = startDigest(c.root, path); err != nil {
-			return nil, err
-		}
-	}
-	c.snapshot.digests[path] = c.vm.digests[key]
-	return file, nil
+	return c.describeFile(ctx, fileReference{path: path, key: key, procPath: procPath})
 }
 
 // addTemporaryDirectories saves /tmp and /dev/shm, without what is mounted below them.

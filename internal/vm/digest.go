@@ -31,26 +31,28 @@ var digestCache = struct {
 	digests map[fileVersion]*fileDigest
 }{digests: map[fileVersion]*fileDigest{}}
 
-// startDigest returns the digest of the guest file at path, without waiting for it.
-func startDigest(root handle, path string) (*fileDigest, error) {
-	file, err := root.openBelow(path, unix.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
+// startFileDigest returns the digest of file, without waiting for it. The caller may close file at once.
+func startFileDigest(file *os.File) (digest *fileDigest, err error) {
+	err = useHandle(file, func(h handle) error {
+		digest, err = startDigest(h, file.Name())
+		return err
+	})
+	return digest, err
+}
+
+func startDigest(file handle, path string) (*fileDigest, error) {
 	stat, err := file.stat()
-	if err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {
-		err = newUnsupportedError("a mapping of the device %s", path)
-	}
 	if err != nil {
-		file.close()
 		return nil, err
 	}
 	version := fileVersion{key: inodeKey{stat.Dev, stat.Ino}, size: stat.Size, changeTime: stat.Ctim}
 	digestCache.Lock()
 	defer digestCache.Unlock()
 	if digest := digestCache.digests[version]; digest != nil {
-		file.close()
 		return digest, nil
+	}
+	if file, err = file.reopen(unix.O_RDONLY); err != nil {
+		return nil, err
 	}
 	digest := &fileDigest{done: make(chan struct{})}
 	digestCache.digests[version] = digest

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
-	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
 func expectError(t *testing.T, operation string, actual, expected error) {
@@ -158,13 +156,7 @@ func TestClocksStandStillWhileVMIsSaved(t *testing.T) {
 
 func TestLoadRejectsIncompatibleHost(t *testing.T) {
 	t.Parallel()
-	program, err := os.ReadFile(filepath.Join(programDirectory, filepath.Base(compileGuest(t, "threads.c"))))
-	check(t, err)
-	path := filepath.Join(t.TempDir(), "program")
-	check(t, os.WriteFile(path, program, 0o755))
-	config := newConfig(t)
-	config.Sandbox.Mounts = append(config.Sandbox.Mounts, sandbox.Mount{Source: path, Target: "/program"})
-	r := launchRank(t, config, "/program")
+	r := launchRank(t, newConfig(t), compileGuest(t, "threads.c"))
 	r.waitForStep()
 	r.freezeAndSave()
 	r.vm.Kill()
@@ -176,9 +168,14 @@ func TestLoadRejectsIncompatibleHost(t *testing.T) {
 	check(t, writeState(r.ctx, writer, state))
 	expectError(t, "Load on another CPU", r.prepareRestore().Load(r.ctx, writer.Finish(), nil), ErrIncompatibleHost)
 
-	check(t, os.Remove(path))
-	check(t, os.WriteFile(path, append(program, 0), 0o755))
-	expectError(t, "Load with a rebuilt program", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
+	// The image has no copy of a system library.
+	state.CpuClass = GetCPUClass()
+	for _, file := range state.HostFiles {
+		file.Digest[0]++
+	}
+	writer = sparsetest.NewWriter(r.image)
+	check(t, writeState(r.ctx, writer, state))
+	expectError(t, "Load with other system libraries", r.prepareRestore().Load(r.ctx, writer.Finish(), nil), ErrIncompatibleHost)
 }
 
 func TestReplacedJobFileIsReopenedByInode(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	firstProcessRegion = 2
 	// The remaining regions are divided into slots, each with the contents of one file.
 	firstFileRegion = sparse.RegionCount / 2
+	// From here on, the slots hold copies of host files.
+	firstCopyRegion = sparse.RegionCount / 4 * 3
 	slotSize        = 1 << 40
 )
 
@@ -28,7 +30,10 @@ const (
 	addressSpaceEnd        = 1<<47 - sparse.PageSize
 )
 
-var fileArea = spanRegions(firstFileRegion, sparse.RegionCount)
+var (
+	fileArea = spanRegions(firstFileRegion, firstCopyRegion)
+	copyArea = spanRegions(firstCopyRegion, sparse.RegionCount)
+)
 
 func newReservedRangeError(pid int32) error {
 	return newUnsupportedError("process %d, which has a mapping in the reserved range %#x-%#x", pid, ptrace.WorkAreaStart, reservedRangeEnd)
@@ -40,6 +45,10 @@ func spanRegions(first, end int) sparse.Extent {
 
 func getSlotExtent(slot uint32) sparse.Extent {
 	return sparse.Extent{Offset: fileArea.Offset + uint64(slot)*slotSize, Length: slotSize}
+}
+
+func getCopyExtent(hostFileID uint64) sparse.Extent {
+	return sparse.Extent{Offset: copyArea.Offset + hostFileID%(copyArea.Length/slotSize)*slotSize, Length: slotSize}
 }
 
 func readState(ctx context.Context, image sparse.Reader) (*vmpb.State, error) {

@@ -73,6 +73,8 @@ type fileReference struct {
 	// procPath is the magic link in /proc that opens the file even if it has no name.
 	procPath string
 	mode     uint32 // 0 for the file of a mapping
+	// isDescriptor says that the file is open, and isPathOnly that the guest may be unable to read it (O_PATH).
+	isDescriptor, isPathOnly bool
 }
 
 // resolveLink describes the file behind /proc/<pid>/<name> without asking its file system.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -46,6 +47,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 	}
 	defer c.files.root.close()
 	if err := c.addRunningProcess(ctx, vm.pid, guestInitPID, sandbox.MainPID); err != nil {
+		c.snapshot.Discard()
 		return nil, err
 	}
 	c.closeUnusedTrackers()
@@ -64,6 +66,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 		}
 		c.addPages(p, pages)
 	}
+	maps.Copy(vm.hostFiles, c.snapshot.hostFiles)
 	return c.snapshot, nil
 }
 

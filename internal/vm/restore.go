@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,8 +40,8 @@ type Restoration struct {
 	state     *vmpb.State // of the last Load
 	restorers []*restorer // in the order of state.Processes
 	files     *fileRestore
-	// verifiedPaths holds the host files whose digests have been compared.
-	verifiedPaths map[string]bool
+	// substitutes holds the saved copies that replace host files, by HostFile.Id.
+	substitutes map[uint64]*os.File
 
 	// hasEnded says that Finish has handed the VM over or Close has killed it.
 	hasEnded atomic.Bool
@@ -66,7 +65,7 @@ func PrepareRestore(ctx context.Context, config Config) (*Restoration, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Restoration{vm: newVM(config, box), root: -1, sender: -1, verifiedPaths: map[string]bool{}}
+	r := &Restoration{vm: newVM(config, box), root: -1, sender: -1, substitutes: map[uint64]*os.File{}}
 	r.tracer, _ = r.vm.startTracer() // A new VM is neither frozen nor exited.
 	go r.vm.releaseAfterExit()
 	if err := r.runStep(ctx, "start the restorer", func() error { return r.startMainRestorer(ctx) }); err != nil {
@@ -183,7 +182,7 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 		if err := validateState(state); err != nil {
 			return err
 		}
-		if err := r.verifyHost(ctx, state); err != nil {
+		if err := r.verifyHost(ctx, state, image); err != nil {
 			return err
 		}
 		if err := r.unloadFiles(); err != nil {
@@ -236,31 +235,11 @@ func (r *Restoration) listLiveRestorers() []*restorer {
 	return live
 }
 
-func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State) error {
+func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State, image sparse.Reader) error {
 	if state.CpuClass != GetCPUClass() {
 		return fmt.Errorf("CPU class %s, expected %s: %w", GetCPUClass(), state.CpuClass, ErrIncompatibleHost)
 	}
-	digests := map[*vmpb.HostFile]*fileDigest{}
-	for _, file := range state.HostFiles {
-		if !r.verifiedPaths[string(file.Path)] {
-			digest, err := startDigest(r.root, string(file.Path))
-			if err != nil {
-				return fmt.Errorf("mapped file: %w: %w", err, ErrIncompatibleHost)
-			}
-			digests[file] = digest
-		}
-	}
-	for file, digest := range digests {
-		value, err := digest.waitForValue(ctx)
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(value, file.Digest) {
-			return fmt.Errorf("mapped file %s has digest %x, expected %x: %w", file.Path, value, file.Digest, ErrIncompatibleHost)
-		}
-		r.verifiedPaths[string(file.Path)] = true
-	}
-	return nil
+	return r.resolveHostFiles(ctx, state, image)
 }
 
 // Finish installs the external files, by their IDs at the snapshot, and completes the restore. The
@@ -271,7 +250,13 @@ func (r *Restoration) Finish(ctx context.Context, files map[FileID]*os.File) (*V
 	}
 	r.vm.captureMu.Lock()
 	defer r.vm.captureMu.Unlock()
-	if err := r.runStep(ctx, "finish the restore", func() error { return r.finishProcesses(files) }); err != nil {
+	err := r.runStep(ctx, "finish the restore", func() error {
+		if err := r.adoptHostFiles(ctx); err != nil {
+			return err
+		}
+		return r.finishProcesses(files)
+	})
+	if err != nil {
 		return nil, nil, err
 	}
 	frozen := &Frozen{vm: r.vm, tracer: r.tracer}
@@ -298,6 +283,9 @@ func (r *Restoration) closeHandles() {
 	defer r.stepMu.Unlock()
 	r.root.close()
 	r.sender.close()
+	for _, substitute := range r.substitutes {
+		substitute.Close()
+	}
 	if r.files != nil {
 		r.files.closeTimers()
 	}

@@ -88,24 +88,31 @@ func (r *Restoration) addOpen(j *injector, file *vmpb.File, flags uint32) error 
 		flags &^= unix.O_TMPFILE
 	}
 	path := string(file.Path)
-	switch file.Kind {
-	case vmpb.File_KIND_SAVED:
-		opened, err := r.files.openInode(uint32(file.Inode), int(flags&^unix.O_DIRECT))
-		if err != nil {
-			return err
-		}
-		defer opened.close()
-		if flags&unix.O_PATH == 0 {
-			if _, err := unix.FcntlInt(uintptr(opened), unix.F_SETFL, int(flags)); err != nil {
-				return fmt.Errorf("set status flags %#o: %w", flags, err)
-			}
-		}
-		return j.addFile(opened, flags&unix.O_CLOEXEC != 0)
-	case vmpb.File_KIND_JOB:
+	switch substitute := r.substitutes[file.Inode]; {
+	case file.Kind == vmpb.File_KIND_SAVED:
+		return addOpenedFile(j, flags, func(flags int) (handle, error) { return r.files.openInode(uint32(file.Inode), flags) })
+	case file.Kind == vmpb.File_KIND_HOST && substitute != nil:
+		return useHandle(substitute, func(h handle) error { return addOpenedFile(j, flags&^unix.O_NOFOLLOW, h.reopen) })
+	case file.Kind == vmpb.File_KIND_JOB:
 		path = r.files.jobPaths[newJobFileKey(file, flags)]
 	}
 	j.Add("open "+path, unix.SYS_OPENAT, currentDirectory, j.PutBytes([]byte(path)), uint64(flags))
 	return nil
+}
+
+// addOpenedFile is addOpen for a file that the guest cannot open by a path.
+func addOpenedFile(j *injector, flags uint32, open func(flags int) (handle, error)) error {
+	opened, err := open(int(flags &^ unix.O_DIRECT))
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	if flags&unix.O_PATH == 0 {
+		if _, err := unix.FcntlInt(uintptr(opened), unix.F_SETFL, int(flags)); err != nil {
+			return fmt.Errorf("set status flags %#o: %w", flags, err)
+		}
+	}
+	return j.addFile(opened, flags&unix.O_CLOEXEC != 0)
 }
 
 // isInstalledByFinish selects the descriptions that need external files or threads.

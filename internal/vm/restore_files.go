@@ -194,7 +194,7 @@ func (r *fileRestore) fillInode(ctx context.Context, image sparse.Reader, index 
 		return err
 	}
 	r.slots[inodeKey{stat.Dev, stat.Ino}] = inode.Slot
-	return fillRegularFile(ctx, image, file, inode)
+	return fillRegularFile(ctx, image, file, getSlotExtent(inode.Slot), inode.Size)
 }
 
 func fillPipe(pipe handle, inode *vmpb.Inode) error {
@@ -208,14 +208,13 @@ func fillPipe(pipe handle, inode *vmpb.Inode) error {
 	return os.NewSyscallError("write", err)
 }
 
-func fillRegularFile(ctx context.Context, image sparse.Reader, file handle, inode *vmpb.Inode) error {
-	slot := getSlotExtent(inode.Slot)
+func fillRegularFile(ctx context.Context, image sparse.Reader, file handle, slot sparse.Extent, size uint64) error {
 	extents, err := image.ListExtents(ctx, slot)
 	if err != nil {
 		return err
 	}
-	buffer := make([]byte, min(inode.Size, fileChunkSize))
-	for _, extent := range intersectExtents(extents, []sparse.Extent{{Offset: slot.Offset, Length: inode.Size}}) {
+	buffer := make([]byte, min(size, fileChunkSize))
+	for _, extent := range intersectExtents(extents, []sparse.Extent{{Offset: slot.Offset, Length: size}}) {
 		for offset := extent.Offset; offset < extent.End(); {
 			chunk := buffer[:min(extent.End()-offset, fileChunkSize)]
 			if err := image.ReadAt(ctx, chunk, offset); err != nil {
@@ -228,7 +227,7 @@ func fillRegularFile(ctx context.Context, image sparse.Reader, file handle, inod
 			offset += uint64(count)
 		}
 	}
-	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(file), int64(inode.Size)))
+	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(file), int64(size)))
 }
 
 // applyAttributes sets the modes, times and seals, which could have obstructed the earlier steps.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,10 +17,13 @@ import (
 // Snapshot is the captured state of a VM. Call WriteTo, and then Accept or Discard, before the
 // next snapshot of the VM is taken.
 type Snapshot struct {
-	state   *vmpb.State
-	pages   []*memory.Snapshot
-	chunks  []fileChunk
-	digests map[string]*fileDigest // by guest path
+	state  *vmpb.State
+	pages  []*memory.Snapshot
+	chunks []fileChunk
+
+	hostFiles hostFileSet
+	// copySources holds the host files whose contents WriteTo reads.
+	copySources map[*hostFile]*os.File
 }
 
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot.
@@ -40,26 +43,27 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return err
 		}
 	}
-	s.state.HostFiles = nil
-	for _, path := range slices.Sorted(maps.Keys(s.digests)) {
-		value, err := s.digests[path].waitForValue(ctx)
-		if err != nil {
-			return err
-		}
-		s.state.HostFiles = append(s.state.HostFiles, &vmpb.HostFile{Path: []byte(path), Digest: value})
+	if err := s.writeHostFiles(ctx, writer); err != nil {
+		return err
 	}
 	return writeState(ctx, writer, s.state)
 }
 
-// listStaleExtents returns the regions of processes that are gone, and the files, which are
-// written whole. A precopy has no files, and leaves them for the next snapshot to share.
+// listStaleExtents returns the regions of processes that are gone, the copies of host files that are
+// no longer used, and the VM's own files, which are written whole. A precopy omits files, and leaves
+// them for the next snapshot to share.
 func (s *Snapshot) listStaleExtents() []sparse.Extent {
 	var used []sparse.Extent
 	for _, saved := range s.state.Processes {
 		used = append(used, sparse.GetRegion(int(saved.Region)))
 	}
 	if s.state.IsPrecopy {
-		used = append(used, fileArea)
+		used = append(used, fileArea, copyArea)
+	}
+	for _, file := range s.hostFiles {
+		if file.needsCopy {
+			used = append(used, getCopyExtent(file.id))
+		}
 	}
 	return subtractExtents([]sparse.Extent{spanRegions(firstProcessRegion, sparse.RegionCount)}, uniteExtents(used))
 }
@@ -98,6 +102,10 @@ func (s *Snapshot) Accept() {
 	for _, pages := range s.pages {
 		pages.Accept()
 	}
+	for file := range s.copySources {
+		file.isStored = true
+	}
+	s.closeCopySources()
 }
 
 // Discard keeps the previous base, so the next snapshot includes the changes of this one.
@@ -105,6 +113,7 @@ func (s *Snapshot) Discard() {
 	for _, pages := range s.pages {
 		pages.Discard()
 	}
+	s.closeCopySources()
 }
 
 // capturedProcess is a live process during a snapshot or precopy.
@@ -129,7 +138,9 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{state: &vmpb.State{CpuClass: GetCPUClass(), IsPrecopy: isPrecopy}, digests: map[string]*fileDigest{}}
+	snapshot := &Snapshot{
+		state: &vmpb.State{CpuClass: GetCPUClass(), IsPrecopy: isPrecopy}, hostFiles: hostFileSet{}, copySources: map[*hostFile]*os.File{},
+	}
 	return &capture{vm: vm, snapshot: snapshot, files: newFileCapture(vm, snapshot, root, writer)}, nil
 }
 
@@ -178,7 +189,8 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 		c.snapshot.Discard()
 		return nil, err
 	}
-	f.vm.slots = c.files.slots
+	f.vm.hostFiles.closeSubstitutes(c.snapshot.hostFiles)
+	f.vm.slots, f.vm.hostFiles = c.files.slots, maps.Clone(c.snapshot.hostFiles)
 	return c.snapshot, nil
 }
 

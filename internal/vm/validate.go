@@ -72,6 +72,9 @@ func validateState(state *vmpb.State) error {
 		peer := description.GetUnixSocket().GetPeer()
 		check(int(peer) < len(state.Descriptions), "peer %d is out of range", int64(peer))
 	}
+	for _, file := range state.HostFiles {
+		check(!file.HasCopy || file.Id != 0 && file.Size <= slotSize, "the copy of host file %d is invalid", int64(file.Id))
+	}
 	for _, link := range state.Links {
 		check(int(link.Inode) < len(state.Inodes), "inode %d is out of range", int64(link.Inode))
 	}

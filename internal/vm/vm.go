@@ -2,7 +2,8 @@
 // it from outside with ptrace.
 //
 // A VM's image holds a vmpb.State in region 1, the private pages of each process in a region of its
-// own, and the contents of the files that exist only inside the VM (image.go).
+// own, the contents of the files that exist only inside the VM (image.go), and copies of the
+// read-only files that another host may lack (host_files.go).
 //
 // Invariants:
 //   - State that cannot be saved fails the snapshot with an UnsupportedError.
@@ -70,6 +71,9 @@ type Config struct {
 	// VolatilePaths are guest paths of files that are reopened and remapped by path. Their contents
 	// are neither saved nor compared.
 	VolatilePaths []string
+	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
+	// accepts those whose files it finds in the image.
+	MissingMounts []string
 	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
 	// owner of the seccomp listener release the threads that wait for it.
 	BeginFreeze, EndFreeze func()
@@ -95,10 +99,11 @@ type VM struct {
 
 	diagnostics socketDiagnostics
 
-	captureMu sync.Mutex                // held by Snapshot and Precopy
-	trackers  map[int32]*trackedProcess // by guest PID
-	slots     map[inodeKey]uint32       // of the files in the last snapshot
-	digests   map[inodeKey]*fileDigest  // of the host files that the guest has mapped
+	captureMu      sync.Mutex                // held by Snapshot and Precopy
+	trackers       map[int32]*trackedProcess // by guest PID
+	slots          map[inodeKey]uint32       // of the files in the last snapshot
+	hostFiles      hostFileSet               // those of the last snapshot and of later precopies
+	lastHostFileID uint64
 
 	freezeMu sync.Mutex // held while the VM changes between running and frozen
 
@@ -128,7 +133,7 @@ func Launch(ctx context.Context, config Config, command sandbox.Command, onListe
 func newVM(config Config, box *sandbox.Sandbox) *VM {
 	return &VM{
 		config: config, sandbox: box, paths: newPathClassifier(config), exited: make(chan struct{}),
-		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, digests: map[inodeKey]*fileDigest{},
+		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileSet{},
 	}
 }
 
@@ -162,6 +167,7 @@ func (vm *VM) releaseAfterExit() {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
 	vm.closeTrackers(func(int32) bool { return true })
+	vm.hostFiles.closeSubstitutes(nil)
 	vm.diagnostics.close()
 }
 

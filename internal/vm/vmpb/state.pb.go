@@ -25,7 +25,7 @@ type File_Kind int32
 
 const (
 	File_KIND_UNSPECIFIED File_Kind = 0
-	// A file that every host provides at path.
+	// A file that every host provides at path. inode is a HostFile.id, or 0.
 	File_KIND_HOST File_Kind = 1
 	// A file of the job directory. The inode number identifies it, and path may be outdated.
 	File_KIND_JOB File_Kind = 2
@@ -1049,11 +1049,16 @@ func (x *File) GetInode() uint64 {
 	return 0
 }
 
-// HostFile identifies the contents of a mapped read-only file.
+// HostFile identifies the contents of a read-only file that is mapped or open.
 type HostFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Path   []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Distinguishes the versions of one path, and selects the slot of the copy.
+	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The image holds the contents, for a host whose file is missing or differs.
+	HasCopy       bool   `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	Size          uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1105,27 @@ func (x *HostFile) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *HostFile) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HostFile) GetHasCopy() bool {
+	if x != nil {
+		return x.HasCopy
+	}
+	return false
+}
+
+func (x *HostFile) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // Inode is a file, directory, symbolic link or pipe that exists only inside the VM.
@@ -2095,10 +2121,13 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\bKIND_JOB\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_SAVED\x10\x03\x12\r\n" +
-	"\tKIND_PROC\x10\x04\"6\n" +
+	"\tKIND_PROC\x10\x04\"u\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xfd\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x19\n" +
+	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\"\xfd\x02\n" +
 	"\x05Inode\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x126\n" +

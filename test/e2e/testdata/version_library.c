@@ -1,0 +1,1 @@
+int get_version(void) { return VERSION; }
