@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -164,7 +165,7 @@ func (g cgroup) limitCPU(cpuCount float64) error {
 	period := strconv.FormatInt(quotaPeriod.Microseconds(), 10)
 	quota := strconv.Itoa(max(1000, int(cpuCount*float64(quotaPeriod.Microseconds()))))
 	unified := setting{"cpu.max", quota + " " + period}
-	return errors.Join(
+	return cmp.Or(
 		g.apply(controllerCPU, setting{"cpu.cfs_period_us", period}, unified),
 		g.apply(controllerCPU, setting{"cpu.cfs_quota_us", quota}, unified))
 }

@@ -59,6 +59,9 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	for _, h := range slices.Concat(reserved, commodity) {
 		directories = append(directories, h.directory)
 	}
+	if len(own) > 0 && own[0].isUnified {
+		directories = append(directories, filepath.Join(own[0].directory, agentsLeaf))
+	}
 	if err := recordDirectories(config.StateDirectory, directories...); err != nil {
 		return nil, err
 	}
@@ -124,7 +127,14 @@ func readRecordedDirectories(stateDirectory string) []string {
 // its slots and batch groups. stateDirectory is that agent's Config.StateDirectory.
 func RemoveLeftovers(stateDirectory string) error {
 	var err error
-	roots := readRecordedDirectories(stateDirectory)
+	var roots, leaves []string
+	for _, directory := range readRecordedDirectories(stateDirectory) {
+		if filepath.Base(directory) != agentsLeaf {
+			roots = append(roots, directory)
+		} else if !slices.Contains(leaves, directory) {
+			leaves = append(leaves, directory)
+		}
+	}
 	for _, root := range roots {
 		for _, directory := range listDirectories(root) {
 			if isOwnedGroup(directory) {
@@ -142,6 +152,11 @@ func RemoveLeftovers(stateDirectory string) error {
 		if removeErr := os.Remove(filepath.Join(stateDirectory, name)); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
+	}
+	// The leaf stays recorded while it holds the caller or other nodes, for a call after they have exited.
+	leaves = slices.DeleteFunc(leaves, func(leaf string) bool { return !errors.Is(unix.Rmdir(leaf), unix.EBUSY) })
+	if len(leaves) > 0 {
+		err = errors.Join(err, recordDirectories(stateDirectory, leaves...))
 	}
 	return err
 }

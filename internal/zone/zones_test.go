@@ -220,6 +220,12 @@ func TestThrottleCutsAndRestoresTheCommodityZone(t *testing.T) {
 	})
 }
 
+func TestMissingCPUControllerIsReportedOnce(t *testing.T) {
+	if err := (cgroup{}).limitCPU(1); err == nil || err.Error() != errNoController.Error() {
+		t.Errorf("limitCPU returned %q, expected %q", err, errNoController)
+	}
+}
+
 func TestShareRisesInSteps(t *testing.T) {
 	for sinceCut, expected := range map[time.Duration]float64{-1: 0, 0: 0.2, rampStepDuration: 0.4, rampStepCount * rampStepDuration: 1, time.Hour: 1} {
 		if share := getShareAt(sinceCut); share != expected {
@@ -277,7 +283,7 @@ func TestOpenRemovesLeftoversAndSparesOtherSchedulers(t *testing.T) {
 		directories := readRecordedDirectories(config.StateDirectory)
 		successor.Close()
 		for _, directory := range directories {
-			if _, err := os.Stat(directory); err == nil {
+			if _, err := os.Stat(directory); err == nil && filepath.Base(directory) != agentsLeaf {
 				t.Errorf("%s exists after Close", directory)
 			}
 		}
