@@ -59,9 +59,9 @@ was tried slowed the model by other means than CPU time.
 ## Faults that the benchmarks found elsewhere
 
 - The second freeze of every VM took 3 s. It waited for a netlink socket to close, which was the agent's own.
-- Several times, migrations and `gang status` took up to 35 s, in two clusters at once. The first guess was the kernel's
-  rtnl lock. But in the longest case both managers lost their leadership, so it is more likely etcd waiting for the
-  machine's one disk. Neither was verified. Usually the job ran on. Once it was held for 4.7 s, because a cut cannot start
+- Several times, migrations and `gang status` took up to 35 s, in two clusters at once. One candidate is the kernel's
+  rtnl lock, while others created hundreds of network namespaces. In the longest case both managers lost their leadership, which
+  points to etcd waiting for the machine's one disk. Neither was verified. Usually the job ran on. Once it was held for 4.7 s, because a cut cannot start
   during a migration. Twice the stall met the commit of the placement, and the job stayed frozen for 24 and 32 s.
 - That one cost raised the cost model's correction 300 times, and the job never moved again, with no event to say why. One
   migration now counts as at most four times its prediction, and a move that waits for its cost is reported.
