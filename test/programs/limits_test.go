@@ -86,11 +86,11 @@ func TestRestartAfterTheUserReplacedFiles(t *testing.T) {
 	Must(cluster.Run(ctx, "restart", jobName))(t)
 	runStep("1")
 
-	// It has no copy of a mounted library, and must not resume with other code.
+	// Its checkpoint has a copy of the mounted library.
 	MustSucceed(t, os.Remove(root.getPath("lib/libdensity.so")))
 	root.copyFile("lib/libdensity.so", mpi.Compile(t, "testdata/density.c", "-shared", "-fPIC", "-O0"))
-	_, _ = cluster.Run(ctx, "restart", jobName)
-	if result := process.Wait(); result.ExitCode == 0 || !strings.Contains(result.Stderr, "libdensity.so") {
-		t.Errorf("exit code is %d and standard error is %q, expected a failure that names libdensity.so", result.ExitCode, result.Stderr)
-	}
+	Must(cluster.Run(ctx, "restart", jobName))(t)
+	runStep("2")
+	MustSucceed(t, stdin.Close())
+	Must(process.WaitForSuccess())(t)
 }
