@@ -268,7 +268,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 		isRequested := slices.ContainsFunc(job.operations, func(record Record) bool {
 			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= restartTime && restartTime <= record.Time+detectionPeriod
 		})
-		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return job.isAffected(fault, restartTime) }) {
+		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return job.isAffected(fault, restartTime, rollbacks) }) {
 			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts: %s", job.number, restartTime, job.getStatus(restartTime).Reason)
 		}
 	}
@@ -296,7 +296,7 @@ func (j *jobHistory) listRestartTimes() (times []time.Duration) {
 
 // isAffected reports whether fault was in effect at restartTime, and the job had been on one of
 // its hosts since it began.
-func (j *jobHistory) isAffected(fault Record, restartTime time.Duration) bool {
+func (j *jobHistory) isAffected(fault Record, restartTime time.Duration, rollbacks []rollback) bool {
 	if !isInEffect(fault, restartTime) {
 		return false
 	}
@@ -308,8 +308,13 @@ func (j *jobHistory) isAffected(fault Record, restartTime time.Duration) bool {
 		}
 	}
 	// A client that watches a paused leader misses statuses, so the observers' evidence counts too.
+	// It ends at the first rollback since the fault, because later steps show the new placement.
+	endTime := restartTime
+	if index := slices.IndexFunc(rollbacks, func(r rollback) bool { return r.time >= fault.Time }); index >= 0 {
+		endTime = min(endTime, rollbacks[index].time)
+	}
 	for _, record := range j.steps {
-		if startTime <= record.Time && record.Time < restartTime {
+		if startTime <= record.Time && record.Time < endTime {
 			hosts = append(hosts, record.Step.Host)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 // script builds the history of one job with one rank, whose interval has 10 steps.
@@ -33,6 +35,17 @@ func (s *script) add(record Record) *script {
 func (s *script) place(incarnation uint64, host string) *script {
 	s.incarnation = incarnation
 	return s.add(Record{Status: &Status{Job: 1, Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
+}
+
+func (s *script) endIncarnation() *script {
+	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation, MinHolderCount: 2}})
+}
+
+func (s *script) wait(seconds int) *script {
+	for range seconds {
+		s.add(Record{})
+	}
+	return s
 }
 
 func (s *script) run(host string, firstStep, lastStep int) *script {
@@ -66,6 +79,10 @@ func TestCheck(t *testing.T) {
 		"stale process":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
 		"loss of a confirmed step": {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
 		"fault of another host":    {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed migration":         {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
+		"restore on a failed host": {newScript().run("a", 0, 20).fail("c").run("c", 15, 16).place(2, "c").run("c", 16, 30).exit("result"), []Promise{PromiseIsolation}},
+		"long wait for slots":      {newScript().run("a", 0, 20).fail("a").endIncarnation().wait(10).place(2, "b").run("b", 15, 30).exit("result"), nil},
+		"fault after the restart":  {newScript().run("a", 0, 20).endIncarnation().fail("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"rollback without restart": {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"other file":               {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
 		"no end":                   {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
