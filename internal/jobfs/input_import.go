@@ -47,7 +47,7 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	if err := stream.readEnd(); err != nil {
 		return err
 	}
-	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now}
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now, PackTime: input.packTime}
 	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
 		return err
 	}

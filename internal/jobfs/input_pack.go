@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -42,13 +43,14 @@ type PackOptions struct {
 // Links into directory, dangling links and links to devices stay symbolic links. Sockets, FIFOs and
 // devices are left out.
 func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
+	packTime := time.Now().UnixNano()
 	scanner, err := scanInput(ctx, directory, options)
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
 	buffer := make([]byte, wire.MaxPayloadSize)
 	var totalBytes int64
-	err = writeStream(ctx, w, &listing{entries: scanner.entries}, func(entry *jobfspb.Entry, handler dataHandler) error {
+	err = writeStream(ctx, w, &listing{entries: scanner.entries, packTime: packTime}, func(entry *jobfspb.Entry, handler dataHandler) error {
 		return readInputFile(scanner.sourcePaths[entry], entry.Size, buffer, func(data []byte, offset uint64) error {
 			if totalBytes += int64(len(data)); options.OnProgress != nil {
 				options.OnProgress(totalBytes)

@@ -20,6 +20,8 @@ const (
 	// divertedSuffix is appended to a path that cannot be written without destroying or following
 	// something that the job did not create.
 	divertedSuffix = ".job-output"
+	// keptSuffix is appended to a file that changed while the job ran, before the job's replaces it.
+	keptSuffix = ".replaced"
 	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs.
 	maxOutputRecordCount = maxMetadataBytes/linkCostBytes + 2*MaxInputEntryCount
 	maxWarningCount      = 100
@@ -167,6 +169,9 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if existing != nil && existing.Mode().Type() == fs.ModeSymlink && isRegular(entry.Mode) {
 		a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
 	}
+	if err := a.keepConcurrentVersion(entry, localPath); err != nil {
+		return err
+	}
 	if err := a.root.Rename(temporaryPath, localPath); err != nil {
 		return err
 	}
@@ -175,6 +180,30 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	}
 	a.summary.WrittenFileCount++
 	return nil
+}
+
+// keepConcurrentVersion renames a file that somebody else changed while the job ran.
+// The job never saw those changes, so its version cannot include them even if it only appended.
+func (a *applier) keepConcurrentVersion(entry *jobfspb.Entry, localPath string) error {
+	existing, _ := a.root.Lstat(localPath)
+	if existing == nil || !existing.Mode().IsRegular() {
+		return nil
+	}
+	changeTime := existing.ModTime().UnixNano()
+	isConcurrent := changeTime > a.changes.packTime && changeTime <= time.Now().UnixNano()
+	isOwn := changeTime == entry.ModificationTime || a.readOrigin(localPath, existing) != originUnknown
+	if !isConcurrent || isOwn {
+		return nil
+	}
+	keptPath := localPath + keptSuffix
+	for index := 2; ; index++ {
+		if taken, _ := a.root.Lstat(keptPath); taken == nil {
+			break
+		}
+		keptPath = fmt.Sprint(localPath, keptSuffix, "-", index)
+	}
+	a.addWarning(fmt.Sprintf("%q changed while the job ran; that version is now %q", localPath, keptPath))
+	return a.root.Rename(localPath, keptPath)
 }
 
 func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) error {

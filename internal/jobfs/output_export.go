@@ -70,7 +70,7 @@ type changeFinder struct {
 func findChanges(current *tree, manifest *jobfspb.InputManifest) *changeFinder {
 	f := &changeFinder{
 		importTime: manifest.ImportTime,
-		changes:    listing{inputID: manifest.Id},
+		changes:    listing{inputID: manifest.Id, packTime: manifest.PackTime},
 		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 	}
 	for _, input := range manifest.Entries {

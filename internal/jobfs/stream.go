@@ -36,7 +36,8 @@ func hasContents(entry *jobfspb.Entry) bool {
 
 // listing is the part of a stream that precedes the file contents.
 type listing struct {
-	inputID string
+	inputID  string
+	packTime int64
 	// A directory precedes its contents in entries, and follows them in removals.
 	entries  []*jobfspb.Entry
 	removals []*jobfspb.Entry
@@ -79,7 +80,7 @@ func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile f
 }
 
 func (l *listing) encode() []*jobfspb.Record {
-	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: &jobfspb.Record_Header{FormatVersion: formatVersion, InputId: l.inputID}}}}
+	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: &jobfspb.Record_Header{FormatVersion: formatVersion, InputId: l.inputID, PackTime: l.packTime}}}}
 	for _, entry := range l.entries {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Entry{Entry: entry}})
 	}
@@ -134,7 +135,7 @@ func (r *streamReader) readListing(maxRecordCount int) (*listing, error) {
 	if version := record.GetHeader().GetFormatVersion(); version != formatVersion {
 		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidStream, version, formatVersion)
 	}
-	result := &listing{inputID: record.GetHeader().InputId}
+	result := &listing{inputID: record.GetHeader().InputId, packTime: record.GetHeader().PackTime}
 	sizeBytes := 0
 	for recordCount := 0; recordCount <= maxRecordCount && sizeBytes <= maxListingBytes; recordCount++ {
 		if record, err = r.readRecord(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,6 +70,20 @@ func TestOutputKeepsUserData(t *testing.T) {
 	other := createFiles(t.TempDir(), map[string]string{"old/plain": "unrelated"})
 	exportAndApply(job.image, other)
 	expectTree(t, other, map[string]string{"old": "directory 755", "old/plain": `644 "unrelated"`})
+}
+
+func TestOutputKeepsVersionThatChangedDuringJob(t *testing.T) {
+	directory := createFiles(t.TempDir(), map[string]string{"results": "0", "log": "0"})
+	job := startJob(t, directory)
+	mount := job.mount(0, 0)
+	job.runScript(t, mount, "printf 1 >>results; printf 1 >>log")
+	createFiles(directory, map[string]string{"results": "0 from another job"})
+	// File times come from a coarse clock, which may still precede the submission.
+	check(os.Chtimes(filepath.Join(directory, "results"), time.Time{}, time.Now()))
+	expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 1)
+	job.runScript(t, mount, "printf 2 >>results")
+	expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 0)
+	expectTree(t, directory, map[string]string{"results": `644 "012"`, "results.replaced": `644 "0 from another job"`, "log": `644 "01"`})
 }
 
 func TestOutputFollowsOnlyUnchangedInputLinksToDirectories(t *testing.T) {

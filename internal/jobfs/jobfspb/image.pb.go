@@ -637,7 +637,9 @@ type InputManifest struct {
 	// A directory precedes its contents.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The change time that the import gave to every inode.
-	ImportTime    int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
+	ImportTime int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
+	// When the client began to read the input, on the client's clock.
+	PackTime      int64 `protobuf:"varint,4,opt,name=pack_time,json=packTime,proto3" json:"pack_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +691,13 @@ func (x *InputManifest) GetEntries() []*Entry {
 func (x *InputManifest) GetImportTime() int64 {
 	if x != nil {
 		return x.ImportTime
+	}
+	return 0
+}
+
+func (x *InputManifest) GetPackTime() int64 {
+	if x != nil {
+		return x.PackTime
 	}
 	return 0
 }
@@ -754,12 +763,13 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11modification_time\x18\x04 \x01(\x03R\x10modificationTime\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12(\n" +
 	"\x10hard_link_target\x18\x06 \x01(\fR\x0ehardLinkTarget\x122\n" +
-	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\"m\n" +
+	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\"\x8a\x01\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
 	"\vimport_time\x18\x03 \x01(\x03R\n" +
-	"importTimeB5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
+	"importTime\x12\x1b\n" +
+	"\tpack_time\x18\x04 \x01(\x03R\bpackTimeB5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_jobfs_jobfspb_image_proto_rawDescOnce sync.Once

@@ -225,7 +225,9 @@ type Record_Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Output only: InputManifest.id.
-	InputId       string `protobuf:"bytes,2,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	InputId string `protobuf:"bytes,2,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	// InputManifest.pack_time.
+	PackTime      int64 `protobuf:"varint,3,opt,name=pack_time,json=packTime,proto3" json:"pack_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *Record_Header) GetInputId() string {
 		return x.InputId
 	}
 	return ""
+}
+
+func (x *Record_Header) GetPackTime() int64 {
+	if x != nil {
+		return x.PackTime
+	}
+	return 0
 }
 
 // Update changes the mode or modification time of an input whose contents are unchanged.
@@ -340,7 +349,7 @@ var File_internal_jobfs_jobfspb_transfer_proto protoreflect.FileDescriptor
 const file_internal_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"%internal/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xc3\x04\n" +
+	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xe0\x04\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -351,10 +360,11 @@ const file_internal_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\vdata_offset\x18\a \x01(\x04H\x00R\n" +
 	"dataOffset\x12 \n" +
 	"\vend_of_file\x18\b \x01(\bH\x00R\tendOfFile\x12$\n" +
-	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x1aJ\n" +
+	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x1ag\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\binput_id\x18\x02 \x01(\tR\ainputId\x1ar\n" +
+	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\x1b\n" +
+	"\tpack_time\x18\x03 \x01(\x03R\bpackTime\x1ar\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12+\n" +
