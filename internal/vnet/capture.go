@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -208,7 +209,9 @@ func (e *Endpoint) captureReceiveQueue(ctx context.Context, descriptor int, s st
 		if s.connection != nil {
 			waitForClose = e.job.host.buffers.drainClosedPeer
 		}
-		if err := waitForClose(ctx, descriptor); err != nil {
+		if err := waitForClose(ctx, descriptor); errors.Is(err, errLastBytesDropped) {
+			return nil, e.job.poison(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
+		} else if err != nil {
 			return nil, err
 		}
 	}

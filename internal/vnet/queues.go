@@ -101,6 +101,10 @@ func peekReceiveQueue(descriptor int, length uint64) ([]byte, error) {
 	return data, nil
 }
 
+// errLastBytesDropped reports a reset in answer to the drain. Linux silently drops an orphaned send
+// queue whose reader has accepted nothing for some minutes.
+var errLastBytesDropped = errors.New("the peer's kernel dropped the stream's last bytes")
+
 // drainClosedPeer makes the rest of a closed peer's bytes arrive. They are in an orphaned send
 // queue, which no process can read.
 func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error {
@@ -108,6 +112,11 @@ func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error
 	var receivedBytes uint64
 	for {
 		counters, err := readTCPCounters(descriptor)
+		// With an empty receive queue the window was open, so the reset is the peer's own abortive close.
+		mayHaveStalled := err == nil && !progressTime.IsZero() && counters.unreadBytes > 0
+		if mayHaveStalled && !counters.expectsData() && pollDescriptor(descriptor, 0, 0)&unix.POLLERR != 0 {
+			return errLastBytesDropped
+		}
 		if err != nil || !counters.expectsData() {
 			return err
 		}

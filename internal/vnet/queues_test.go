@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"errors"
+	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -18,5 +19,26 @@ func TestPeekSendQueueLeavesAddressReusable(t *testing.T) {
 	}
 	if value, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR); value != 1 {
 		t.Errorf("SO_REUSEADDR is %d with error %v, expected 1", value, err)
+	}
+}
+
+func TestDrainReportsDroppedSendQueue(t *testing.T) {
+	skipWithoutRoot(t)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	sender := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	checkNoError(t, unix.Connect(sender, convertToSockaddr(listener.Addr().(*net.TCPAddr).AddrPort())))
+	conn := must(listener.Accept())
+	defer conn.Close()
+	receiver := must(conn.(*net.TCPConn).File())
+	defer receiver.Close()
+	for data := make([]byte, 1<<20); unix.Sendto(sender, data, unix.MSG_DONTWAIT, nil) == nil; {
+		continue
+	}
+	// In repair mode a close drops the send queue and sends nothing, as an orphan's timeout does.
+	checkNoError(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_REPAIR, 1))
+	checkNoError(t, unix.Close(sender))
+	if err := (bufferPolicy{}).drainClosedPeer(t.Context(), int(receiver.Fd())); !errors.Is(err, errLastBytesDropped) {
+		t.Errorf("drainClosedPeer returned %v, expected %v", err, errLastBytesDropped)
 	}
 }
