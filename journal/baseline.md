@@ -18,6 +18,7 @@ built at `4b95d3d`, four commits earlier. A full night of the baseline was not r
 | Benchmark | Result |
 |---|---|
 | `night --duration 20s`, seed 1: a crash, and no noise yet | Goodput mean 0.817, worst 0.710. Output identical |
+| `night --duration 100s --seed 4`, one job on another machine of 8 vCPUs: a crash, and no noise on a rank | Goodput 0.772 and analytics 0.97. Commit `e6c80af` had 0.948 on a third machine, where the crash probably met another phase of the interval |
 | Pause of the first checkpoint of a 256 MiB rank | 1.6 s |
 | Pause of the first checkpoint after a restart | 1.15 s |
 | `episodes --scenarios outside --duration 100s`, 16 episodes | 16 named, none falsely; 6 ranks moved; 5 restored, p50 3.0 s |

@@ -44,4 +44,4 @@ A late commit only holds the job for the excess, whereas each early cut costs a 
 | Slack of half the duration, 2.5% and 50 ms, counted from the end of the pause. An eighth is assumed | 1.72 s |
 
 The first rule gave periods of 0.35 s and then 1.2 s in a real run. With the second, the full night cut every 57 s once its first
-cuts had left the history, and was never held.
+cuts had left the history, and was never held. A 2 s interval gave 154 cuts in about 273 s, one every 1.8 s, and no hold.

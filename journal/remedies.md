@@ -67,3 +67,5 @@ was tried slowed the model by other means than CPU time.
   migration now counts as at most four times its prediction, and a move that waits for its cost is reported.
 - The benchmark itself first timed an episode from its planned start. When its `gang status` was slow, the noise began
   up to 1.8 s late, and the detector was blamed.
+- Those stalls left 41 of 200 episodes without noise. Of the other 159, 154 were named within 1 s, none falsely, and 97 were restored.
+  The published figures are from quieter machines. A first run of the other scenarios was discarded, because other work had taken its CPUs.
