@@ -25,8 +25,10 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 	CGO_ENABLED=0 go build -o bin/demo ./demo
 	$(SUDO) bin/demo $(DEMO_FLAGS)
 
+# test/e2e runs alone, because a rank moves away from noise only if another host is quiet.
 test: setup build ## Run all tests; those that start VMs need root
-	go test -timeout 30m ./...
+	go test -timeout 30m $$(go list ./... | grep -v /test/e2e)
+	go test -timeout 30m ./test/e2e
 
 test-race: ## Run the packages' tests under the race detector
 	go test -race -short -timeout 8m $(RACE_PACKAGES)
