@@ -57,3 +57,11 @@ detected again, and restarts. Under partitions between two hosts, this and waiti
 Five clusters on six cores made no progress. Every VM creates a network namespace under the machine-wide rtnl and sysfs locks, whose
 holders were waiting for a CPU: `ip link` took 1 to 25 s for everyone. Three clusters on eight otherwise idle cores inject about 0.6
 faults a second, so the large campaigns ran on ten such machines.
+
+## Netlink waits under lock contention
+
+With the whole test suite running beside it, the default campaign reported three restarts without a fault.
+Each rank had spent more than the 3 s allowance inside `MPI_Init`'s netlink calls, waiting for the
+routing lock while other tests created namespaces. The hold then froze it with the socket open, where it
+could not be saved. A longer allowance would have weakened P2, so time in an uninterruptible wait no
+longer counts toward it: the rank does no work then.

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/vm"
 )
 
 const (
-	// netlinkTimeout bounds how long a rank with an open netlink socket delays its freeze.
+	// netlinkTimeout bounds how long a rank with an open netlink socket runs before its freeze. Time
+	// in which it waits for a kernel lock is no work, and counts only toward maxNetlinkDelay.
 	netlinkTimeout      = 3 * time.Second
+	maxNetlinkDelay     = time.Minute
 	netlinkPollInterval = 200 * time.Microsecond
 )
 
@@ -23,8 +26,9 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	if r.frozen != nil {
 		return nil
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, netlinkTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, maxNetlinkDelay)
 	defer cancel()
+	var runTime time.Duration
 	for {
 		if err := r.freezeMachine(ctx); err != nil || r.frozen == nil {
 			return err
@@ -39,13 +43,17 @@ func (r *Rank) Freeze(ctx context.Context) error {
 		if err := r.Resume(); err != nil {
 			return err
 		}
-		for r.hasNetlinkSocket() && waitCtx.Err() == nil {
+		for r.hasNetlinkSocket() && waitCtx.Err() == nil && runTime < netlinkTimeout {
+			pollTime := time.Now()
 			time.Sleep(netlinkPollInterval)
+			if !proctree.IsBlockedInKernel(r.GetPID()) {
+				runTime += time.Since(pollTime)
+			}
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		r.keepsNetlinkSocket = waitCtx.Err() != nil
+		r.keepsNetlinkSocket = waitCtx.Err() != nil || runTime >= netlinkTimeout
 	}
 }
 
