@@ -27,11 +27,11 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 
 # test/e2e runs alone, because a rank moves away from noise only if another host is quiet.
 test: setup build ## Run all tests; those that start VMs need root
-	go test -timeout 30m $$(go list ./... | grep -v /test/e2e)
-	go test -timeout 30m ./test/e2e
+	go test -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e)
+	go test -count 1 -timeout 30m ./test/e2e
 
 test-race: ## Run the packages' tests under the race detector
-	go test -race -short -timeout 8m $(RACE_PACKAGES)
+	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
 
 night: setup build examples ## Run the night benchmark, 15 minutes for the reference and each mode; takes NIGHT_FLAGS
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
