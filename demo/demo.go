@@ -28,8 +28,9 @@ const (
 	noiseThreadCount           = 3
 	// measuredStepCount is the number of steps over which a step time is measured.
 	measuredStepCount = 40
-	// mitigationTimeout is how long the demo waits for the cluster to move the rank by itself.
-	mitigationTimeout = 20 * time.Second
+	// mitigationTimeout is how long the demo waits for the cluster to move the rank by itself. The
+	// job must outlast it.
+	mitigationTimeout = 8 * time.Second
 )
 
 // shownEvents are the types of event that the demo prints.
@@ -92,8 +93,9 @@ func (d *demo) startProcess(command *exec.Cmd, subdirectory string) (*testcluste
 	if err := os.MkdirAll(command.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	// Ctrl-C reaches only the demo, which then ends each process once.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Ctrl-C reaches only the demo, which then ends each process once. Linux also divides CPU time
+	// among sessions, so the noise gets its share whatever else runs in the user's terminal.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 5 * time.Second
 	process, err := testcluster.StartProcess(command)
@@ -234,7 +236,7 @@ func (d *demo) injectNoise(ctx context.Context) error {
 		return err
 	}
 	d.beginSection(fmt.Sprintf("A noisy neighbor that gang does not control appears on %s", host.Name))
-	cpus := config.CPUList(host.CPUs).String()
+	cpus := config.CPUList(host.CPUs[:host.Reserved.CPUsTotal]).String()
 	noiseArguments := []string{"noise", "cpu", "--threads", strconv.Itoa(noiseThreadCount), "--duration", "0"}
 	d.printCommand("taskset -c %s gang %s", cpus, strings.Join(noiseArguments, " "))
 	noise, err := d.startProcess(exec.CommandContext(ctx, "taskset", append([]string{"-c", cpus, d.gang}, noiseArguments...)...), "noise")

@@ -42,7 +42,9 @@ func (f *fixture) waitForRankEvent(eventType string, afterSequence uint64) tc.Ev
 func TestOutsideNoiseMovesRankWithoutRollback(t *testing.T) {
 	f, _, host := startBusyModel(t, tc.Must(tc.SelectNoiseLayout())(t))
 	ctx, stopNoise := context.WithCancel(f.ctx)
-	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "taskset", "-c", config.CPUList(host.CPUs).String(), f.Binary, "noise", "cpu", "--threads", "8", "--duration", "0")))(t)
+	reservedCPUs := config.CPUList(host.CPUs[:host.Reserved.CPUsTotal]).String()
+	// In the tests' own session, the noise would share one CPU weight with everything else there.
+	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "setsid", "taskset", "-c", reservedCPUs, f.Binary, "noise", "cpu", "--threads", "8", "--duration", "0")))(t)
 	defer noise.Wait()
 	defer stopNoise()
 	detection := f.waitForRankEvent(gangpb.EventStragglerDetected, 0)
