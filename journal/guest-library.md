@@ -58,3 +58,12 @@ lock held.
 - MPICH 5.0.2 with UCX over TCP hangs if two ranks each start two sends and then receive from
   `MPI_ANY_SOURCE`. It does so under plain mpirun without the library (10 of 10 runs of `message_check`).
   OFI does not, and ranks use OFI.
+
+## Open: a slow state on a virtual machine
+
+Four ranks of `shallow_water` with 50 ms steps sometimes took 84 to 88 ms a step, for a whole run, with over 90% of their CPU time in
+the model's own arithmetic. It happened under `gang`, and once under `mpirun` over TCP with this library preloaded, each time while
+other work ran on the machine. Three runs of `mpirun` over TCP without the library took 51 to 53 ms, but so did two of the three runs with
+it that alternated with them. The guess was that the hypervisor puts virtual CPUs that wake each other on one core. Spinning for 2, 20
+and 200 ms before blocking gave 52-56, 51-55 and 53-55 ms in four alternating runs each. The slow state did not occur in them, so they
+decide nothing, and the spin stays at 2 ms.
