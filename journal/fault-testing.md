@@ -52,6 +52,28 @@ detected again, and restarts. Under partitions between two hosts, this and waiti
   ended the incarnation, and the next began 7 s later, after the fault; a restart now dates from the end of the old incarnation. The kept
   histories were judged again. The campaign was not repeated.
 
+## The independent check
+
+An engineer who wrote neither the product nor the checker reviewed that last change, and repeated the campaigns.
+
+Both restarts had a cause. In seed 1062 two ranks were on the host with the full disk. In seed 1065 rank 0 had reached the host 20 ms
+before the fault began. Dating a restart from the end of its incarnation is as strict as before. Using the observers' hosts was not: they
+can see the new incarnation before the client does, so a restart without a cause passed if it placed a rank on a recently failed host.
+Their evidence now ends at the first rollback since the fault (51ea000).
+
+The first run, on 8e30e5c, had 1,164 faults inside machines and 104 on separate ones, and failed in two ways:
+
+- All 45 rounds, the separate machines and one unmodified scenario of the broken builds exceeded the disk limit. The machines had no
+  MPI, so 47 MiB of its libraries were a mount, and since 4343ff9 each image holds a copy of mounted files. Stores reached 444 MiB,
+  and the median recovery from an agent's crash was 1.11 s. The second run, on 269c5a2, had the same seeds and checker, and the libraries
+  in `/opt`: 80 MiB and 0.44 s. No campaign has passed with a mounted MPI.
+- Seed 4034 reported that a rank resumed at step 0 after step 1 was confirmed as saved. The job had restarted from its input while a
+  checkpoint request waited. The logs show the freeze 1.2 s before the new incarnation's first observed step, so step 0 was right. The
+  observer's first sample of the process was step 1, which the checker took for the step at which it began. This false report is not
+  fixed, and can recur on a loaded machine.
+
+One gap remains: a rollback without a restart is reported only for a job that never restarted.
+
 ## Why the campaign does not scale on one machine
 
 Five clusters on six cores made no progress. Every VM creates a network namespace under the machine-wide rtnl and sysfs locks, whose
