@@ -31,10 +31,30 @@ A manager without data founds a cluster only if every other manager answers that
 unreachable peers as absent, so two wiped managers would found a second cluster. These questions must be answered before etcd runs,
 so the manager owns the peer port and mounts etcd's handler on it.
 
+## An old disk without a quorum of the others
+
+If the others have no quorum, a manager must start from its own disk, because that is how a cluster returns from a power loss. With an old
+disk, a lagging second manager and a missing third, the first two elected each other and lost commits. A fault test lost two that way.
+Those two managers cannot tell this case from a power loss after which the third is dead.
+
+| Option | Result |
+|---|---|
+| Mark the log as outdated when Raft panics with `tocommit` | Built first, and kept for disks that are less than a second old. It needs the leader that knew the manager |
+| Wait for all managers | Not built. One dead machine would keep the cluster down after a power loss. It also fails with all three present, because the old and the lagging one can still outvote the third |
+| Compare the logs, and start only members that cannot elect a worse one | Not built. A member that is unseen may be a lagging voter, so the rule either blocks the common restart or has races |
+| A marker in a tmpfs | Not built. It is gone after the reboot that a restored snapshot implies |
+| Witnesses | Chosen. Each manager records its etcd revision on its disk and then publishes it. The other managers and all hosts remember it. A manager votes once all other managers, or half of the hosts, have seen nothing newer |
+
+A counter derived from the clock would have needed no lineage after a restore from a backup, but a clock that is set back makes a current disk look old.
+Revisions cannot, because the disk has each one before anyone else does.
+
+The witnesses also cover a single manager, which was the more dangerous case: it would have told the hosts to delete every job that it did not know.
+It now refuses all calls but a backup, from the first host that knows better. Hosts keep their data, so the newest disk can still be put back.
+
+`TestOldDiskDoesNotVoteWithLaggingManager` and `TestSingleManagerWithOldDiskOnlyExportsRecords` fail if the comparison is disabled.
+
 Limits:
 
-- If the others have no quorum, a manager starts from its own disk, because that is how a cluster returns from a power loss. An old
-  disk together with a second missing manager is therefore detected only if it meets the leader that knew it. Raft then panics, and
-  the manager marks its log as outdated first. Without the mark, a fault test lost two commits: the restarted manager and the lagging one
-  elected each other before the third was back.
-- If a majority of the disks is lost, the managers wait. There is no command yet that rebuilds the cluster from the remaining one.
+- Hosts sync what they have seen every 5 s. After a power loss of all nodes, they recognize only a disk that is older than that.
+- A single manager can answer clients from old records until the first host has connected.
+- If a majority of the disks is lost, the managers wait, and must be restored from a backup.

@@ -142,7 +142,9 @@ type HostReport struct {
 	// Set in the first report and after a change.
 	StoredJobs *StoredJobs `protobuf:"bytes,3,opt,name=stored_jobs,json=storedJobs,proto3" json:"stored_jobs,omitempty"`
 	// By job ID, for the jobs that this host coordinates.
-	Progress      map[string]*JobProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Progress map[string]*JobProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The newest that a leader has sent to the host. Set in the first report, which every manager reads.
+	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions,proto3" json:"disk_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,68 @@ func (x *HostReport) GetProgress() map[string]*JobProgress {
 	return nil
 }
 
+func (x *HostReport) GetDiskRevisions() *DiskRevisions {
+	if x != nil {
+		return x.DiskRevisions
+	}
+	return nil
+}
+
+// DiskRevisions states how far the managers' disks have advanced, so that an old disk is recognized.
+type DiskRevisions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, fixed when etcd is created. Revisions of different lineages are not comparable.
+	Lineage string `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// By manager name: an etcd revision that the manager has recorded on its disk.
+	ByManager     map[string]uint64 `protobuf:"bytes,2,rep,name=by_manager,json=byManager,proto3" json:"by_manager,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskRevisions) Reset() {
+	*x = DiskRevisions{}
+	mi := &file_api_gangpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskRevisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskRevisions) ProtoMessage() {}
+
+func (x *DiskRevisions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskRevisions.ProtoReflect.Descriptor instead.
+func (*DiskRevisions) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskRevisions) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *DiskRevisions) GetByManager() map[string]uint64 {
+	if x != nil {
+		return x.ByManager
+	}
+	return nil
+}
+
 type StoredJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobIds        []string               `protobuf:"bytes,1,rep,name=job_ids,json=jobIds,proto3" json:"job_ids,omitempty"`
@@ -214,7 +278,7 @@ type StoredJobs struct {
 
 func (x *StoredJobs) Reset() {
 	*x = StoredJobs{}
-	mi := &file_api_gangpb_control_proto_msgTypes[2]
+	mi := &file_api_gangpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +290,7 @@ func (x *StoredJobs) String() string {
 func (*StoredJobs) ProtoMessage() {}
 
 func (x *StoredJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[2]
+	mi := &file_api_gangpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +303,7 @@ func (x *StoredJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredJobs.ProtoReflect.Descriptor instead.
 func (*StoredJobs) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredJobs) GetJobIds() []string {
@@ -249,8 +313,8 @@ func (x *StoredJobs) GetJobIds() []string {
 	return nil
 }
 
-// HostDirective is sent first, after every change that concerns the host, and otherwise every
-// 500 ms with only unchanged set. Each one that is not unchanged is complete.
+// HostDirective is sent first, after every change that concerns the host, and also every
+// 500 ms with unchanged set. Each one that is not unchanged is complete.
 type HostDirective struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Unchanged bool                   `protobuf:"varint,1,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
@@ -261,14 +325,16 @@ type HostDirective struct {
 	// One entry for each job in the host's stored_jobs, and none while a restore is pending.
 	Retention []*Retention `protobuf:"bytes,4,rep,name=retention,proto3" json:"retention,omitempty"`
 	// Random, fixed when the cluster is created. An agent ignores a cluster other than its own.
-	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set after a change, in a directive that is otherwise unchanged.
+	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions,proto3" json:"disk_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
 	*x = HostDirective{}
-	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	mi := &file_api_gangpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +346,7 @@ func (x *HostDirective) String() string {
 func (*HostDirective) ProtoMessage() {}
 
 func (x *HostDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	mi := &file_api_gangpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +359,7 @@ func (x *HostDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDirective.ProtoReflect.Descriptor instead.
 func (*HostDirective) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostDirective) GetUnchanged() bool {
@@ -331,6 +397,13 @@ func (x *HostDirective) GetClusterId() string {
 	return ""
 }
 
+func (x *HostDirective) GetDiskRevisions() *DiskRevisions {
+	if x != nil {
+		return x.DiskRevisions
+	}
+	return nil
+}
+
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -344,7 +417,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	mi := &file_api_gangpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +429,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	mi := &file_api_gangpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +442,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retention) GetJobId() string {
@@ -404,7 +477,7 @@ type ReportStartedRequest struct {
 
 func (x *ReportStartedRequest) Reset() {
 	*x = ReportStartedRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[5]
+	mi := &file_api_gangpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +489,7 @@ func (x *ReportStartedRequest) String() string {
 func (*ReportStartedRequest) ProtoMessage() {}
 
 func (x *ReportStartedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[5]
+	mi := &file_api_gangpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +502,7 @@ func (x *ReportStartedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStartedRequest.ProtoReflect.Descriptor instead.
 func (*ReportStartedRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportStartedRequest) GetJob() *JobIncarnation {
@@ -461,7 +534,7 @@ type PlanCheckpointRequest struct {
 
 func (x *PlanCheckpointRequest) Reset() {
 	*x = PlanCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[6]
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +546,7 @@ func (x *PlanCheckpointRequest) String() string {
 func (*PlanCheckpointRequest) ProtoMessage() {}
 
 func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[6]
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +559,7 @@ func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*PlanCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanCheckpointRequest) GetJob() *JobIncarnation {
@@ -532,7 +605,7 @@ type CheckpointPlan struct {
 
 func (x *CheckpointPlan) Reset() {
 	*x = CheckpointPlan{}
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +617,7 @@ func (x *CheckpointPlan) String() string {
 func (*CheckpointPlan) ProtoMessage() {}
 
 func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +630,7 @@ func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPlan.ProtoReflect.Descriptor instead.
 func (*CheckpointPlan) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointPlan) GetDelay() *durationpb.Duration {
@@ -600,7 +673,7 @@ type CommitCheckpointRequest struct {
 
 func (x *CommitCheckpointRequest) Reset() {
 	*x = CommitCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +685,7 @@ func (x *CommitCheckpointRequest) String() string {
 func (*CommitCheckpointRequest) ProtoMessage() {}
 
 func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +698,7 @@ func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CommitCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitCheckpointRequest) GetJob() *JobIncarnation {
@@ -670,7 +743,7 @@ type ReserveMigrationRequest struct {
 
 func (x *ReserveMigrationRequest) Reset() {
 	*x = ReserveMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +755,7 @@ func (x *ReserveMigrationRequest) String() string {
 func (*ReserveMigrationRequest) ProtoMessage() {}
 
 func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +768,7 @@ func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReserveMigrationRequest) GetJob() *JobIncarnation {
@@ -736,7 +809,7 @@ type ReserveMigrationResponse struct {
 
 func (x *ReserveMigrationResponse) Reset() {
 	*x = ReserveMigrationResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +821,7 @@ func (x *ReserveMigrationResponse) String() string {
 func (*ReserveMigrationResponse) ProtoMessage() {}
 
 func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +834,7 @@ func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationResponse.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReserveMigrationResponse) GetDestination() string {
@@ -791,7 +864,7 @@ type FinishMigrationRequest struct {
 
 func (x *FinishMigrationRequest) Reset() {
 	*x = FinishMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +876,7 @@ func (x *FinishMigrationRequest) String() string {
 func (*FinishMigrationRequest) ProtoMessage() {}
 
 func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +889,7 @@ func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMigrationRequest.ProtoReflect.Descriptor instead.
 func (*FinishMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishMigrationRequest) GetJob() *JobIncarnation {
@@ -860,7 +933,7 @@ type RequestRestartRequest struct {
 
 func (x *RequestRestartRequest) Reset() {
 	*x = RequestRestartRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +945,7 @@ func (x *RequestRestartRequest) String() string {
 func (*RequestRestartRequest) ProtoMessage() {}
 
 func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +958,7 @@ func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRestartRequest.ProtoReflect.Descriptor instead.
 func (*RequestRestartRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestRestartRequest) GetJob() *JobIncarnation {
@@ -919,7 +992,7 @@ type EndJobRequest struct {
 
 func (x *EndJobRequest) Reset() {
 	*x = EndJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1004,7 @@ func (x *EndJobRequest) String() string {
 func (*EndJobRequest) ProtoMessage() {}
 
 func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1017,7 @@ func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndJobRequest.ProtoReflect.Descriptor instead.
 func (*EndJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndJobRequest) GetJob() *JobIncarnation {
@@ -972,7 +1045,7 @@ type ReportDamagedCopyRequest struct {
 
 func (x *ReportDamagedCopyRequest) Reset() {
 	*x = ReportDamagedCopyRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1057,7 @@ func (x *ReportDamagedCopyRequest) String() string {
 func (*ReportDamagedCopyRequest) ProtoMessage() {}
 
 func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1070,7 @@ func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportDamagedCopyRequest) GetJobId() string {
@@ -1030,7 +1103,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1115,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1128,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PingResponse) GetInstanceId() string {
@@ -1075,7 +1148,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1160,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1173,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -1128,7 +1201,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1213,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1226,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -1187,7 +1260,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1272,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1285,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SignalRequest) GetJob() *JobIncarnation {
@@ -1241,7 +1314,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1326,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1339,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -1304,27 +1377,36 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xb7\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf6\x02\n" +
 	"\n" +
 	"HostReport\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12%\n" +
 	"\x04load\x18\x02 \x01(\v2\x11.gang.v1.HostLoadR\x04load\x124\n" +
 	"\vstored_jobs\x18\x03 \x01(\v2\x13.gang.v1.StoredJobsR\n" +
 	"storedJobs\x12=\n" +
-	"\bprogress\x18\x04 \x03(\v2!.gang.v1.HostReport.ProgressEntryR\bprogress\x1aQ\n" +
+	"\bprogress\x18\x04 \x03(\v2!.gang.v1.HostReport.ProgressEntryR\bprogress\x12=\n" +
+	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x1aQ\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\"%\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\"\xad\x01\n" +
+	"\rDiskRevisions\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\tR\alineage\x12D\n" +
+	"\n" +
+	"by_manager\x18\x02 \x03(\v2%.gang.v1.DiskRevisions.ByManagerEntryR\tbyManager\x1a<\n" +
+	"\x0eByManagerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xdd\x01\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x9c\x02\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
 	"\fincarnations\x18\x03 \x03(\v2\x17.gang.v1.JobIncarnationR\fincarnations\x120\n" +
 	"\tretention\x18\x04 \x03(\v2\x12.gang.v1.RetentionR\tretention\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\tR\tclusterId\"e\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12=\n" +
+	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\"e\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -1438,118 +1520,123 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
 	(*HostReport)(nil),               // 2: gang.v1.HostReport
-	(*StoredJobs)(nil),               // 3: gang.v1.StoredJobs
-	(*HostDirective)(nil),            // 4: gang.v1.HostDirective
-	(*Retention)(nil),                // 5: gang.v1.Retention
-	(*ReportStartedRequest)(nil),     // 6: gang.v1.ReportStartedRequest
-	(*PlanCheckpointRequest)(nil),    // 7: gang.v1.PlanCheckpointRequest
-	(*CheckpointPlan)(nil),           // 8: gang.v1.CheckpointPlan
-	(*CommitCheckpointRequest)(nil),  // 9: gang.v1.CommitCheckpointRequest
-	(*ReserveMigrationRequest)(nil),  // 10: gang.v1.ReserveMigrationRequest
-	(*ReserveMigrationResponse)(nil), // 11: gang.v1.ReserveMigrationResponse
-	(*FinishMigrationRequest)(nil),   // 12: gang.v1.FinishMigrationRequest
-	(*RequestRestartRequest)(nil),    // 13: gang.v1.RequestRestartRequest
-	(*EndJobRequest)(nil),            // 14: gang.v1.EndJobRequest
-	(*ReportDamagedCopyRequest)(nil), // 15: gang.v1.ReportDamagedCopyRequest
-	(*PingResponse)(nil),             // 16: gang.v1.PingResponse
-	(*CheckpointRequest)(nil),        // 17: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 18: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 19: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 20: gang.v1.CopyImageRequest
-	nil,                              // 21: gang.v1.HostReport.ProgressEntry
-	nil,                              // 22: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 23: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 24: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 25: gang.v1.HostLoad
-	(*Job)(nil),                      // 26: gang.v1.Job
-	(*Generation)(nil),               // 27: gang.v1.Generation
-	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
-	(*Checkpoint)(nil),               // 29: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 30: gang.v1.JobResult
-	(*Migration)(nil),                // 31: gang.v1.Migration
-	(*HostAddress)(nil),              // 32: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 33: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 34: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 35: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 36: google.protobuf.Empty
-	(*Holder)(nil),                   // 37: gang.v1.Holder
+	(*DiskRevisions)(nil),            // 3: gang.v1.DiskRevisions
+	(*StoredJobs)(nil),               // 4: gang.v1.StoredJobs
+	(*HostDirective)(nil),            // 5: gang.v1.HostDirective
+	(*Retention)(nil),                // 6: gang.v1.Retention
+	(*ReportStartedRequest)(nil),     // 7: gang.v1.ReportStartedRequest
+	(*PlanCheckpointRequest)(nil),    // 8: gang.v1.PlanCheckpointRequest
+	(*CheckpointPlan)(nil),           // 9: gang.v1.CheckpointPlan
+	(*CommitCheckpointRequest)(nil),  // 10: gang.v1.CommitCheckpointRequest
+	(*ReserveMigrationRequest)(nil),  // 11: gang.v1.ReserveMigrationRequest
+	(*ReserveMigrationResponse)(nil), // 12: gang.v1.ReserveMigrationResponse
+	(*FinishMigrationRequest)(nil),   // 13: gang.v1.FinishMigrationRequest
+	(*RequestRestartRequest)(nil),    // 14: gang.v1.RequestRestartRequest
+	(*EndJobRequest)(nil),            // 15: gang.v1.EndJobRequest
+	(*ReportDamagedCopyRequest)(nil), // 16: gang.v1.ReportDamagedCopyRequest
+	(*PingResponse)(nil),             // 17: gang.v1.PingResponse
+	(*CheckpointRequest)(nil),        // 18: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 19: gang.v1.MigrateRequest
+	(*SignalRequest)(nil),            // 20: gang.v1.SignalRequest
+	(*CopyImageRequest)(nil),         // 21: gang.v1.CopyImageRequest
+	nil,                              // 22: gang.v1.HostReport.ProgressEntry
+	nil,                              // 23: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 24: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 25: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 26: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 27: gang.v1.HostLoad
+	(*Job)(nil),                      // 28: gang.v1.Job
+	(*Generation)(nil),               // 29: gang.v1.Generation
+	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
+	(*Checkpoint)(nil),               // 31: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 32: gang.v1.JobResult
+	(*Migration)(nil),                // 33: gang.v1.Migration
+	(*HostAddress)(nil),              // 34: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 35: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 36: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 37: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 38: google.protobuf.Empty
+	(*Holder)(nil),                   // 39: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	24, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	25, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
-	3,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	21, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
-	26, // 4: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 5: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	5,  // 6: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	27, // 7: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	1,  // 8: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 9: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	28, // 10: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	28, // 11: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	28, // 12: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	22, // 13: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 14: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	29, // 15: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 16: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	30, // 17: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 18: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	31, // 19: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	32, // 20: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 21: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 22: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 23: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 24: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	1,  // 25: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 26: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 27: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 28: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	27, // 29: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	33, // 30: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	23, // 31: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	34, // 32: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	32, // 33: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	32, // 34: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 35: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	6,  // 36: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	7,  // 37: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	9,  // 38: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	10, // 39: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	12, // 40: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	13, // 41: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	14, // 42: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	15, // 43: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	35, // 44: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	36, // 45: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	17, // 46: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	18, // 47: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	19, // 48: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	20, // 49: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	4,  // 50: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	36, // 51: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	8,  // 52: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	36, // 53: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	11, // 54: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	36, // 55: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	36, // 56: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	36, // 57: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	36, // 58: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	36, // 59: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	16, // 60: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	36, // 61: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	36, // 62: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	36, // 63: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	37, // 64: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	50, // [50:65] is the sub-list for method output_type
-	35, // [35:50] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	27, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
+	22, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
+	23, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	28, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	29, // 10: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	1,  // 11: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 12: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	30, // 13: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	30, // 14: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	30, // 15: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	24, // 16: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 17: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	31, // 18: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 19: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	32, // 20: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 21: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 22: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	34, // 23: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	1,  // 24: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 25: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 26: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 27: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	1,  // 28: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 29: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 30: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 31: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	29, // 32: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	35, // 33: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	25, // 34: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	36, // 35: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	34, // 36: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	34, // 37: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 38: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 39: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 40: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 41: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 42: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 43: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 44: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 45: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 46: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	37, // 47: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	38, // 48: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 49: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	19, // 50: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	20, // 51: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	21, // 52: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 53: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	38, // 54: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 55: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	38, // 56: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 57: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	38, // 58: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	38, // 59: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	38, // 60: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	38, // 61: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	38, // 62: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 63: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	38, // 64: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	38, // 65: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	38, // 66: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	39, // 67: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	53, // [53:68] is the sub-list for method output_type
+	38, // [38:53] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -1566,7 +1653,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

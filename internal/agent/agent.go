@@ -29,6 +29,7 @@ import (
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vnet"
+	"github.com/gang-cluster/gang/internal/witness"
 	"github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 	"github.com/gang-cluster/gang/internal/zone"
@@ -58,6 +59,7 @@ type agent struct {
 	coordinators *coordinators
 	events       *eventPublisher
 	retention    *retentionQueue
+	witness      *witness.Host
 	reportReady  func()
 	// lastReport and leaderContactSeconds, a Unix time, are kept for the metrics.
 	lastReport           atomic.Pointer[gangpb.HostReport]
@@ -135,6 +137,7 @@ func (a *agent) openNetwork() (err error) {
 		return err
 	}
 	a.peers, a.control, a.cluster = transport.NewPool(a.config.Credentials), gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
+	a.witness = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger)
 	a.events = newEventPublisher(a.control, a.config.Logger)
 	a.onClose(func() { _, _ = leader.Close(), a.peers.Close() })
 	return nil
@@ -257,6 +260,7 @@ func (a *agent) serve(tasks *errgroup.Group) {
 		func() error { return a.worker.ServeDirectories(directories) },
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },
+		func() error { return a.witness.SavePeriodically(a.ctx) },
 		a.runSessions,
 	} {
 		tasks.Go(func() error {

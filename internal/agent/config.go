@@ -56,6 +56,7 @@ const (
 	storeDirectoryName   = "store"
 	scratchDirectoryName = "scratch"
 	batchDirectoryName   = "batch"
+	witnessFileName      = "manager-revisions"
 	clusterIDFileName    = "cluster-id"
 )
 

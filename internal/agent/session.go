@@ -66,6 +66,7 @@ func (a *agent) runSession() error {
 		}
 		watchdog.Reset(leaderSilenceTimeout)
 		a.leaderContactSeconds.Store(time.Now().Unix())
+		a.witness.Observe(directive.DiskRevisions)
 		if !directive.Unchanged {
 			if err := a.applyDirective(directive); err != nil {
 				return err
@@ -93,6 +94,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID
+			report.DiskRevisions = a.witness.GetRevisions()
 		}
 		if inventory.storeID != description.StoreId {
 			cancel(errStoreWiped)

@@ -3,6 +3,8 @@ package manager_test
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/pki/pkitest"
 	"github.com/gang-cluster/gang/internal/transport"
+	"github.com/gang-cluster/gang/internal/witness"
 )
 
 // scriptedAgent speaks the agents' side of the protocol over real gRPC. It runs no VM and stores no
@@ -22,6 +25,7 @@ type scriptedAgent struct {
 	cluster     *testCluster
 	description *gangpb.HostDescription
 	control     gangpb.ControlClient
+	witness     *witness.Host
 	crash       func()
 	// isPaused stops its reports and its replies to pings.
 	isPaused  atomic.Bool
@@ -45,6 +49,7 @@ func (c *testCluster) startAgent(name, storeID string) *scriptedAgent {
 		ReservedCpuCount:    c.slotsPerHost,
 		ReservedMemoryBytes: 1 << 40,
 	}}
+	agent.witness = witness.OpenHost(filepath.Join(c.t.TempDir(), "witness"), slog.Default())
 	server := transport.NewGRPCServer(map[string][]pki.Role{gangpb.Agent_ServiceDesc.ServiceName: {pki.RoleManager}})
 	gangpb.RegisterAgentServer(server, agent)
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -78,7 +83,7 @@ func (a *scriptedAgent) runSession(agentContext context.Context) {
 		return
 	}
 	go func() {
-		report := &gangpb.HostReport{Description: a.description, StoredJobs: &gangpb.StoredJobs{}}
+		report := &gangpb.HostReport{Description: a.description, StoredJobs: &gangpb.StoredJobs{}, DiskRevisions: a.witness.GetRevisions()}
 		for ctx.Err() == nil {
 			if !a.isPaused.Load() {
 				_ = stream.Send(report)
@@ -92,6 +97,7 @@ func (a *scriptedAgent) runSession(agentContext context.Context) {
 		if err != nil {
 			return
 		}
+		a.witness.Observe(directive.GetDiskRevisions())
 		for _, job := range directive.GetJobs() {
 			go a.followDirective(agentContext, job)
 		}

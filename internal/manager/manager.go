@@ -35,9 +35,13 @@ import (
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/state"
 	"github.com/gang-cluster/gang/internal/transport"
+	"github.com/gang-cluster/gang/internal/witness"
 )
 
 const (
+	etcdDirectoryName = "etcd"
+	witnessFileName   = "disk-revisions"
+
 	campaignRetryDelay = 100 * time.Millisecond
 	// followerReadyDelay is how long a manager that has a quorum waits to become the leader before it
 	// reports that it is ready as a follower.
@@ -54,6 +58,7 @@ type manager struct {
 	config  Config
 	agents  *transport.Pool
 	metrics *metrics.Manager
+	witness *witness.Manager
 	// driver is nil while this manager does not lead.
 	driver atomic.Pointer[driver]
 }
@@ -62,7 +67,11 @@ type manager struct {
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.CertificateLifetime = cmp.Or(config.CertificateLifetime, pki.DefaultNodeLifetime)
-	m := &manager{config: config, agents: transport.NewPool(config.Credentials)}
+	diskWitness, err := witness.OpenManager(filepath.Join(config.DataDirectory, etcdDirectoryName, witnessFileName), config.Name)
+	if err != nil {
+		return fmt.Errorf("start manager %s: %w", config.Name, err)
+	}
+	m := &manager{config: config, agents: transport.NewPool(config.Credentials), witness: diskWitness}
 	defer m.agents.Close()
 	m.metrics = metrics.RegisterManager(config.Metrics, m.getClusterState)
 	mux, err := transport.Listen(config.ListenAddress, config.Credentials)
@@ -124,6 +133,7 @@ func (m *manager) campaign(ctx context.Context) error {
 		PeerListenAddress:    m.config.PeerListenAddress,
 		Peers:                m.config.Peers,
 		Endpoints:            m.config.EtcdEndpoints,
+		Witness:              m.witness,
 		Logger:               m.config.Logger,
 	})
 	if err != nil {
@@ -184,7 +194,23 @@ func (m *manager) beginRequest(ctx context.Context) (*request, error) {
 	if d == nil {
 		return nil, errNotLeader
 	}
+	if err := m.checkDisk(ctx); err != nil {
+		return nil, err
+	}
 	return &request{driver: d, ctx: ctx, caller: caller}, nil
+}
+
+// checkDisk refuses calls to a single manager with an old disk, except the one that backs it up.
+// Hosts would delete the checkpoints and jobs that it does not know.
+func (m *manager) checkDisk(ctx context.Context) error {
+	if len(m.config.Peers) > 1 {
+		return nil
+	}
+	err := m.witness.CheckDisk()
+	if method, _ := grpc.Method(ctx); err == nil || method == gangpb.Cluster_ExportRecords_FullMethodName {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "%v; put its newest data directory back, or continue from these records with `gang backup` and `gang restore`", err)
 }
 
 // query answers a call with one input to the core.

@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	etcdDirectoryName = "etcd"
 	// stagedBackupName is the backup that the first leader of an empty etcd imports.
 	stagedBackupName = "staged-backup"
 	exportChunkBytes = 1 << 20

@@ -11,6 +11,9 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/manager/leader"
+	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/witness"
+	"github.com/gang-cluster/gang/internal/witness/witnesspb"
 )
 
 // directiveInterval is the longest time between two directives of a session.
@@ -55,11 +58,15 @@ func (t *sessionTable) deliver(directive leader.Directive) {
 
 // Connect implements gangpb.ControlServer.
 func (s *controlService) Connect(stream gangpb.Control_ConnectServer) error {
-	r, err := s.manager.beginRequest(stream.Context())
+	first, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	first, err := stream.Recv()
+	// A manager that does not lead may be waiting for this evidence.
+	if caller, err := pki.GetPeerIdentity(stream.Context()); err == nil {
+		s.manager.witness.ObserveHost(caller.Name, first.GetDiskRevisions())
+	}
+	r, err := s.manager.beginRequest(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -97,19 +104,27 @@ func (s *controlService) Connect(stream gangpb.Control_ConnectServer) error {
 			})
 		}
 	}()
-	return r.sendDirectives(ctx, stream, mailbox)
+	return r.sendDirectives(ctx, stream, mailbox, s.manager.witness)
 }
 
-func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_ConnectServer, mailbox <-chan *gangpb.HostDirective) error {
-	unchanged := &gangpb.HostDirective{Unchanged: true}
-	// The timer starts after the first directive, which must be a complete one.
-	timer := time.NewTimer(math.MaxInt64)
-	defer timer.Stop()
-	for {
-		directive := unchanged
+func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_ConnectServer, mailbox <-chan *gangpb.HostDirective, diskWitness *witness.Manager) error {
+	var sentRecord *witnesspb.Record
+	// The ticker starts after the first directive, which must be a complete one.
+	ticker := time.NewTicker(math.MaxInt64)
+	defer ticker.Stop()
+	for isStarted := false; ; {
+		var directive *gangpb.HostDirective
 		select {
 		case directive = <-mailbox:
-		case <-timer.C:
+			if !isStarted {
+				isStarted = true
+				ticker.Reset(directiveInterval)
+			}
+		case <-ticker.C:
+			directive = &gangpb.HostDirective{Unchanged: true}
+			if record := diskWitness.GetRecord(); record != sentRecord {
+				directive.DiskRevisions, sentRecord = record.GetSeen(), record
+			}
 		case <-d.ctx.Done():
 			return errNotLeader
 		case <-ctx.Done():
@@ -118,6 +133,5 @@ func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_Conne
 		if err := stream.Send(directive); err != nil {
 			return err
 		}
-		timer.Reset(directiveInterval)
 	}
 }

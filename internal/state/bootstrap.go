@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -29,9 +30,9 @@ const (
 // startWithPeers brings up a member of a cluster of several managers:
 //
 //   - If the others have a quorum by themselves, it discards its data and rejoins as a learner with
-//     a new ID. Its disk may be empty or old, and an old disk cannot be told from a current one, so
-//     it catches up before it votes in every case.
-//   - Otherwise, a member with data starts from it, as after a power loss.
+//     a new ID. One rule thus covers empty, old and corrupt disks.
+//   - Otherwise, a member with data starts from it, as after a power loss, once all other managers or
+//     half of the hosts have confirmed that the disk is not old. An old disk counts as empty.
 //   - A member without data founds the cluster only if every other manager says that it has never
 //     been part of a working one. Until then it waits.
 func (e *embedded) startWithPeers(ctx context.Context) (err error) {
@@ -62,8 +63,14 @@ func (e *embedded) startWithPeers(ctx context.Context) (err error) {
 var errRetry = errors.New("not started yet")
 
 func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
-	byPhase := e.peers.queryPhases(ctx)
-	hasData := hasMemberData(e.config.Directory)
+	var byPhase map[phase][]string
+	var query sync.WaitGroup
+	query.Go(func() { byPhase = e.peers.queryPhases(ctx) })
+	disk, err := e.judgeDisk(ctx)
+	if query.Wait(); err != nil {
+		return err
+	}
+	hasData := disk == diskUnconfirmed || disk == diskCurrent
 	quorum := len(e.config.Peers)/2 + 1
 	if ready := byPhase[phaseReady]; len(ready) >= quorum || len(ready) > 0 && !hasData {
 		members, err := e.peers.requestRejoin(ctx, ready)
@@ -74,10 +81,10 @@ func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
 			return fmt.Errorf("%w: %w", errRetry, err)
 		}
 	}
-	if !hasData && len(byPhase[phaseNew]) < len(e.config.Peers)-1 {
-		return fmt.Errorf("%w: this manager has no data, and needs a quorum of the others, or all of them to found a cluster", errRetry)
+	if isFounding := disk == diskEmpty && len(byPhase[phaseNew]) == len(e.config.Peers)-1; disk != diskCurrent && !isFounding {
+		return fmt.Errorf("%w: this manager's disk is %s", errRetry, disk)
 	}
-	err := e.start(ctx, embed.ClusterStateFlagNew, e.config.Peers)
+	err = e.start(ctx, embed.ClusterStateFlagNew, e.config.Peers)
 	if errors.Is(err, ErrStopped) {
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
@@ -100,7 +107,7 @@ func (e *embedded) startAsLearner(ctx context.Context, members map[string]string
 	if err := e.start(ctx, embed.ClusterStateFlagExisting, members); err != nil {
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
-	return os.RemoveAll(discarded)
+	return errors.Join(e.recordOwnRevision(ctx), os.RemoveAll(discarded))
 }
 
 // noteOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this

@@ -74,6 +74,7 @@ func openEmbedded(ctx context.Context, config Config) (backend, error) {
 	maintenanceContext, cancel := context.WithCancel(context.Background())
 	e.stopMaintenance = cancel
 	e.maintenance.Go(func() { e.defragmentPeriodically(maintenanceContext) })
+	e.maintenance.Go(func() { e.recordRevisionsPeriodically(maintenanceContext) })
 	return e, nil
 }
 

@@ -11,10 +11,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,15 +31,17 @@ import (
 
 	"github.com/gang-cluster/gang/internal/atomicfile"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/witness/witnesspb"
 )
 
 const (
-	phasePath  = "/gang/phase"
-	rejoinPath = "/gang/rejoin"
+	phasePath   = "/gang/phase"
+	rejoinPath  = "/gang/rejoin"
+	witnessPath = "/gang/witness"
 	// formedFile exists in the data directory once the manager knows of a working cluster.
 	formedFile = "formed"
 
-	phaseTimeout       = 500 * time.Millisecond
+	queryTimeout       = 500 * time.Millisecond
 	peerRequestTimeout = 2 * time.Second
 	maxPeerReplyBytes  = 64 << 10
 )
@@ -86,7 +90,7 @@ func listenForPeers(config Config) (*peerService, error) {
 	if _, err := os.Stat(filepath.Join(config.Directory, formedFile)); !errors.Is(err, fs.ErrNotExist) {
 		p.isFormed.Store(true)
 	}
-	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Credentials.NewClientConfig(pki.RoleManager), DisableKeepAlives: true}}
+	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Credentials.NewClientConfig(pki.RoleManager)}}
 	p.server = &http.Server{Handler: p, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 	go p.server.Serve(tls.NewListener(listener, config.Credentials.NewServerConfig())) //nolint:errcheck // It ends with close.
 	return p, nil
@@ -97,7 +101,11 @@ func (p *peerService) attach(etcd *embed.Etcd, client *clientv3.Client) {
 }
 
 func (p *peerService) detach() { p.member.Store(nil) }
-func (p *peerService) close()  { _ = p.server.Close() }
+
+func (p *peerService) close() {
+	_ = p.server.Close()
+	p.client.CloseIdleConnections()
+}
 
 func (p *peerService) markFormed() error {
 	if p.isFormed.Swap(true) {
@@ -131,6 +139,8 @@ func (p *peerService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "only managers may use the peer port", http.StatusUnauthorized)
 	case r.URL.Path == phasePath:
 		_ = json.NewEncoder(w).Encode(p.getPhase())
+	case r.URL.Path == witnessPath:
+		_ = json.NewEncoder(w).Encode(p.config.Witness.GetRecord())
 	case member == nil:
 		http.Error(w, "the etcd member is not running", http.StatusServiceUnavailable)
 	case r.URL.Path == rejoinPath:
@@ -177,9 +187,24 @@ func (p *peerService) replaceMember(ctx context.Context, client *clientv3.Client
 
 // queryPhases returns the addresses of the other managers that answer, by phase.
 func (p *peerService) queryPhases(ctx context.Context) map[phase][]string {
-	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
-	defer cancel()
 	byPhase := map[phase][]string{}
+	for address, reply := range queryPeers[phase](ctx, p, phasePath) {
+		byPhase[reply] = append(byPhase[reply], address)
+	}
+	return byPhase
+}
+
+// observeWitnesses gives the witness the other managers' records, and reports whether all answered.
+func (p *peerService) observeWitnesses(ctx context.Context) (isComplete bool, err error) {
+	records := queryPeers[*witnesspb.Record](ctx, p, witnessPath)
+	return len(records) == len(p.config.Peers)-1, p.config.Witness.ObservePeers(slices.Collect(maps.Values(records)))
+}
+
+// queryPeers returns the replies of the other managers that answer within queryTimeout, by address.
+func queryPeers[Reply peerReply](ctx context.Context, p *peerService, path string) map[string]Reply {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	replies := map[string]Reply{}
 	var mu sync.Mutex
 	var queries sync.WaitGroup
 	for name, address := range p.config.Peers {
@@ -187,22 +212,22 @@ func (p *peerService) queryPhases(ctx context.Context) map[phase][]string {
 			continue
 		}
 		queries.Go(func() {
-			if reply, err := callPeer[phase](ctx, p.client, address, phasePath); err == nil {
+			if reply, err := callPeer[Reply](ctx, p.client, address, path); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				byPhase[reply] = append(byPhase[reply], address)
+				replies[address] = reply
 			}
 		})
 	}
 	queries.Wait()
-	return byPhase
+	return replies
 }
 
 // requestRejoin asks the managers at addresses in turn to replace this manager's member.
 func (p *peerService) requestRejoin(ctx context.Context, addresses []string) (members map[string]string, err error) {
 	path := rejoinPath + "?" + url.Values{"name": {p.config.Name}}.Encode()
 	for _, address := range addresses {
-		attempt, cancel := context.WithTimeout(ctx, peerRequestTimeout+phaseTimeout)
+		attempt, cancel := context.WithTimeout(ctx, peerRequestTimeout+queryTimeout)
 		members, err = callPeer[map[string]string](attempt, p.client, address, path)
 		cancel()
 		if err == nil {
@@ -212,7 +237,11 @@ func (p *peerService) requestRejoin(ctx context.Context, addresses []string) (me
 	return members, err
 }
 
-func callPeer[Reply phase | map[string]string](ctx context.Context, client *http.Client, address, path string) (reply Reply, err error) {
+type peerReply interface {
+	phase | map[string]string | *witnesspb.Record
+}
+
+func callPeer[Reply peerReply](ctx context.Context, client *http.Client, address, path string) (reply Reply, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, nil)
 	if err != nil {
 		return reply, err

@@ -17,6 +17,7 @@ const formatVersion = "1"
 
 const (
 	leaderKey      = "/gang/leader"
+	lineageKey     = "/gang/lineage"
 	electionPrefix = "/gang/election"
 	recordPrefix   = "/gang/records/"
 	clusterKey     = recordPrefix + "cluster"

@@ -9,6 +9,7 @@
 // Keys, below /gang/:
 //
 //	leader              the name of the leading manager
+//	lineage             random, fixed by the first term, and not part of a backup
 //	records/version     formatVersion, in decimal
 //	records/cluster     the cluster's ID
 //	records/hosts/NAME  statepb.HostRecord
@@ -28,6 +29,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/witness"
 )
 
 // ErrNotLeader means that the term has ended.
@@ -48,7 +50,9 @@ type Config struct {
 	Peers map[string]string
 	// Endpoints selects an external etcd.
 	Endpoints []string
-	Logger    *slog.Logger
+	// Witness judges the embedded member's disk.
+	Witness *witness.Manager
+	Logger  *slog.Logger
 }
 
 // backend is an embedded or an external etcd.

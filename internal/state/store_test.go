@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/pki/pkitest"
 	"github.com/gang-cluster/gang/internal/state/statepb"
+	"github.com/gang-cluster/gang/internal/witness"
 )
 
 func check(t testing.TB, err error) {
@@ -35,6 +37,9 @@ func newConfig(t testing.TB) Config {
 }
 
 func openStore(t testing.TB, config Config) *Store {
+	var err error
+	config.Witness, err = witness.OpenManager(filepath.Join(t.TempDir(), "witness"), config.Name)
+	check(t, err)
 	store, err := Open(t.Context(), config)
 	check(t, err)
 	return store

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -43,7 +44,9 @@ func (t *Term) Resign() {
 func (t *Term) begin(name string) error {
 	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
 	defer cancel()
-	response, err := t.client.Put(ctx, leaderKey, name)
+	takeOver := clientv3.OpPut(leaderKey, name)
+	response, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(lineageKey), "=", 0)).
+		Then(takeOver, clientv3.OpPut(lineageKey, rand.Text())).Else(takeOver).Commit()
 	if err != nil {
 		return err
 	}
