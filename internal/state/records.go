@@ -70,8 +70,8 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	remove(hostPrefix, change.GetRemovedHost())
 	remove(jobPrefix, change.GetRemovedJob())
 	remove(tokenPrefix, change.GetRemovedJoinToken())
-	if first := change.GetFirstEventSequence(); first > 0 {
-		writes = append(writes, clientv3.OpDelete(eventPrefix, clientv3.WithRange(formatEventKey(first))))
+	for _, sequence := range change.GetRemovedEvents() {
+		writes = append(writes, clientv3.OpDelete(formatEventKey(sequence)))
 	}
 	return writes, failure
 }

@@ -69,7 +69,7 @@ func TestChangesBeyondOneTransactionSurviveRestart(t *testing.T) {
 	for sequence := range uint64(loadPageSize + 20) {
 		change := &statepb.Change{Events: []*gangpb.Event{{Sequence: sequence + 1}}}
 		if sequence == 15 {
-			change.FirstEventSequence = 11
+			change.RemovedEvents = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
 		}
 		changes = append(changes, change)
 		expected.Events = append(expected.Events, change.GetEvents()...)

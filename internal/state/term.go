@@ -152,13 +152,8 @@ func (x *transaction) hasRoom(writes []clientv3.Op) bool {
 
 func (x *transaction) add(writes []clientv3.Op) {
 	for _, write := range writes {
-		x.writes = slices.DeleteFunc(x.writes, func(earlier clientv3.Op) bool { return overwrites(write, earlier) })
+		x.writes = slices.DeleteFunc(x.writes, func(earlier clientv3.Op) bool { return bytes.Equal(write.KeyBytes(), earlier.KeyBytes()) })
 		x.writes = append(x.writes, write)
 	}
 	x.byteCount = countBytes(x.writes...)
-}
-
-func overwrites(write, earlier clientv3.Op) bool {
-	order := bytes.Compare(write.KeyBytes(), earlier.KeyBytes())
-	return order == 0 || order < 0 && bytes.Compare(earlier.KeyBytes(), write.RangeBytes()) < 0
 }

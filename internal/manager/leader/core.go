@@ -181,7 +181,6 @@ func (c *Core) record(change *statepb.Change, events ...*gangpb.Event) {
 		c.events.append(event)
 	}
 	change.Events = events
-	change.FirstEventSequence = c.events.trim()
 	c.effects.Changes = append(c.effects.Changes, change)
 }
 

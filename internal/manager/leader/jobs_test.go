@@ -140,13 +140,26 @@ func TestPublishedEventsAreFilteredAndBounded(t *testing.T) {
 	h.expectEventCount(gangpb.EventStragglerDetected, 1)
 	h.expectEventCount(gangpb.EventJobRestarted, 0)
 
-	for second := range leader.MaxEventCount {
-		publish(job.GetCoordinator(), gangpb.EventZoneThrottled, second)
+	for _, eventType := range []string{gangpb.EventZoneThrottled, gangpb.EventMigrationStarted, gangpb.EventMigrationCompleted} {
+		for second := range 2 * leader.MaxJobEventCount {
+			publish(job.GetCoordinator(), eventType, second)
+		}
+		h.advance(time.Second)
+		h.expectEventCount(eventType, leader.MaxJobEventCount)
 	}
+	h.expectEventCount(gangpb.EventStragglerDetected, 1)
+
+	result := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED}
+	h.check(h.core.EndJob(job.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(job), Result: result}))
+	h.check(h.core.RemoveJob(admin, job.GetId()))
 	h.flush()
-	if listed, _ := h.core.ListEvents("", 0); len(h.stored.events) > leader.MaxEventCount || listed[0] != h.stored.events[0] {
-		t.Errorf("%d events are stored from %v, and listed from %v", len(h.stored.events), h.stored.events[0], listed[0])
+	h.failOver()
+	h.advance(time.Second)
+	jobEvents := slices.DeleteFunc(slices.Clone(h.stored.events), func(event *gangpb.Event) bool { return event.GetJob() == "" })
+	if listed, _ := h.core.ListEvents(job.GetId(), 0); len(jobEvents) != leader.MaxRemovedJobEventCount || listed[0] != jobEvents[0] {
+		t.Errorf("%d events of the removed job are stored from %v, and listed from %v", len(jobEvents), jobEvents[0], listed[0])
 	}
+	h.expectEventCount(gangpb.EventJobEnded, 1)
 }
 
 func TestJoinTokensAreBoundAndExpire(t *testing.T) {

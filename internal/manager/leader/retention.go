@@ -15,6 +15,8 @@ const (
 	// MaxFinishedJobs bounds the finished jobs of each kind, so that batch jobs do not displace the
 	// output of MPI jobs.
 	MaxFinishedJobs = 1000
+	// maxRemovedEventCount keeps a change within one etcd transaction.
+	maxRemovedEventCount = 100
 )
 
 // RemoveJob implements gangpb.ClusterServer.RemoveJob.
@@ -42,6 +44,9 @@ func (c *Core) expireRecords() {
 	c.expireJobs(gangpb.JobKind_JOB_KIND_MPI)
 	c.expireJobs(gangpb.JobKind_JOB_KIND_BATCH)
 	c.expireJoinTokens()
+	for sequences := range slices.Chunk(c.events.trim(c.jobsByID), maxRemovedEventCount) {
+		c.record(&statepb.Change{RemovedEvents: sequences})
+	}
 }
 
 // expireJobs removes finished jobs, those that ended first before the others. A job must also have

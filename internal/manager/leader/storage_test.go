@@ -54,8 +54,8 @@ func (s *storage) apply(change *statepb.Change) error {
 		s.tokens[token.GetHash()] = token
 	}
 	s.events = append(s.events, change.GetEvents()...)
-	for len(s.events) > 0 && s.events[0].GetSequence() < change.GetFirstEventSequence() {
-		s.events = s.events[1:]
+	if removed := change.GetRemovedEvents(); len(removed) > 0 {
+		s.events = slices.DeleteFunc(s.events, func(event *gangpb.Event) bool { return slices.Contains(removed, event.GetSequence()) })
 	}
 	delete(s.hosts, change.GetRemovedHost())
 	delete(s.jobs, change.GetRemovedJob())

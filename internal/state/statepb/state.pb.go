@@ -250,11 +250,11 @@ type Change struct {
 	RemovedHost      string                 `protobuf:"bytes,6,opt,name=removed_host,json=removedHost,proto3" json:"removed_host,omitempty"`
 	RemovedJob       string                 `protobuf:"bytes,7,opt,name=removed_job,json=removedJob,proto3" json:"removed_job,omitempty"`
 	RemovedJoinToken string                 `protobuf:"bytes,8,opt,name=removed_join_token,json=removedJoinToken,proto3" json:"removed_join_token,omitempty"`
-	// Events with a lower sequence are deleted.
-	FirstEventSequence uint64 `protobuf:"varint,9,opt,name=first_event_sequence,json=firstEventSequence,proto3" json:"first_event_sequence,omitempty"`
-	IsRestorePending   *bool  `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending,proto3,oneof" json:"is_restore_pending,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Sequences, at most 100.
+	RemovedEvents    []uint64 `protobuf:"varint,9,rep,packed,name=removed_events,json=removedEvents,proto3" json:"removed_events,omitempty"`
+	IsRestorePending *bool    `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending,proto3,oneof" json:"is_restore_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -343,11 +343,11 @@ func (x *Change) GetRemovedJoinToken() string {
 	return ""
 }
 
-func (x *Change) GetFirstEventSequence() uint64 {
+func (x *Change) GetRemovedEvents() []uint64 {
 	if x != nil {
-		return x.FirstEventSequence
+		return x.RemovedEvents
 	}
-	return 0
+	return nil
 }
 
 func (x *Change) GetIsRestorePending() bool {
@@ -650,7 +650,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
 	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xd1\x03\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xc6\x03\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -662,8 +662,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\fremoved_host\x18\x06 \x01(\tR\vremovedHost\x12\x1f\n" +
 	"\vremoved_job\x18\a \x01(\tR\n" +
 	"removedJob\x12,\n" +
-	"\x12removed_join_token\x18\b \x01(\tR\x10removedJoinToken\x120\n" +
-	"\x14first_event_sequence\x18\t \x01(\x04R\x12firstEventSequence\x121\n" +
+	"\x12removed_join_token\x18\b \x01(\tR\x10removedJoinToken\x12%\n" +
+	"\x0eremoved_events\x18\t \x03(\x04R\rremovedEvents\x121\n" +
 	"\x12is_restore_pending\x18\x0f \x01(\bH\x00R\x10isRestorePending\x88\x01\x01B\x15\n" +
 	"\x13_is_restore_pending\"\x88\x01\n" +
 	"\n" +

@@ -1,0 +1,88 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// The event log keeps the newest events within three limits, so that its size follows the number of
+// jobs and not the cluster's age, and one job cannot displace the history of the others.
+const (
+	// MaxEventCount bounds the whole log.
+	MaxEventCount = 100_000
+	// MaxJobEventCount bounds the events of one type and job.
+	MaxJobEventCount = 1000
+	// MaxRemovedJobEventCount bounds the events of all removed jobs together.
+	MaxRemovedJobEventCount = 2000
+
+	// The log is trimmed once it has grown by minTrimCount events and by 1/trimGrowthDivisor.
+	minTrimCount      = 100
+	trimGrowthDivisor = 50
+)
+
+// eventKey is equal for an event and its repetition.
+type eventKey struct {
+	unixNanoseconds               int64
+	eventType, job, host, message string
+	rank                          uint32
+}
+
+func getEventKey(event *gangpb.Event) eventKey {
+	return eventKey{event.GetTime().AsTime().UnixNano(), event.GetType(), event.GetJob(), event.GetHost(), event.GetMessage(), event.GetRank()}
+}
+
+// eventLog holds events in order of sequence. The newest is never removed, so sequences never repeat.
+type eventLog struct {
+	events []*gangpb.Event
+	keys   map[eventKey]bool
+	// trimmedCount is the number of events after the last trim.
+	trimmedCount int
+}
+
+func newEventLog(events []*gangpb.Event) eventLog {
+	log := eventLog{events: slices.Clone(events), keys: map[eventKey]bool{}}
+	for _, event := range events {
+		log.keys[getEventKey(event)] = true
+	}
+	return log
+}
+
+func (l *eventLog) contains(event *gangpb.Event) bool { return l.keys[getEventKey(event)] }
+
+// append assigns the event's sequence.
+func (l *eventLog) append(event *gangpb.Event) {
+	event.Sequence = 1
+	if count := len(l.events); count > 0 {
+		event.Sequence = l.events[count-1].GetSequence() + 1
+	}
+	l.events = append(l.events, event)
+	l.keys[getEventKey(event)] = true
+}
+
+// trim removes the events beyond the limits if the log has grown enough, and returns their sequences.
+func (l *eventLog) trim(jobs map[string]*job) (removed []uint64) {
+	if len(l.events)-l.trimmedCount < max(minTrimCount, l.trimmedCount/trimGrowthDivisor) {
+		return nil
+	}
+	type group struct{ job, eventType string }
+	counts := map[group]int{}
+	var kept []*gangpb.Event
+	for _, event := range slices.Backward(l.events) {
+		key, limit := group{event.GetJob(), event.GetType()}, MaxJobEventCount
+		if event.GetJob() == "" {
+			limit = MaxEventCount
+		} else if jobs[event.GetJob()] == nil {
+			key, limit = group{}, MaxRemovedJobEventCount
+		}
+		if counts[key]++; counts[key] <= limit && len(kept) < MaxEventCount {
+			kept = append(kept, event)
+		} else {
+			removed = append(removed, event.GetSequence())
+			delete(l.keys, getEventKey(event))
+		}
+	}
+	slices.Reverse(kept)
+	l.events, l.trimmedCount = kept, len(kept)
+	return removed
+}
