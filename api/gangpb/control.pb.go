@@ -328,8 +328,11 @@ type HostDirective struct {
 	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Set after a change, in a directive that is otherwise unchanged.
 	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions,proto3" json:"disk_revisions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The silence after which the host gives up a peer. It exceeds the managers' setting under overload
+	// and after repeated restarts of one of the host's jobs.
+	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -400,6 +403,13 @@ func (x *HostDirective) GetClusterId() string {
 func (x *HostDirective) GetDiskRevisions() *DiskRevisions {
 	if x != nil {
 		return x.DiskRevisions
+	}
+	return nil
+}
+
+func (x *HostDirective) GetFailureTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.FailureTimeout
 	}
 	return nil
 }
@@ -1398,7 +1408,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x9c\x02\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xe0\x02\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1406,7 +1416,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\tretention\x18\x04 \x03(\v2\x12.gang.v1.RetentionR\tretention\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12=\n" +
-	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\"e\n" +
+	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x12B\n" +
+	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\"e\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -1551,8 +1562,8 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*HostDescription)(nil),          // 26: gang.v1.HostDescription
 	(*HostLoad)(nil),                 // 27: gang.v1.HostLoad
 	(*Job)(nil),                      // 28: gang.v1.Job
-	(*Generation)(nil),               // 29: gang.v1.Generation
-	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
+	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
+	(*Generation)(nil),               // 30: gang.v1.Generation
 	(*Checkpoint)(nil),               // 31: gang.v1.Checkpoint
 	(*JobResult)(nil),                // 32: gang.v1.JobResult
 	(*Migration)(nil),                // 33: gang.v1.Migration
@@ -1574,69 +1585,70 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	29, // 10: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	1,  // 11: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 12: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 13: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	30, // 14: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	30, // 15: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	24, // 16: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 17: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	31, // 18: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 19: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	32, // 20: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 21: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 22: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	34, // 23: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 24: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 25: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 26: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 27: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	1,  // 28: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 29: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 30: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 31: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	29, // 32: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	35, // 33: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	25, // 34: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	36, // 35: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	34, // 36: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	34, // 37: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 38: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 39: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 40: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 41: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 42: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 43: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 44: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 45: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 46: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	37, // 47: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	38, // 48: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 49: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	19, // 50: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	20, // 51: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	21, // 52: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 53: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	38, // 54: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 55: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	38, // 56: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 57: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	38, // 58: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	38, // 59: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	38, // 60: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	38, // 61: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	38, // 62: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 63: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	38, // 64: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	38, // 65: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	38, // 66: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	39, // 67: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	53, // [53:68] is the sub-list for method output_type
-	38, // [38:53] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	29, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	30, // 11: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	1,  // 12: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 13: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	29, // 14: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	29, // 15: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	29, // 16: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	24, // 17: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 18: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	31, // 19: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 20: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	32, // 21: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 22: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 23: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	34, // 24: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	1,  // 25: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 26: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 27: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 28: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	1,  // 29: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 30: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 31: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 32: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	30, // 33: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	35, // 34: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	25, // 35: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	36, // 36: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	34, // 37: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	34, // 38: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 39: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 40: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 41: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 42: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 43: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 44: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 45: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 46: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 47: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	37, // 48: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	38, // 49: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 50: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	19, // 51: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	20, // 52: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	21, // 53: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 54: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	38, // 55: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 56: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	38, // 57: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 58: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	38, // 59: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	38, // 60: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	38, // 61: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	38, // 62: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	38, // 63: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 64: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	38, // 65: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	38, // 66: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	38, // 67: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	39, // 68: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	54, // [54:69] is the sub-list for method output_type
+	39, // [39:54] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }

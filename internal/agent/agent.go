@@ -21,6 +21,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/batch"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/metrics"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/rank"
@@ -51,6 +52,8 @@ type agent struct {
 	peers   *transport.Pool
 	control gangpb.ControlClient
 	cluster gangpb.ClusterClient
+	// failureTimeout follows the leader's directives.
+	failureTimeout liveness.Timeout
 
 	zones        *zone.Zones
 	store        *store.Store
@@ -136,6 +139,7 @@ func (a *agent) openNetwork() (err error) {
 	if err != nil {
 		return err
 	}
+	leader.SetFailureTimeout(a.failureTimeout.Get)
 	a.peers, a.control, a.cluster = transport.NewPool(a.config.Credentials), gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
 	a.witness = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger)
 	a.events = newEventPublisher(a.control, a.config.Logger)
@@ -195,14 +199,14 @@ func (a *agent) openWorker() error {
 		ranks := &rank.Host{
 			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging,
 			HiddenPaths:   a.config.HiddenPaths,
-			ConnectShared: a.connectShared, Dial: a.dial, Logger: a.config.Logger,
+			ConnectShared: a.connectShared, Dial: a.dial, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
 		a.onClose(ranks.Network.Close)
 		openGroup = ranks.OpenGroup
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		OpenGroup: openGroup, Ping: a.ping, Logger: a.config.Logger,
+		OpenGroup: openGroup, Ping: a.ping, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)
 	a.coordinators = &coordinators{agent: a}

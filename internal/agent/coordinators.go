@@ -47,8 +47,9 @@ func (c *coordinators) start(jobs []*gangpb.Job) {
 			incarnation := getIncarnation(job)
 			c.drivers[job.Id] = driver.Start(driver.Config{
 				Job: job, Leader: c.agent.control, Connect: c.agent.peers.Get, Publish: c.agent.events.publish,
-				GetLog: func() *joblog.Log { return c.agent.worker.GetLog(incarnation) },
-				Logger: c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
+				FailureTimeout: &c.agent.failureTimeout,
+				GetLog:         func() *joblog.Log { return c.agent.worker.GetLog(incarnation) },
+				Logger:         c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
 			})
 		}
 		if job.StopRequest != nil {

@@ -14,21 +14,20 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/atomicfile"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/timedcall"
 )
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	// leaderSilenceTimeout is how long the leader may send nothing before the agent reconnects.
-	leaderSilenceTimeout = 3 * time.Second
-	reconnectDelay       = 100 * time.Millisecond
+	reconnectDelay    = 100 * time.Millisecond
 	// inventoryInterval is how often the store's usage and jobs are read.
 	inventoryInterval = time.Second
 )
 
 var (
-	errLeaderSilent = fmt.Errorf("the leader sent nothing for %v", leaderSilenceTimeout)
+	errLeaderSilent = errors.New("the leader sent nothing within the failure timeout")
 	errStoreWiped   = errors.New("the store was wiped, and a new session reports its new identity")
 	errOtherCluster = errors.New("the managers belong to another cluster")
 )
@@ -52,8 +51,12 @@ func (a *agent) runSessions() error {
 func (a *agent) runSession() error {
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(leaderSilenceTimeout, func() { cancel(errLeaderSilent) })
-	defer watchdog.Stop()
+	var watchdog liveness.Watchdog
+	go func() {
+		if watchdog.WaitForSilence(ctx, a.failureTimeout.Get) {
+			cancel(errLeaderSilent)
+		}
+	}()
 	stream, err := a.control.Connect(ctx)
 	if err != nil {
 		return err
@@ -64,7 +67,7 @@ func (a *agent) runSession() error {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
-		watchdog.Reset(leaderSilenceTimeout)
+		watchdog.NoteAnswer()
 		a.leaderContactSeconds.Store(time.Now().Unix())
 		a.witness.Observe(directive.DiskRevisions)
 		if !directive.Unchanged {
@@ -119,6 +122,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 	if err := a.checkClusterID(directive.ClusterId); err != nil {
 		return err
 	}
+	a.failureTimeout.Set(directive.FailureTimeout.AsDuration())
 	var batchJobs, coordinatedJobs []*gangpb.Job
 	for _, job := range directive.Jobs {
 		if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pki"
 )
 
@@ -88,6 +89,8 @@ func (a *application) newManagerCommand() *cobra.Command {
 	flags.StringSliceVar(&manager.EtcdEndpoints, "etcd-endpoints", nil, "`URLs` of an external etcd to use instead of the embedded one")
 	flags.StringVar(&manager.AuthorityDirectory, "authority-dir", "", "`directory` of the certificate authority (default DATA-DIR/authority)")
 	flags.Var(&manager.CertificateLifetime, "certificate-lifetime", "lifetime of nodes' certificates, which they renew halfway")
+	manager.FailureTimeout = config.Duration(liveness.DefaultTimeout)
+	flags.Var(&manager.FailureTimeout, "failure-timeout", "silence after which a host has failed; raise it on every manager for a slow or congested network")
 	flags.BoolVar(&manager.CreatesAuthority, "init", false, "create the authority if it does not exist (implied for a single manager)")
 	return a.completeDaemonCommand(command, &manager.Process, func(ctx context.Context, _ string) error { return manager.Run(ctx) })
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/straggler"
 	"github.com/gang-cluster/gang/internal/timeline"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -36,8 +37,9 @@ type Coordinator struct {
 	continuations map[uint64]func(Reply)
 	timers        []timer
 
-	hosts   map[string]*hostState
-	started bool
+	detector failureDetector
+	hosts    map[string]*hostState
+	started  bool
 	// done is set once the incarnation is over, or its end is in the leader's hands.
 	done bool
 
@@ -59,6 +61,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 	c := &Coordinator{
 		job:           proto.CloneOf(job),
 		now:           now,
+		detector:      failureDetector{clock: liveness.NewClock(now), timeout: liveness.DefaultTimeout},
 		continuations: map[uint64]func(Reply){},
 		hosts:         map[string]*hostState{},
 		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
@@ -77,7 +80,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 
 // Apply handles one event that happened at now, which never decreases.
 func (c *Coordinator) Apply(now time.Time, event Event) Effects {
-	c.discountStall(now.Sub(c.now))
+	c.detector.uptime = c.detector.clock.Advance(now)
 	c.accountTime(now.Sub(c.now))
 	c.now = now
 	event.applyTo(c)
@@ -121,7 +124,7 @@ func (c *Coordinator) adoptPlacement() {
 	c.hosts = map[string]*hostState{}
 	for _, host := range append(slices.Clone(placement), c.job.Coordinator) {
 		if previous[host] == nil {
-			previous[host] = &hostState{lastReportTime: c.now}
+			previous[host] = &hostState{reportUptime: c.detector.uptime}
 		}
 		c.hosts[host] = previous[host]
 	}

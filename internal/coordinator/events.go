@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/straggler"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -30,7 +32,10 @@ type Event interface {
 }
 
 // Tick tells the coordinator that time has passed.
-type Tick struct{}
+type Tick struct {
+	// FailureTimeout is the host's current one. Zero means liveness.DefaultTimeout.
+	FailureTimeout time.Duration
+}
 
 // Reply answers a Request. The driver repeats a request to the leader until the answer is definite,
 // so Err then wraps ErrStale or ErrRefused. It sends a request to a host once, and any error may
@@ -92,7 +97,8 @@ type Completion struct {
 	Err    error
 }
 
-func (Tick) applyTo(c *Coordinator) {
+func (t Tick) applyTo(c *Coordinator) {
+	c.detector.timeout = cmp.Or(t.FailureTimeout, liveness.DefaultTimeout)
 	if !c.done {
 		c.checkLiveness()
 	}

@@ -8,25 +8,40 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 const (
-	// silenceTimeout is how long a host may send no report before the job restarts without it.
-	silenceTimeout = 3 * time.Second
-	// stallThreshold is the gap between two events that shows that the coordinator itself stalled.
-	stallThreshold = 10 * TickInterval
 	// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
 	holdReportDelay = 500 * time.Millisecond
 	// unexplainedKillSuffix marks the reason of a restart, which the next incarnation receives.
 	unexplainedKillSuffix = ", which the cluster did not send"
 )
 
+// failureDetector judges hosts by the coordinator's uptime, so that its own stalls are not their silence.
+type failureDetector struct {
+	clock    liveness.Clock
+	uptime   time.Duration
+	overload liveness.Overload
+	// timeout is the host's failure timeout, before overload extends it.
+	timeout time.Duration
+}
+
+func (d *failureDetector) getTimeout() time.Duration {
+	return d.timeout * d.overload.GetFactor(d.uptime)
+}
+
+// isOverdue reports whether a host whose newest report came at reportUptime has failed.
+func (d *failureDetector) isOverdue(reportUptime time.Duration) bool {
+	return d.uptime-reportUptime > d.getTimeout()
+}
+
 // hostState is what the coordinator last heard from one host.
 type hostState struct {
-	lastReportTime time.Time
-	held           bool
-	workAtRisk     time.Duration
+	reportUptime time.Duration
+	held         bool
+	workAtRisk   time.Duration
 	// releaseTime is when the latest commit ended the host's hold.
 	releaseTime time.Time
 	// reportCount counts reports since output was last confirmed.
@@ -35,14 +50,15 @@ type hostState struct {
 
 func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	if c.active != nil && c.active.candidate == host {
-		c.active.candidateReportTime = c.now
+		c.active.candidateReportUptime = c.detector.uptime
 	}
 	state := c.hosts[host]
 	if state == nil {
 		return
 	}
 	wasHeld := c.isHeld()
-	state.lastReportTime, state.workAtRisk = c.now, report.WorkAtRisk.AsDuration()
+	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.timeout)
+	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
 	state.held = report.Held && c.now.Sub(state.releaseTime) > holdReportDelay
 	if !wasHeld && c.isHeld() && c.ending.result == nil {
 		c.emit(&gangpb.Event{
@@ -110,25 +126,10 @@ func (c *Coordinator) selectPartitionSuspect(host, peer string) string {
 	return peer
 }
 
-// discountStall keeps a pause of the coordinator's own process from counting as its hosts' silence.
-func (c *Coordinator) discountStall(gap time.Duration) {
-	if gap < stallThreshold {
-		return
-	}
-	for _, state := range c.hosts {
-		state.lastReportTime = state.lastReportTime.Add(gap)
-	}
-	if c.active != nil {
-		c.active.candidateReportTime = c.active.candidateReportTime.Add(gap)
-	}
-}
-
 func (c *Coordinator) checkLiveness() {
-	silent := slices.DeleteFunc(c.listHosts(), func(host string) bool {
-		return c.now.Sub(c.hosts[host].lastReportTime) <= silenceTimeout
-	})
+	silent := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.detector.isOverdue(c.hosts[host].reportUptime) })
 	if len(silent) > 0 {
-		c.requestRestart(fmt.Sprintf("host %s did not answer for %v", silent[0], silenceTimeout), silent...)
+		c.requestRestart(fmt.Sprintf("host %s did not answer for %v", silent[0], c.detector.getTimeout()), silent...)
 		return
 	}
 	c.checkOperationDeadline()
@@ -152,7 +153,7 @@ func (c *Coordinator) releaseHolds() {
 func (c *Coordinator) getWorkAtRisk() time.Duration {
 	var longest time.Duration
 	for _, state := range c.hosts {
-		longest = max(longest, state.workAtRisk+c.now.Sub(state.lastReportTime))
+		longest = max(longest, state.workAtRisk+c.detector.uptime-state.reportUptime)
 	}
 	return min(longest, c.getInterval())
 }

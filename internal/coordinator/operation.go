@@ -13,7 +13,7 @@ import (
 
 const (
 	// pauseTimeout bounds a step during which ranks stand still, and transferTimeout one that moves
-	// images. Both are backstops: a silent host is noticed after silenceTimeout.
+	// images. Both are backstops: a silent host is noticed after the failure timeout.
 	pauseTimeout    = 5 * time.Minute
 	transferTimeout = time.Hour
 	// retryDelay is the wait before an idempotent request is repeated.
@@ -37,10 +37,10 @@ type operation struct {
 	// interruptible is false once the operation must run to its end or restart the job.
 	interruptible bool
 	// candidate is a host that a migration needs and that may have no ranks: the destination before
-	// the commit, and the source after it. candidateReportTime is its latest report. Its silence
+	// the commit, and the source after it. candidateReportUptime dates its latest report. Its silence
 	// fails the operation.
-	candidate           string
-	candidateReportTime time.Time
+	candidate             string
+	candidateReportUptime time.Duration
 	// onEnd runs once, with nil or the reason for which the operation did not succeed.
 	onEnd func(error)
 }
@@ -103,7 +103,7 @@ func (c *Coordinator) askLeaderToCommit(request *gangpb.CommitCheckpointRequest,
 
 // watchCandidate makes host, or no host if it is empty, the active operation's candidate.
 func (c *Coordinator) watchCandidate(host string) {
-	c.active.candidate, c.active.candidateReportTime = host, c.now
+	c.active.candidate, c.active.candidateReportUptime = host, c.detector.uptime
 	c.updateWatch()
 }
 
@@ -158,8 +158,8 @@ func (c *Coordinator) checkOperationDeadline() {
 	case current == nil || current.deadline.IsZero():
 	case c.now.After(current.deadline):
 		c.timeOutOperation(current)
-	case current.candidate != "" && c.hosts[current.candidate] == nil && c.now.Sub(current.candidateReportTime) > silenceTimeout:
-		c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", silenceTimeout)))
+	case current.candidate != "" && c.hosts[current.candidate] == nil && c.detector.isOverdue(current.candidateReportUptime):
+		c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", c.detector.getTimeout())))
 	}
 }
 

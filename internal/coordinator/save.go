@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -15,11 +17,22 @@ const (
 	maxSaveTimeoutCount = 2
 )
 
+// computeReplicaTimeout returns how long a replica host may be silent before the cut starts over with
+// another. Waiting is worth as much as starting over costs, so a quick cut gives up before the failure
+// timeout and a long one after it. Each abort doubles the wait, in case the replicas are only busy.
+func (c *Coordinator) computeReplicaTimeout() time.Duration {
+	const maxDoublingCount = 3
+	failureTimeout := c.detector.getTimeout()
+	timeout := min(max(c.estimateCutDuration(), failureTimeout*2/5), 3*failureTimeout)
+	return timeout << min(c.schedule.abortCount, maxDoublingCount)
+}
+
 // runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only
 // a timeout shows it. The disk may be the replica's or the writer's: the next attempt has other
 // replicas and twice the time, and after that the job restarts without the writer.
 func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(results)) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
+	save.ReplicaTimeout = durationpb.New(c.computeReplicaTimeout())
 	c.active.onTimeout = func(overdueHosts []string) {
 		if c.schedule.timeoutCount++; c.schedule.timeoutCount >= maxSaveTimeoutCount {
 			c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], timeout), overdueHosts...)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/atomicfile"
 	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/manager"
 	"github.com/gang-cluster/gang/internal/pki"
 )
@@ -40,6 +41,8 @@ type Manager struct {
 	CreatesAuthority bool
 	// CertificateLifetime is that of the certificates that this manager issues to nodes.
 	CertificateLifetime config.Duration
+	// FailureTimeout applies to the whole cluster while this manager leads.
+	FailureTimeout config.Duration
 }
 
 // Run serves until ctx ends.
@@ -51,6 +54,10 @@ func (m Manager) Run(ctx context.Context) error {
 	lifetime := cmp.Or(time.Duration(m.CertificateLifetime), pki.DefaultNodeLifetime)
 	if lifetime < minCertificateLifetime || lifetime > pki.MaxLifetime {
 		return fmt.Errorf("certificate-lifetime is %v, expected %v to %v", lifetime, minCertificateLifetime, pki.MaxLifetime)
+	}
+	failureTimeout := cmp.Or(time.Duration(m.FailureTimeout), liveness.DefaultTimeout)
+	if failureTimeout < liveness.MinTimeout || failureTimeout > liveness.MaxTimeout {
+		return fmt.Errorf("failure-timeout is %v, expected %v to %v", failureTimeout, liveness.MinTimeout, liveness.MaxTimeout)
 	}
 	return m.run(ctx, func(onReady func()) error {
 		authority, err := m.openAuthority(peers)
@@ -74,6 +81,7 @@ func (m Manager) Run(ctx context.Context) error {
 			CredentialsDirectory: GetCredentialsDirectory(m.DataDirectory),
 			Authority:            authority,
 			CertificateLifetime:  lifetime,
+			FailureTimeout:       failureTimeout,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,
 			PeerListenAddress:    m.PeerListenAddress,

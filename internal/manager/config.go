@@ -24,6 +24,8 @@ type Config struct {
 	Authority *pki.Authority
 	// CertificateLifetime is that of the agents' certificates. Zero means pki.DefaultNodeLifetime.
 	CertificateLifetime time.Duration
+	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	FailureTimeout time.Duration
 	// Metrics, if set, receives the manager's metrics.
 	Metrics prometheus.Registerer
 	// ListenAddress receives the calls of clients and agents.

@@ -170,7 +170,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
-	d := newDriver(leader.New(m.config.Name, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
+	d := newDriver(leader.New(leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout}, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
 	d.onEvent = m.metrics.ObserveEvent
 	m.driver.Store(d)
 	defer m.driver.Store(nil)

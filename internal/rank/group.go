@@ -16,6 +16,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pmi"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/memory"
@@ -25,9 +26,9 @@ import (
 	"github.com/gang-cluster/gang/internal/zone"
 )
 
-// partitionTimeout is how long a host of the job may be unreachable before that is reported. It is
-// longer than the coordinator's timeout, which tells a dead host from a partition.
-const partitionTimeout = 3500 * time.Millisecond
+// partitionDelay is how much longer than the failure timeout a host of the job may be unreachable
+// before that is reported, so that the coordinator tells a dead host from a partition first.
+const partitionDelay = 500 * time.Millisecond
 
 // Host is what all ranks of a host share.
 type Host struct {
@@ -39,8 +40,9 @@ type Host struct {
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
 	// Dial opens a connection for protocol to the agent at address.
-	Dial   func(ctx context.Context, address, protocol string) (net.Conn, error)
-	Logger *slog.Logger
+	Dial           func(ctx context.Context, address, protocol string) (net.Conn, error)
+	FailureTimeout *liveness.Timeout
+	Logger         *slog.Logger
 
 	// stagingDemand is the sum of the running ranks' peak memory use, in bytes.
 	stagingDemand atomic.Uint64
@@ -71,7 +73,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	var err error
 	g.network, err = h.Network.OpenJob(vnet.JobConfig{
 		ID: job.Id, Incarnation: job.Incarnation, Secret: job.NetworkSecret, HostName: h.Name,
-		Placement: listLocations(job), OnPoison: g.reportBroken,
+		Placement: listLocations(job), OnPoison: g.reportBroken, FailureTimeout: h.FailureTimeout,
 	})
 	if err != nil {
 		return nil, err
@@ -105,7 +107,7 @@ func (g *group) CheckStreams() error {
 }
 
 func (g *group) ListUnreachableHosts() []string {
-	return g.network.ListUnreachableHosts(partitionTimeout)
+	return g.network.ListUnreachableHosts(g.host.FailureTimeout.Get() + partitionDelay)
 }
 
 func (g *group) Close() {

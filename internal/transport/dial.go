@@ -5,13 +5,16 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pki"
 )
 
@@ -20,6 +23,8 @@ const (
 	idleTimeout       = time.Minute
 	maxReconnectDelay = 200 * time.Millisecond
 	windowBytes       = 4 << 20
+	// maxRetransmissionTimeout is the lowest limit that Linux accepts.
+	maxRetransmissionTimeout = time.Second
 )
 
 type dialFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -38,7 +43,7 @@ func Dial(ctx context.Context, credentials *pki.Credentials, address, protocol s
 func newDialer(config *tls.Config, protocol string) dialFunc {
 	config.NextProtos = []string{protocol}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		raw, err := (&net.Dialer{Control: limitRetransmissionTimeout}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
@@ -51,8 +56,19 @@ func newDialer(config *tls.Config, protocol string) dialFunc {
 	}
 }
 
+// limitRetransmissionTimeout keeps TCP's exponential back-off from silencing a connection for about as
+// long again as the partition that has just healed. Linux before 6.15 lacks the option.
+func limitRetransmissionTimeout(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds())) == nil {
+			// The kernel's own limit is a count of retransmissions, which would now take only seconds.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(liveness.MaxTimeout.Milliseconds()))
+		}
+	})
+}
+
 // newClientConn returns a gRPC connection over dial, which provides the TLS.
-func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) (*grpc.ClientConn, error) {
+func newClientConn(address string, dial dialFunc) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("parse address %q: %w", address, err)
 	}
@@ -67,7 +83,7 @@ func newClientConn(address string, dial dialFunc, connectTimeout time.Duration) 
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
-			MinConnectTimeout: connectTimeout,
+			MinConnectTimeout: handshakeTimeout,
 		}),
 	)
 }

@@ -60,6 +60,14 @@ func (c *LeaderConn) SetRetryTimeout(timeout time.Duration) {
 	c.retryTimeout = timeout
 }
 
+// SetFailureTimeout makes the connection leave a manager that is silent for half of getTimeout's
+// result. It must precede the first call.
+func (c *LeaderConn) SetFailureTimeout(getTimeout func() time.Duration) {
+	for _, manager := range c.managers {
+		manager.getFailureTimeout = getTimeout
+	}
+}
+
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	return c.repeatCall(ctx, func(index int) error {

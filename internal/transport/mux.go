@@ -25,7 +25,7 @@ const (
 	// ProtocolJoin is the protocol of gRPC for hosts that have a join token but no certificate.
 	ProtocolJoin = "gang-join/1"
 
-	handshakeTimeout = 10 * time.Second
+	handshakeTimeout = 20 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
@@ -45,7 +45,7 @@ type Mux struct {
 
 // Listen opens address. The caller gets its listeners before it accepts on any of them.
 func Listen(address string, credentials *pki.Credentials) (*Mux, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{Control: limitRetransmissionTimeout}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/gang-cluster/gang/internal/pki"
 )
-
-const agentConnectTimeout = 5 * time.Second
 
 // Pool shares one gRPC connection to each agent. Calls to an unreachable agent fail with
 // UNAVAILABLE unless they pass grpc.WaitForReady.
@@ -39,7 +36,7 @@ func (p *Pool) Get(address string) (grpc.ClientConnInterface, error) {
 		return nil, net.ErrClosed
 	}
 	if p.connections[address] == nil {
-		conn, err := newClientConn(address, p.dial, agentConnectTimeout)
+		conn, err := newClientConn(address, p.dial)
 		if err != nil {
 			return nil, err
 		}

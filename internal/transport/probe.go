@@ -8,12 +8,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/internal/liveness"
 )
 
 const (
 	// probeInterval exceeds the 500 ms between directives, so an agent's session needs no probes.
 	probeInterval = 600 * time.Millisecond
-	probeTimeout  = 1500 * time.Millisecond
 	// No server implements probeMethod. The refusal shows that the process runs.
 	probeMethod = "/gang.transport.Probe/Probe"
 )
@@ -22,18 +23,21 @@ const (
 // paused or unreachable peer, so a connection that has calls but receives nothing is probed, and
 // closed if it stays silent. Its calls then fail with UNAVAILABLE.
 type managerConn struct {
-	conn      *grpc.ClientConn
-	callCount atomic.Int32
+	conn              *grpc.ClientConn
+	callCount         atomic.Int32
+	getFailureTimeout func() time.Duration
 }
 
 // newManagerConn probes only if hasAlternative: leaving the only manager gains nothing.
 func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager *managerConn, err error) {
-	manager = &managerConn{}
+	manager = &managerConn{getFailureTimeout: new(liveness.Timeout).Get}
 	if !hasAlternative {
-		manager.conn, err = newClientConn(address, dial, agentConnectTimeout)
+		manager.conn, err = newClientConn(address, dial)
 		return manager, err
 	}
 	manager.conn, err = newClientConn(address, func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancelDial := context.WithTimeout(ctx, manager.getProbeTimeout())
+		defer cancelDial()
 		conn, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
@@ -42,8 +46,12 @@ func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager
 		probed := &probedConn{Conn: conn, stopProbing: cancel}
 		go manager.closeWhenSilent(openCtx, probed)
 		return probed, nil
-	}, probeTimeout)
+	})
 	return manager, err
+}
+
+func (m *managerConn) getProbeTimeout() time.Duration {
+	return m.getFailureTimeout() / 2
 }
 
 func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
@@ -57,14 +65,20 @@ func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
 		if m.callCount.Load() == 0 || conn.readCount.Load() != readCount {
 			continue
 		}
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		_ = m.conn.Invoke(probeCtx, probeMethod, &emptypb.Empty{}, &emptypb.Empty{})
-		timedOut := probeCtx.Err() != nil
-		cancel()
-		if timedOut && conn.readCount.Load() == readCount {
+		if m.isProbeOverdue(ctx) && conn.readCount.Load() == readCount {
 			conn.Close()
 		}
 	}
+}
+
+func (m *managerConn) isProbeOverdue(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = m.conn.Invoke(ctx, probeMethod, &emptypb.Empty{}, &emptypb.Empty{})
+	}()
+	return new(liveness.Watchdog).WaitForSilence(ctx, m.getProbeTimeout)
 }
 
 type probedConn struct {

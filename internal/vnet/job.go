@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/liveness"
 )
 
 // Location is where a rank runs.
@@ -28,6 +30,8 @@ type JobConfig struct {
 	Placement []Location
 	// OnPoison is called at most once, on its own goroutine, with an error that wraps ErrPoisoned.
 	OnPoison func(error)
+	// FailureTimeout bounds the wait for the answer to a probe.
+	FailureTimeout *liveness.Timeout
 }
 
 // Job is the virtual network of one incarnation, as seen from one host.
@@ -43,8 +47,9 @@ type Job struct {
 	operation   uint64
 	placement   []Location // Replaced, never modified.
 	endpoints   map[int]*Endpoint
-	silentSince map[string]time.Time // By host name, for hosts whose latest probe failed.
-	dialedHosts map[string]bool      // The hosts to which this host has tried to open a stream.
+	clock       liveness.Clock
+	silentSince map[string]time.Duration // Uptimes by host name, for hosts whose latest probe failed.
+	dialedHosts map[string]bool          // The hosts to which this host has tried to open a stream.
 	poisonError error
 }
 
@@ -67,7 +72,8 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 		config:      config,
 		placement:   slices.Clone(config.Placement),
 		endpoints:   map[int]*Endpoint{},
-		silentSince: map[string]time.Time{},
+		silentSince: map[string]time.Duration{},
+		clock:       liveness.NewClock(time.Now()),
 		dialedHosts: map[string]bool{},
 	}
 	j.ctx, j.cancel = context.WithCancel(h.ctx)

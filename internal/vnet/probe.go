@@ -17,20 +17,20 @@ const (
 	minProbeInterval     = 250 * time.Millisecond
 	maxProbeInterval     = time.Second
 	probeIntervalPerHost = 15 * time.Millisecond
-	// A host is silent after probeTimeout, but a busy one may still answer within checkTimeout.
+	// A host is silent after probeTimeout, but a busy one may still answer within the failure timeout.
 	probeTimeout = time.Second
-	checkTimeout = 3 * time.Second
 )
 
 // ListUnreachableHosts returns the job's hosts that have answered no probe for at least silence.
 // Of the two hosts of a stream, the one that dialed it probes the other. A probe is a round trip, so
-// it also finds a one-way partition.
+// it also finds a one-way partition. Silence counts a liveness.Clock that these calls advance.
 func (j *Job) ListUnreachableHosts(silence time.Duration) []string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	var hosts []string
+	uptime := j.clock.Advance(time.Now())
 	for host, since := range j.silentSince {
-		if time.Since(since) >= silence && slices.ContainsFunc(j.placement, func(location Location) bool { return location.Host == host }) {
+		if uptime-since >= silence && slices.ContainsFunc(j.placement, func(location Location) bool { return location.Host == host }) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -42,7 +42,7 @@ func (j *Job) ListUnreachableHosts(silence time.Duration) []string {
 // It asks the other hosts, so call it before the job is closed on any of them. The error wraps
 // ErrPoisoned, unless a host whose answer is needed could not be reached.
 func (j *Job) CheckStreams() error {
-	ctx, cancel := context.WithTimeout(j.ctx, checkTimeout)
+	ctx, cancel := context.WithTimeout(j.ctx, j.config.FailureTimeout.Get())
 	defer cancel()
 	return j.checkStreams(ctx)
 }
@@ -117,7 +117,7 @@ func (j *Job) probePeriodically() {
 // the silence, so that a host whose round trip exceeds probeTimeout is not taken for unreachable.
 func (j *Job) runProbe(location Location, ends []connectionEnd, endRound func()) {
 	defer endRound()
-	ctx, cancel := context.WithTimeout(j.ctx, checkTimeout)
+	ctx, cancel := context.WithTimeout(j.ctx, j.config.FailureTimeout.Get())
 	defer cancel()
 	start, answer := time.Now(), make(chan error, 1)
 	go func() { answer <- j.probeHost(ctx, location, ends) }()
@@ -140,7 +140,7 @@ func (j *Job) recordProbe(host string, start time.Time, err error) {
 		delete(j.silentSince, host)
 	} else if _, isSilent := j.silentSince[host]; !isSilent {
 		// Time during which this agent was paused is not the other host's silence.
-		j.silentSince[host] = time.Now().Add(-min(time.Since(start), probeTimeout))
+		j.silentSince[host] = j.clock.Advance(time.Now()) - min(time.Since(start), probeTimeout)
 	}
 }
 

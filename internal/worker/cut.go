@@ -85,7 +85,7 @@ func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Res
 			return err
 		}
 	}
-	saver := &saver{job: j, current: current, plan: step.Plan, result: result}
+	saver := &saver{job: j, current: current, plan: step.Plan, replicaTimeout: step.ReplicaTimeout.AsDuration(), result: result}
 	saver.tasks, saver.ctx = errgroup.WithContext(current.ctx)
 	for _, m := range j.listMembers() {
 		if !j.stopped {
@@ -110,6 +110,8 @@ type saver struct {
 	result  *workerpb.Result
 	tasks   *errgroup.Group
 	ctx     context.Context
+
+	replicaTimeout time.Duration
 }
 
 // start saves the pending snapshot of images in the background, and then calls record.
@@ -119,17 +121,16 @@ func (s *saver) start(name string, images *chain, replica string, record func(*g
 			return fmt.Errorf("%s was not captured in operation %d", name, s.current.number)
 		}
 		address := s.plan.Addresses[replica].GetControl()
-		ctx, stopWatching := s.job.config.watchPeer(s.ctx, replica, address)
+		ctx, stopWatching := s.job.config.watchPeer(s.ctx, replica, address, s.replicaTimeout)
+		defer stopWatching()
 		storedBytes, err := images.writeSnapshot(ctx, address)
-		err = getCause(ctx, err)
-		stopWatching()
 		var saved *gangpb.SavedImage
 		if err == nil {
 			generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
-			saved, err = s.job.config.pinOnTwoHosts(s.ctx, images.base, generation, replica, address)
+			saved, err = s.job.config.pinOnTwoHosts(ctx, images.base, generation, replica, address)
 		}
 		if err != nil {
-			return fmt.Errorf("save %s: %w", name, classifyStoreError(err))
+			return fmt.Errorf("save %s: %w", name, classifyStoreError(getCause(ctx, err)))
 		}
 		s.current.update(func() {
 			s.result.StoredBytes += storedBytes
@@ -150,16 +151,17 @@ func classifyStoreError(err error) error {
 // PinOnTwoHosts returns once every block of image is synced and pinned on this host and on replica.
 // If replica is at fault, the error is a *workerpb.Failure that names it.
 func (h *Host) PinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
-	return h.config.pinOnTwoHosts(ctx, image, generation, replica, replicaAddress)
+	ctx, stopWatching := h.config.watchPeer(ctx, replica, replicaAddress, 0)
+	defer stopWatching()
+	saved, err := h.config.pinOnTwoHosts(ctx, image, generation, replica, replicaAddress)
+	return saved, getCause(ctx, err)
 }
 
 func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
-	watchedCtx, stopWatching := c.watchPeer(ctx, replica, replicaAddress)
-	defer stopWatching()
 	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
 	storeID := c.Store.GetID()
 	var replicaStoreID string
-	tasks, ctx := errgroup.WithContext(watchedCtx)
+	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return image.Pin(ctx, generation) })
 	tasks.Go(func() (err error) {
 		if replicaStoreID, err = image.Replicate(ctx, replicaAddress, generation); err != nil {
@@ -168,7 +170,7 @@ func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generati
 		return nil
 	})
 	if err := tasks.Wait(); err != nil {
-		return nil, getCause(watchedCtx, err)
+		return nil, err
 	}
 	return &gangpb.SavedImage{
 		Reference: image.GetReference(),

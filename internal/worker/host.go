@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -48,8 +49,9 @@ type Config struct {
 	Zones     Zones
 	OpenGroup func(GroupConfig) (Group, error)
 	// Ping returns an error if the agent at address does not answer.
-	Ping   func(ctx context.Context, address string) error
-	Logger *slog.Logger
+	Ping           func(ctx context.Context, address string) error
+	FailureTimeout *liveness.Timeout
+	Logger         *slog.Logger
 }
 
 // Host serves workerpb.Worker and workerpb.Shared.

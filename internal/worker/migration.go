@@ -75,7 +75,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 		}
 	}
 	sourceAddress := step.Job.Addresses[step.Source].GetControl()
-	watchedCtx, stopWatching := j.config.watchPeer(current.ctx, step.Source, sourceAddress)
+	watchedCtx, stopWatching := j.config.watchPeer(current.ctx, step.Source, sourceAddress, 0)
 	defer stopWatching()
 	tasks, ctx := errgroup.WithContext(watchedCtx)
 	for _, image := range step.Images {

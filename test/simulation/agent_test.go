@@ -12,14 +12,14 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/coordinator"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/manager/leader"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 const (
-	heartbeatPeriod      = 500 * time.Millisecond
-	leaderSilenceTimeout = 3 * time.Second
-	retryDelay           = 100 * time.Millisecond
+	heartbeatPeriod = 500 * time.Millisecond
+	retryDelay      = 100 * time.Millisecond
 )
 
 // host is what outlives an agent.
@@ -38,10 +38,11 @@ type agent struct {
 	instanceID string
 	session    *session
 	// assigned holds the incarnations that may run here.
-	assigned      []*gangpb.JobIncarnation
-	workers       []*worker
-	drivers       []*driver
-	usedSlotCount int
+	assigned       []*gangpb.JobIncarnation
+	workers        []*worker
+	drivers        []*driver
+	usedSlotCount  int
+	failureTimeout liveness.Timeout
 }
 
 // session is one Control.Connect stream. It is ordered: nothing arrives after a lost message.
@@ -70,7 +71,7 @@ func (s *simulation) startAgent(h *host) {
 
 func (a *agent) sendHeartbeat() {
 	open := a.session
-	if open == nil || open.isClosed || open.storeID != a.host.store.id || a.now-open.heardTime > leaderSilenceTimeout {
+	if open == nil || open.isClosed || open.storeID != a.host.store.id || a.now-open.heardTime > a.failureTimeout.Get() {
 		a.closeSession()
 		a.openSession()
 		return
@@ -146,6 +147,7 @@ func (open *session) sendDirective(directive *gangpb.HostDirective) {
 }
 
 func (a *agent) applyDirective(directive *gangpb.HostDirective) {
+	a.failureTimeout.Set(directive.FailureTimeout.AsDuration())
 	a.drivers = slices.DeleteFunc(a.drivers, func(d *driver) bool {
 		if !slices.ContainsFunc(directive.Jobs, func(job *gangpb.Job) bool { return d.target.matches(job.Id, job.Incarnation) }) {
 			d.close()
@@ -265,7 +267,7 @@ func (a *agent) startDriver(description *gangpb.Job) *driver {
 	d.core, effects = coordinator.New(a.getTime(), description)
 	d.perform(effects)
 	a.repeat(a.process, tickPeriod, func() bool {
-		d.apply(coordinator.Tick{})
+		d.apply(coordinator.Tick{FailureTimeout: a.failureTimeout.Get()})
 		for _, name := range d.watched {
 			d.forwardReport(a.hostsByName[name])
 		}

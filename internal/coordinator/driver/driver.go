@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/coordinator"
 	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/liveness"
 )
 
 // progressInterval is how often the job's summary is refreshed.
@@ -28,8 +29,9 @@ type Config struct {
 	// GetLog returns the job's live log, or nil before it is open.
 	GetLog func() *joblog.Log
 	// Publish must not block.
-	Publish func(*gangpb.Event)
-	Logger  *slog.Logger
+	Publish        func(*gangpb.Event)
+	FailureTimeout *liveness.Timeout
+	Logger         *slog.Logger
 }
 
 // Driver runs the coordinator of one incarnation.
@@ -137,7 +139,7 @@ func (d *Driver) run() {
 		case event := <-d.events:
 			effects = core.Apply(time.Now(), event)
 		case <-ticker.C:
-			effects = core.Apply(time.Now(), coordinator.Tick{})
+			effects = core.Apply(time.Now(), coordinator.Tick{FailureTimeout: d.config.FailureTimeout.Get()})
 		case inspect := <-d.inspections:
 			effects = coordinator.Effects{}
 			inspect(core)

@@ -34,15 +34,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/state/statepb"
 )
 
 const (
 	// TickInterval is the longest time that the driver should let pass between calls of Tick.
 	TickInterval = 25 * time.Millisecond
-	// maxTickGap is the most that one Tick adds to the uptime. A longer gap means that the leader
-	// was stalled, and could not have heard from anyone.
-	maxTickGap = 250 * time.Millisecond
 	// reconcileInterval bounds the delay of decisions that depend on time alone.
 	reconcileInterval = time.Second
 )
@@ -69,7 +67,8 @@ type Core struct {
 	isRestorePending bool
 	random           *rand.ChaCha8
 	now              time.Time
-	// uptime is the time during which this Core was responsive. Peers are timed by it.
+	// uptime is the newest reading of clock.
+	clock  liveness.Clock
 	uptime time.Duration
 
 	hosts       []*host // by name
@@ -93,16 +92,24 @@ type Core struct {
 	effects     Effects
 }
 
-// New starts a term of the manager with this name from the stored state. The seed must be secret,
-// because the jobs' network secrets derive from it.
-func New(name string, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) *Core {
+// Config holds the settings of the manager that leads.
+type Config struct {
+	Name string
+	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	FailureTimeout time.Duration
+}
+
+// New starts a term from the stored state. The seed must be secret, because the jobs' network secrets
+// derive from it.
+func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) *Core {
 	c := &Core{
 		clusterID:        snapshot.GetClusterId(),
 		isRestorePending: snapshot.GetIsRestorePending(),
 		random:           rand.NewChaCha8(seed),
 		now:              now,
 		hostsByName:      map[string]*host{},
-		detector:         failureDetector{graceUntil: failoverGracePeriod},
+		detector:         newFailureDetector(config.FailureTimeout),
+		clock:            liveness.NewClock(now),
 		staleHosts:       map[string]bool{},
 		jobsByID:         map[string]*job{},
 		events:           newEventLog(snapshot.GetEvents()),
@@ -124,16 +131,15 @@ func New(name string, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) 
 	}
 	c.record(&statepb.Change{ClusterId: c.clusterID}, &gangpb.Event{
 		Type:    gangpb.EventLeaderElected,
-		Message: fmt.Sprintf("manager %s is the leader", name),
-		Labels:  map[string]string{"manager": name},
+		Message: fmt.Sprintf("manager %s is the leader", config.Name),
+		Labels:  map[string]string{"manager": config.Name},
 	})
 	return c
 }
 
 // Tick sets the time of the inputs that follow.
 func (c *Core) Tick(now time.Time) {
-	c.uptime += min(max(now.Sub(c.now), 0), maxTickGap)
-	c.now = now
+	c.now, c.uptime = now, c.clock.Advance(now)
 }
 
 // Flush makes the decisions that follow from the inputs so far, and hands over all effects.

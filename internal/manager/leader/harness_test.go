@@ -59,6 +59,8 @@ type harness struct {
 	// calls are outstanding. Pings to agents that are not paused complete at the next step.
 	calls   []leader.Call
 	counter uint64
+	// failureTimeout applies from the next failOver.
+	failureTimeout time.Duration
 	// trace digests every effect.
 	trace hash.Hash
 }
@@ -93,7 +95,7 @@ func (h *harness) generateID() string {
 
 // failOver replaces the Core with one that knows only what is stored.
 func (h *harness) failOver() {
-	h.core = leader.New("manager", h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
+	h.core = leader.New(leader.Config{Name: "manager", FailureTimeout: h.failureTimeout}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
 	h.calls = nil
 	for _, a := range h.agents {
 		a.session = 0

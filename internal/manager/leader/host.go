@@ -34,7 +34,7 @@ type host struct {
 
 	// session is 0 while the agent is not connected.
 	session  SessionID
-	liveness liveness
+	liveness hostLiveness
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
 	avoidCopiesUntil time.Duration
 }

@@ -1,38 +1,57 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/internal/liveness"
 )
 
-// Agents report every 500 ms, so a pause of 0.8 s makes a silence of at most 1.3 s. The timeouts
-// count uptime. journal/host-failure-detection.md gives the reasons for them.
 const (
-	// suspicionTimeout is the silence after which a host is pinged and gets no new work.
-	suspicionTimeout = 1500 * time.Millisecond
-	// silenceTimeout is the time with neither a report nor a reply after which a host is down.
-	silenceTimeout = 3 * time.Second
-	// sessionTimeout is the time without a report after which a host is down in any case.
-	sessionTimeout = 10 * time.Second
-	// failoverGracePeriod is the time that agents have to find a new leader.
-	failoverGracePeriod = 4 * time.Second
-	// massSilenceGracePeriod is the time that the remaining hosts have once most answer again.
-	massSilenceGracePeriod = 2 * time.Second
 	// settlingPeriod is the time for which a new leader delays answers that need all hosts.
-	settlingPeriod = time.Second
-
-	pingTimeout     = time.Second
+	settlingPeriod  = time.Second
 	maxPingInterval = 500 * time.Millisecond
+	// The silence of more than one host in massSilenceRatio, and of more than minMassSilenceCount, is
+	// a mass silence. So is that of more than half.
+	massSilenceRatio    = 20
+	minMassSilenceCount = 4
+	// backoffFailureCount restarts in a row, with no commit between them, double the failure timeout
+	// of the job's hosts, and so does each further one.
+	backoffFailureCount = 3
 )
 
-// liveness is the evidence about one host. Times are uptimes.
-type liveness struct {
+// timeouts all derive from the failure timeout, and count uptime. Agents report every 500 ms, so a
+// pause of 0.8 s makes a silence of at most 1.3 s. See journal/host-failure-detection.md.
+type timeouts struct {
+	// suspicion is the silence after which a host is pinged and gets no new work.
+	suspicion time.Duration
+	// failure is the time with neither a report nor a reply after which a host is down.
+	failure time.Duration
+	// session is the time without a report after which a host is down in any case.
+	session time.Duration
+	ping    time.Duration
+	// failoverGrace is the time that agents have to find a new leader.
+	failoverGrace time.Duration
+	// massSilenceGrace is the time that the remaining hosts have once most answer again.
+	massSilenceGrace time.Duration
+}
+
+func computeTimeouts(failure time.Duration) timeouts {
+	return timeouts{
+		suspicion: failure / 2, failure: failure, session: failure * 10 / 3, ping: failure / 3,
+		failoverGrace: failure * 4 / 3, massSilenceGrace: failure * 2 / 3,
+	}
+}
+
+// hostLiveness is the evidence about one host. Times are uptimes.
+type hostLiveness struct {
 	// isConfirmed is set once the host has reported in this term.
 	isConfirmed bool
-	// isSilent is set while the newest report is older than suspicionTimeout.
+	// isSilent is set while the newest report is older than timeouts.suspicion.
 	isSilent   bool
 	reportedAt time.Duration
 	// heardAt is the time of the newest report or reply to a ping.
@@ -42,17 +61,26 @@ type liveness struct {
 }
 
 type failureDetector struct {
-	checkAt time.Duration
-	// graceUntil suspends silenceTimeout.
+	// configuredTimeout is the operator's failure timeout. timeouts derive from it, extended by overload.
+	configuredTimeout time.Duration
+	overload          liveness.Overload
+	timeouts          timeouts
+	checkAt           time.Duration
+	// graceUntil suspends timeouts.failure.
 	graceUntil time.Duration
 	// hasSurvivor is set once an agent process from before this term has connected.
 	hasSurvivor bool
 }
 
+func newFailureDetector(failureTimeout time.Duration) failureDetector {
+	initial := computeTimeouts(cmp.Or(failureTimeout, liveness.DefaultTimeout))
+	return failureDetector{configuredTimeout: initial.failure, timeouts: initial, graceUntil: initial.failoverGrace}
+}
+
 // isColdStart reports whether the whole cluster may be returning from a shutdown or a power loss,
 // in which case a missing host is more likely slow than lost.
 func (c *Core) isColdStart() bool {
-	return !c.detector.hasSurvivor && c.uptime < sessionTimeout
+	return !c.detector.hasSurvivor && c.uptime < c.detector.timeouts.session
 }
 
 // IsSettling reports whether this leader is so new that agents are still on their way to it.
@@ -71,7 +99,35 @@ func (c *Core) noteReport(h *host) {
 	if h.liveness.isSilent {
 		c.requestReconcile()
 	}
-	h.liveness = liveness{isConfirmed: true, reportedAt: c.uptime, heardAt: c.uptime}
+	if h.liveness.isConfirmed {
+		c.detector.overload.NoteAnswer(c.uptime, c.uptime-h.liveness.reportedAt, c.detector.configuredTimeout)
+	}
+	h.liveness = hostLiveness{isConfirmed: true, reportedAt: c.uptime, heardAt: c.uptime}
+}
+
+// adaptTimeouts extends the timeouts during an overload, also those of the hosts that run jobs.
+func (c *Core) adaptTimeouts() {
+	failureTimeout := c.detector.configuredTimeout * c.detector.overload.GetFactor(c.uptime)
+	if failureTimeout == c.detector.timeouts.failure {
+		return
+	}
+	c.detector.timeouts = computeTimeouts(failureTimeout)
+	for _, h := range c.hosts {
+		if len(h.jobs) > 0 {
+			c.staleHosts[h.name] = true
+		}
+	}
+}
+
+// getFailureTimeout returns the timeout that the host applies to its peers. A job that keeps failing
+// may be too slow for the timeout rather than unlucky, so its hosts back off.
+func (c *Core) getFailureTimeout(h *host) time.Duration {
+	var failureCount uint32
+	for _, j := range h.jobs {
+		failureCount = max(failureCount, j.saved.GetFailureCount())
+	}
+	factor := min(time.Duration(1)<<max(int(failureCount)+1-backoffFailureCount, 0), liveness.MaxFactor)
+	return max(c.detector.timeouts.failure, factor*c.detector.configuredTimeout)
 }
 
 func (c *Core) detectFailures() {
@@ -79,6 +135,7 @@ func (c *Core) detectFailures() {
 		return
 	}
 	c.detector.checkAt = c.uptime + TickInterval/2
+	c.adaptTimeouts()
 	var suspects []*host
 	memberCount := 0
 	for _, h := range c.hosts {
@@ -86,14 +143,14 @@ func (c *Core) detectFailures() {
 			continue
 		}
 		memberCount++
-		h.liveness.isSilent = c.uptime-h.liveness.reportedAt >= suspicionTimeout
+		h.liveness.isSilent = c.uptime-h.liveness.reportedAt >= c.detector.timeouts.suspicion
 		if h.isSuspect() {
 			suspects = append(suspects, h)
 		}
 	}
-	// If most hosts are silent at once, the fault is more likely the leader's or the network's.
-	if len(suspects) > max(memberCount/2, 1) {
-		c.detector.graceUntil = max(c.detector.graceUntil, c.uptime+massSilenceGracePeriod)
+	// If many hosts are silent at once, the fault is more likely the leader's or the network's.
+	if len(suspects) > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
+		c.detector.graceUntil = max(c.detector.graceUntil, c.uptime+c.detector.timeouts.massSilenceGrace)
 	}
 	for _, h := range suspects {
 		c.checkSuspect(h)
@@ -102,11 +159,11 @@ func (c *Core) detectFailures() {
 
 func (c *Core) checkSuspect(h *host) {
 	isExcused := c.uptime < c.detector.graceUntil || !h.liveness.isConfirmed && c.isColdStart()
-	switch {
-	case c.uptime-h.liveness.heardAt >= silenceTimeout && !isExcused:
-		c.failHost(h, fmt.Sprintf("no answer for %v", silenceTimeout))
-	case c.uptime-h.liveness.reportedAt >= sessionTimeout:
-		c.failHost(h, fmt.Sprintf("no report for %v", sessionTimeout))
+	switch limits := c.detector.timeouts; {
+	case c.uptime-h.liveness.heardAt >= limits.failure && !isExcused:
+		c.failHost(h, fmt.Sprintf("no answer for %v", limits.failure))
+	case c.uptime-h.liveness.reportedAt >= limits.session:
+		c.failHost(h, fmt.Sprintf("no report for %v", limits.session.Round(time.Second)))
 	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= settlingPeriod):
 		c.pingHost(h)
 	}
@@ -114,7 +171,7 @@ func (c *Core) checkSuspect(h *host) {
 
 func (c *Core) pingHost(h *host) {
 	if h.liveness.ping == 0 {
-		h.liveness.ping = c.startCall(h, &emptypb.Empty{}, pingTimeout, func(result CallResult) { c.completePing(h, result) })
+		h.liveness.ping = c.startCall(h, &emptypb.Empty{}, c.detector.timeouts.ping, func(result CallResult) { c.completePing(h, result) })
 	}
 }
 

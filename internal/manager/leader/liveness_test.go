@@ -55,7 +55,8 @@ func TestSilenceOfMostHostsGetsMoreTime(t *testing.T) {
 		h.advance(500 * time.Millisecond)
 	}
 	h.expectEventCount(gangpb.EventHostFailed, 0)
-	h.advance(2 * time.Second)
+	// The four that returned show an overload, which extends the timeout to 24 s.
+	h.advance(17 * time.Second)
 	h.expectEventCount(gangpb.EventHostFailed, 1)
 }
 
@@ -109,4 +110,72 @@ func TestColdStartWaitsForSlowHosts(t *testing.T) {
 		t.Errorf("ranks moved from %v to %v, or images are copied: %v", listHosts(job), hosts, h.calls)
 	}
 	h.expectEventCount(gangpb.EventHostFailed, 0)
+}
+
+func TestConfiguredFailureTimeout(t *testing.T) {
+	h := newHarness(t, 3)
+	h.failureTimeout = 20 * time.Second
+	h.failOver()
+	h.advance(time.Minute)
+	h.expectFailureTimeout("host-0", h.failureTimeout)
+	h.agents["host-1"].state = agentPaused
+	h.advance(19 * time.Second)
+	h.expectEventCount(gangpb.EventHostFailed, 0)
+	h.advance(2 * time.Second)
+	h.expectEventCount(gangpb.EventHostFailed, 1)
+}
+
+func (h *harness) expectFailureTimeout(name string, expected time.Duration) {
+	h.t.Helper()
+	if timeout := h.agents[name].directive.GetFailureTimeout().AsDuration(); timeout != expected {
+		h.t.Fatalf("the failure timeout of %s is %v, expected %v", name, timeout, expected)
+	}
+}
+
+func (h *harness) pauseAgents(names []string, duration time.Duration) {
+	for _, name := range names {
+		h.agents[name].state = agentPaused
+	}
+	h.advance(duration)
+	for _, name := range names {
+		h.agents[name].state = agentRunning
+	}
+	h.advance(time.Second)
+}
+
+func TestOverloadExtendsTheTimeouts(t *testing.T) {
+	h := newHarness(t, 40)
+	job := h.run(newSpec(1))
+	h.advance(15 * time.Second)
+	h.pauseAgents(h.names[10:13], 2100*time.Millisecond)
+	h.pauseAgents(h.names[20:21], 8*time.Second)
+	h.expectEventCount(gangpb.EventHostFailed, 0)
+	h.expectFailureTimeout(job.GetCoordinator(), 12*time.Second)
+
+	h.advance(30 * time.Second)
+	h.expectFailureTimeout(job.GetCoordinator(), 3*time.Second)
+	h.pauseAgents(h.names[20:21], 4*time.Second)
+	h.expectEventCount(gangpb.EventHostFailed, 1)
+}
+
+func TestSilenceOfManyHostsGetsMoreTime(t *testing.T) {
+	h := newHarness(t, 40)
+	h.advance(15 * time.Second)
+	h.pauseAgents(h.names[:5], 6*time.Second)
+	h.expectEventCount(gangpb.EventHostFailed, 0)
+}
+
+func TestRepeatedRestartsExtendTheTimeoutUntilACommit(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(1))
+	for _, seconds := range []time.Duration{3, 3, 6, 12, 24, 24} {
+		fence := &gangpb.JobIncarnation{JobId: job.GetId(), Incarnation: job.GetIncarnation()}
+		h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: fence}))
+		h.advance(6 * time.Second)
+		job = h.getJob(job.GetId())
+		h.expectFailureTimeout(job.GetCoordinator(), seconds*time.Second)
+	}
+	h.commit(job)
+	h.advance(time.Second)
+	h.expectFailureTimeout(job.GetCoordinator(), 3*time.Second)
 }

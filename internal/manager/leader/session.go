@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/state/statepb"
@@ -51,8 +52,12 @@ func (c *Core) adoptDescription(h *host, description *gangpb.HostDescription) {
 	previous := h.record.GetDescription()
 	if previous.GetInstanceId() == description.GetInstanceId() && previous.GetStoreId() == description.GetStoreId() {
 		c.detector.hasSurvivor = c.detector.hasSurvivor || !h.liveness.isConfirmed
-	} else if !h.isDown() {
-		c.noteNewInstance(h)
+	} else {
+		if !h.isDown() {
+			c.noteNewInstance(h)
+		}
+		// The silence before a new process is no sign of overload.
+		h.liveness.reportedAt = c.uptime
 	}
 	if previous.GetStoreId() != description.GetStoreId() {
 		c.forgetCopiesOn(h.name)
@@ -122,7 +127,7 @@ func (c *Core) emitDirectives() {
 }
 
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
-	directive := &gangpb.HostDirective{ClusterId: c.clusterID}
+	directive := &gangpb.HostDirective{ClusterId: c.clusterID, FailureTimeout: durationpb.New(c.getFailureTimeout(h))}
 	for _, j := range h.listJobs() {
 		directive.Incarnations = append(directive.Incarnations, j.buildFence())
 		if j.GetCoordinator() == h.name {

@@ -602,9 +602,11 @@ type Save struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Leave the ranks frozen until Settle.
-	KeepFrozen    bool `protobuf:"varint,2,opt,name=keep_frozen,json=keepFrozen,proto3" json:"keep_frozen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepFrozen bool `protobuf:"varint,2,opt,name=keep_frozen,json=keepFrozen,proto3" json:"keep_frozen,omitempty"`
+	// The silence after which a replica host is given up. Unset selects the host's failure timeout.
+	ReplicaTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Save) Reset() {
@@ -649,6 +651,13 @@ func (x *Save) GetKeepFrozen() bool {
 		return x.KeepFrozen
 	}
 	return false
+}
+
+func (x *Save) GetReplicaTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ReplicaTimeout
+	}
+	return nil
 }
 
 // Settle ends an operation: ranks resume, and what the operation did not commit is dropped.
@@ -1618,11 +1627,12 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05Start\"+\n" +
 	"\x06Freeze\x12!\n" +
 	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
-	"\aCapture\"T\n" +
+	"\aCapture\"\x98\x01\n" +
 	"\x04Save\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12\x1f\n" +
 	"\vkeep_frozen\x18\x02 \x01(\bR\n" +
-	"keepFrozen\"\b\n" +
+	"keepFrozen\x12B\n" +
+	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\b\n" +
 	"\x06Settle\"\x1f\n" +
 	"\aPrecopy\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\"\xc7\x01\n" +
@@ -1775,47 +1785,48 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	25, // 14: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
 	25, // 15: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
 	26, // 16: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	25, // 17: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	16, // 18: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	27, // 19: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
-	25, // 20: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	27, // 21: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	27, // 22: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	17, // 23: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	23, // 24: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	28, // 25: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	16, // 26: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	29, // 27: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	29, // 28: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	27, // 29: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
-	29, // 30: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 31: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	30, // 32: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	31, // 33: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	19, // 34: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	27, // 35: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	17, // 36: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	32, // 37: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	24, // 38: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 39: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	24, // 40: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 41: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	24, // 42: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 43: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	24, // 44: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	20, // 45: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	21, // 46: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	22, // 47: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	15, // 48: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	18, // 49: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	35, // 50: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	36, // 51: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	37, // 52: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	48, // [48:53] is the sub-list for method output_type
-	43, // [43:48] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 17: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	25, // 18: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	16, // 19: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	27, // 20: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
+	25, // 21: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	27, // 22: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	27, // 23: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	17, // 24: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	23, // 25: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	28, // 26: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	16, // 27: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	29, // 28: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	29, // 29: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	27, // 30: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
+	29, // 31: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 32: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	30, // 33: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	31, // 34: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	19, // 35: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	27, // 36: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	17, // 37: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	32, // 38: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	24, // 39: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 40: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	24, // 41: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	34, // 42: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	24, // 43: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 44: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	24, // 45: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	20, // 46: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	21, // 47: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	22, // 48: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	15, // 49: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	18, // 50: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	35, // 51: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	36, // 52: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	37, // 53: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	49, // [49:54] is the sub-list for method output_type
+	44, // [44:49] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }

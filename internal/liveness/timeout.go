@@ -1,0 +1,40 @@
+// Package liveness holds what all failure detectors share: the cluster's failure timeout, a clock
+// that omits the observer's own stalls, and the response to overload.
+//
+// Their verdicts affect only liveness. Clock and Overload perform no I/O and read no clock.
+package liveness
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// DefaultTimeout is the silence after which a host has failed, unless the operator sets another.
+	DefaultTimeout = 3 * time.Second
+	// MinTimeout leaves room for a pause of 0.8 s between two heartbeats, and for the next heartbeat.
+	MinTimeout = 2 * time.Second
+	MaxTimeout = 5 * time.Minute
+	// MaxFactor bounds how far overload or repeated restarts extend the timeout.
+	MaxFactor = 8
+)
+
+// Timeout is a host's failure timeout, which the leader sets. It is safe for concurrent use. A nil or
+// zero Timeout is DefaultTimeout.
+type Timeout struct {
+	nanoseconds atomic.Int64
+}
+
+// Set replaces the timeout. Zero selects DefaultTimeout.
+func (t *Timeout) Set(timeout time.Duration) {
+	t.nanoseconds.Store(int64(timeout))
+}
+
+// Get returns the timeout.
+func (t *Timeout) Get() time.Duration {
+	if t == nil {
+		return DefaultTimeout
+	}
+	return cmp.Or(time.Duration(t.nanoseconds.Load()), DefaultTimeout)
+}
