@@ -3,56 +3,9 @@ package vnet
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
-
-// maxIdleSessionCount bounds the idle sessions of a job to one host.
-const maxIdleSessionCount = 2
-
-// sessionPool keeps idle sessions for probes and captures.
-type sessionPool struct {
-	mu       sync.Mutex
-	idle     map[Location][]*session
-	isClosed bool
-}
-
-// take returns nil if no session to location is idle.
-func (p *sessionPool) take(location Location) *session {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	sessions := p.idle[location]
-	if len(sessions) == 0 {
-		return nil
-	}
-	p.idle[location] = sessions[1:]
-	return sessions[0]
-}
-
-func (p *sessionPool) put(location Location, s *session) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.isClosed || len(p.idle[location]) >= maxIdleSessionCount {
-		s.conn.Close()
-		return
-	}
-	if p.idle == nil {
-		p.idle = map[Location][]*session{}
-	}
-	p.idle[location] = append(p.idle[location], s)
-}
-
-func (p *sessionPool) close() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, sessions := range p.idle {
-		for _, s := range sessions {
-			s.conn.Close()
-		}
-	}
-	p.idle, p.isClosed = nil, true
-}
 
 // query sends a request without side effects to the host at location, which may be this one.
 func (j *Job) query(ctx context.Context, location Location, request *vnetpb.Request) (*vnetpb.Response, error) {

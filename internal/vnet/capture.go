@@ -13,11 +13,7 @@ import (
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
-const (
-	formatVersion = 1
-	// maxParallelCallCount bounds the requests, and so the descriptors, of one rank's operation.
-	maxParallelCallCount = 8
-)
+const formatVersion = 1
 
 // Capture is the second phase of a cut. Call it once CaptureSendQueues has returned for every rank
 // of the job. It consumes nothing. The state is complete only if the scope includes this rank.
@@ -117,7 +113,7 @@ func (j *Job) fetchPeerSendQueues(ctx context.Context, streams []stream) ([]*vne
 	}
 	queues := make([]*vnetpb.SendQueue, len(streams))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelCallCount)
+	group.SetLimit(j.getParallelCallCount())
 	for location, indexes := range indexesByLocation {
 		group.Go(func() error {
 			for len(indexes) > 0 {

@@ -24,6 +24,7 @@ func (e *Endpoint) connectStream(call socketCall) error {
 	if err != nil {
 		return err
 	}
+	e.dialAheadOfGuest(e.job.getPlacement()[s.peerRank])
 	connect := &vnetpb.ConnectRequest{
 		StreamId:    s.end.id,
 		SourceRank:  uint32(e.rank),

@@ -120,7 +120,7 @@ func TestSessionNeedsSecretAndIncarnation(t *testing.T) {
 		"incarnation": func(config *JobConfig) { config.Incarnation++ },
 		"job":         func(config *JobConfig) { config.ID = "other" },
 	} {
-		job := &Job{host: n.hosts[0], config: n.buildJobConfig(0)}
+		job := &Job{pool: newSessionPool(), host: n.hosts[0], config: n.buildJobConfig(0)}
 		change(&job.config)
 		if _, err := job.dialSession(t.Context(), n.getLocation(1)); err == nil {
 			t.Errorf("a session with the wrong %s was accepted", name)

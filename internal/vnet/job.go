@@ -41,7 +41,7 @@ type Job struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	prober sync.WaitGroup
-	pool   sessionPool
+	pool   *sessionPool
 
 	mu          sync.Mutex
 	operation   uint64
@@ -70,6 +70,7 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 	j := &Job{
 		host:        h,
 		config:      config,
+		pool:        newSessionPool(),
 		placement:   slices.Clone(config.Placement),
 		endpoints:   map[int]*Endpoint{},
 		silentSince: map[string]time.Duration{},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -90,11 +89,17 @@ func (n *notification) getProcPath(name string) string {
 
 // readProcField returns the first word after "NAME:" in a file below /proc/THREAD.
 func (n *notification) readProcField(file, name string) (string, error) {
-	data, err := os.ReadFile(n.getProcPath(file))
+	descriptor, err := unix.Open(n.getProcPath(file), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return "", err
 	}
-	_, rest, _ := bytes.Cut(data, []byte("\n"+name+":\t"))
+	defer closeDescriptors(descriptor)
+	var head [512]byte // The fields in use are on the first lines.
+	length, err := unix.Read(descriptor, head[:])
+	if err != nil {
+		return "", err
+	}
+	_, rest, _ := bytes.Cut(head[:length], []byte("\n"+name+":\t"))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))
 	word, _, _ := strings.Cut(string(line), " ")
 	return word, nil

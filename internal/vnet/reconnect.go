@@ -112,7 +112,7 @@ func (e *Endpoint) startRewiring(operation uint64) (*rewiring, error) {
 
 func (e *Endpoint) replaceStreams(ctx context.Context, r *rewiring) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelCallCount)
+	group.SetLimit(e.job.getParallelCallCount())
 	for _, saved := range r.streams {
 		if saved.Finished {
 			group.Go(func() error { return e.replaceFinishedStream(groupContext, r, saved) })

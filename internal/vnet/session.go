@@ -48,26 +48,6 @@ func (j *Job) buildHello() *vnetpb.Hello {
 	return &vnetpb.Hello{ProtocolVersion: protocolVersion, JobId: j.config.ID, Incarnation: j.config.Incarnation, Nonce: []byte(rand.Text())}
 }
 
-// dialSession has no effect on the other host if it fails.
-func (j *Job) dialSession(ctx context.Context, location Location) (*session, error) {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1}
-	conn, err := dialer.DialContext(ctx, "tcp", location.Address)
-	if err != nil {
-		return nil, fmt.Errorf("connect to host %s: %w", location.Host, err)
-	}
-	s := &session{conn: conn.(*net.TCPConn), isDialer: true, secret: j.config.Secret}
-	if err = j.host.buffers.limitTCP(s.conn); err == nil {
-		err = s.exchange(ctx, j.buildHello(), &vnetpb.Hello{}, maxHelloBytes)
-	}
-	if err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("authenticate with host %s for job %s incarnation %d: %w", location.Host, j.config.ID, j.config.Incarnation, err)
-	}
-	return s, nil
-}
-
 func acceptSession(ctx context.Context, conn *net.TCPConn, findJob func(jobKey) *Job) (*session, *Job, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()

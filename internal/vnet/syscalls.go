@@ -63,11 +63,22 @@ func (e *Endpoint) serveNotifications(listener int) error {
 				return events&unix.POLLHUP != 0
 			}
 			if n, err := receiveNotification(listener); err == nil {
-				handlers.Go(func() { e.answerNotification(n) })
+				e.dispatchNotification(n, &handlers)
 			}
 		}
 		return true
 	})
+}
+
+// dispatchNotification starts a goroutine only for the calls that wait for another rank. Most calls of
+// a connection's set-up are about options and addresses, and cost less than waking a thread.
+func (e *Endpoint) dispatchNotification(n *notification, handlers *sync.WaitGroup) {
+	switch n.number {
+	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+		handlers.Go(func() { e.answerNotification(n) })
+	default:
+		e.answerNotification(n)
+	}
 }
 
 func (e *Endpoint) answerNotification(n *notification) {

@@ -1,0 +1,65 @@
+package vnet
+
+import (
+	"net"
+	"testing"
+)
+
+func (p *sessionPool) countIdle(location Location) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.idle[location])
+}
+
+func TestAllPairsConnectDialsRemainingHosts(t *testing.T) {
+	hostIndexes := make([]int, allPairsHostCount+2)
+	for rank := range hostIndexes {
+		hostIndexes[rank] = rank
+	}
+	n := newNetwork(t, len(hostIndexes), hostIndexes...)
+	endpoint := n.jobs[0].AddEndpoint(0)
+	for hostIndex := 1; hostIndex <= allPairsHostCount; hostIndex++ {
+		endpoint.dialAheadOfGuest(n.getLocation(hostIndex))
+	}
+	endpoint.goroutines.Wait()
+	for hostIndex := range hostIndexes {
+		isIdle, isExpected := n.jobs[0].pool.countIdle(n.getLocation(hostIndex)) > 0, hostIndex > allPairsHostCount
+		if isIdle != isExpected {
+			t.Errorf("host %d has an idle session: %t, expected %t", hostIndex, isIdle, isExpected)
+		}
+	}
+}
+
+func TestStreamUsesIdleSessionUnlessItEnded(t *testing.T) {
+	c := newCluster(t, 2, 0, 1)
+	job, location := c.jobs[0], c.getLocation(1)
+	ended, open := must(job.dialSession(t.Context(), location)), must(job.dialSession(t.Context(), location))
+	checkNoError(t, ended.conn.CloseWrite())
+	waitUntil(t, "the other host has closed the session", func() bool { return !ended.isOpen() })
+	job.pool.put(location, ended)
+	job.pool.put(location, open)
+	expected := open.conn.LocalAddr().(*net.TCPAddr).AddrPort()
+
+	a, b := c.connectRanks(0, 1)
+	a.getGuest().useSocket(a.descriptor, func(descriptor int) {
+		if actual := getLocalAddress(descriptor); actual.Port() != expected.Port() {
+			t.Errorf("the stream's socket has address %s, expected that of the idle session, %s", actual, expected)
+		}
+	})
+	a.fill()
+	c.restart(1, 0)
+	exchangeBytes(a, b)
+}
+
+func TestFailedDialResolvesNameAgain(t *testing.T) {
+	n := newNetwork(t, 2, 0, 1)
+	job, location := n.jobs[0], n.getLocation(1)
+	// A host without the job stands for a machine that has taken over the address.
+	other := NewHost(must(net.Listen("tcp", "127.0.0.1:0")), nil)
+	defer other.Close()
+	job.pool.setResolvedAddress(location, other.listener.Addr().String())
+	if _, err := job.dialSession(t.Context(), location); err == nil {
+		t.Fatal("the dial of an outdated address succeeded")
+	}
+	must(job.dialSession(t.Context(), location)).conn.Close()
+}
