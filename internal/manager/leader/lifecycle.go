@@ -99,7 +99,7 @@ func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 	case j.isBatch():
 		c.failJob(j, reason)
 	case j.record.GetFailureCount() >= MaxFailureCount:
-		c.failJob(j, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
+		c.abandonJob(j, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
@@ -134,15 +134,27 @@ func (c *Core) failJob(j *job, reason string) {
 	c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason})
 }
 
+// abandonJob fails a job that the cluster cannot run now. It keeps the whole checkpoint for ResumeJob.
+func (c *Core) abandonJob(j *job, reason string) {
+	if len(j.GetCheckpoint().GetRanks()) > 0 {
+		reason = fmt.Sprintf("%s; `gang resume %s` continues from checkpoint %d", truncateText(reason, maxReasonLength/2), j.GetId(), j.GetCheckpoint().GetId())
+	}
+	c.recordResult(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason})
+}
+
 // endJob puts the job in its final state, in one transaction with earlierEvents. Its directory and
 // logs stay, and its ranks' images are no longer needed.
 func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
-	c.releaseJob(j, result.GetState(), result.GetReason())
-	j.ExitCode, j.EndTime = result.GetExitCode(), timestamppb.New(c.now)
-	j.record.PreviousHosts = nil
 	if j.GetCheckpoint() != nil {
 		j.Checkpoint.Ranks = nil
 	}
+	c.recordResult(j, result, earlierEvents...)
+}
+
+func (c *Core) recordResult(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
+	c.releaseJob(j, result.GetState(), result.GetReason())
+	j.ExitCode, j.EndTime = result.GetExitCode(), timestamppb.New(c.now)
+	j.record.PreviousHosts = nil
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobEnded,
 		Message: joinClauses(": ", fmt.Sprintf("job %s %s", j.GetId(), j.GetState().FormatName()), j.GetReason()),

@@ -131,17 +131,20 @@ func (c *Core) SuspendWaitingJob(caller pki.Identity, reference string) (isSuspe
 	return j.GetState() == stateSuspended, nil
 }
 
-// ResumeJob queues a suspended job. It does nothing to a job that is queued or has resumed.
+// ResumeJob queues a job that is suspended, or that has failed and kept its checkpoint. It does nothing
+// to a job that is queued or has resumed.
 func (c *Core) ResumeJob(caller pki.Identity, reference string) error {
 	j, err := c.findOwnJob(caller, reference)
 	switch {
 	case err != nil:
 		return err
+	case j.GetState() == stateSuspended || j.GetState() == stateFailed && len(j.GetCheckpoint().GetRanks()) > 0:
+		j.State, j.waitingSince = stateQueued, c.uptime
+		j.Reason, j.ExitCode, j.EndTime = "", 0, nil
+		j.record.FailureCount, j.record.SuspectHosts = 0, nil
+		c.saveJob(j)
 	case j.GetState().IsFinal() || j.GetState() == stateUploading:
 		return newStateError("resume", j)
-	case j.GetState() == stateSuspended:
-		j.State, j.waitingSince = stateQueued, c.uptime
-		c.saveJob(j)
 	}
 	return nil
 }

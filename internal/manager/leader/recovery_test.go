@@ -71,6 +71,15 @@ func TestRestartsWithoutCommitAreBounded(t *testing.T) {
 	h.commit(job)
 	restart(leader.MaxFailureCount + 1)
 	h.expectJob(job, "failed", 2*leader.MaxFailureCount+1, "a stream was reset")
+
+	h.check(h.core.ResumeJob(admin, job.GetId()))
+	h.advance(time.Second)
+	job = h.getJob(job.GetId())
+	if job.GetState().IsFinal() || job.GetEndTime() != nil || len(job.GetCheckpoint().GetRanks()) != 2 || len(job.GetRanks()) != 2 {
+		t.Fatalf("the resumed job is %v, expected it to be placed with its checkpoint", job)
+	}
+	restart(1)
+	h.commit(job)
 }
 
 func TestRestartAvoidsOneOfTwoSuspects(t *testing.T) {

@@ -111,8 +111,10 @@ func (s *storage) validateTransition(before, after *gangpb.Job, events []*gangpb
 	hasFewerThan := func(count int) bool {
 		return slices.ContainsFunc(after.GetCheckpoint().ListImages(), func(image *gangpb.SavedImage) bool { return len(image.GetHolders()) < count })
 	}
+	isResumable := before.GetState() == gangpb.JobState_JOB_STATE_FAILED && len(before.GetCheckpoint().GetRanks()) > 0
+	isResumed := isResumable && after.GetState() == gangpb.JobState_JOB_STATE_QUEUED
 	switch {
-	case before.GetState().IsFinal() && after.GetState() != before.GetState():
+	case before.GetState().IsFinal() && after.GetState() != before.GetState() && !isResumed:
 		return errors.New("a finished job changed its state")
 	case len(after.GetRanks()) != 0 && len(after.GetRanks()) != after.GetSpec().CountRanks():
 		return errors.New("only some ranks are placed")
