@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pathname"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
@@ -34,7 +35,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		if err != nil {
 			return config, fmt.Errorf("mount %s: %w", path, err)
 		}
-		if slices.ContainsFunc(hiddenPaths, func(hidden string) bool { return isWithin(resolved, hidden) }) {
+		if slices.ContainsFunc(hiddenPaths, func(hidden string) bool { return pathname.IsWithin(resolved, hidden) }) {
 			return config, fmt.Errorf("mount %s: it holds the cluster's own data: %w", path, fs.ErrPermission)
 		}
 		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) {
@@ -43,11 +44,6 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		}
 	}
 	return config, nil
-}
-
-func isWithin(path, directory string) bool {
-	relative, err := filepath.Rel(directory, path)
-	return err == nil && filepath.IsLocal(relative)
 }
 
 // MergeEnvironment returns the user's NAME=VALUE entries and the defaults that they do not replace.

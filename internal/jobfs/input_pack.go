@@ -18,6 +18,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/pathname"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -145,19 +146,14 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 }
 
 func (s *inputScanner) isExcluded(sourcePath string) bool {
-	_, isInsideRoot := getPathWithin(s.root, sourcePath)
+	isInsideRoot := pathname.IsWithin(sourcePath, s.root)
 	return slices.ContainsFunc(s.excludedPaths, func(excluded string) bool {
-		_, isWithin := getPathWithin(excluded, sourcePath)
-		_, containsRoot := getPathWithin(excluded, s.root)
-		return isWithin && (!containsRoot || !isInsideRoot)
+		return pathname.IsWithin(sourcePath, excluded) && (!pathname.IsWithin(s.root, excluded) || !isInsideRoot)
 	})
 }
 
 func (s *inputScanner) isMounted(sourcePath string) bool {
-	return slices.ContainsFunc(s.mounts, func(mount string) bool {
-		_, isWithin := getPathWithin(mount, sourcePath)
-		return isWithin
-	})
+	return slices.ContainsFunc(s.mounts, func(mount string) bool { return pathname.IsWithin(sourcePath, mount) })
 }
 
 func (s *inputScanner) addEntry(entry *jobfspb.Entry) error {

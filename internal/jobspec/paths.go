@@ -8,9 +8,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 // systemPaths matches what every VM sees.
@@ -36,7 +37,7 @@ func (m *mountSet) addExplicit(path string) {
 func (m *mountSet) add(path string) {
 	realPath, err := filepath.EvalSymlinks(path)
 	// The upload replaces a link by its target, which is enough unless that belongs to a prefix.
-	if err != nil || isWithin(path, m.inputDirectory) && findPrefix(realPath) == realPath {
+	if err != nil || pathname.IsWithin(path, m.inputDirectory) && findPrefix(realPath) == realPath {
 		return
 	}
 	for _, path := range []string{realPath, path} {
@@ -47,15 +48,15 @@ func (m *mountSet) add(path string) {
 }
 
 func (m *mountSet) isVisible(path string) bool {
-	return systemPaths.MatchString(path) || isWithin(path, m.inputDirectory) ||
-		slices.ContainsFunc(m.paths, func(mount string) bool { return isWithin(path, mount) })
+	return systemPaths.MatchString(path) || pathname.IsWithin(path, m.inputDirectory) ||
+		slices.ContainsFunc(m.paths, func(mount string) bool { return pathname.IsWithin(path, mount) })
 }
 
 // list returns the paths in order, without those that another one contains.
 func (m *mountSet) list() []string {
 	var outermost []string
 	for _, path := range slices.Sorted(slices.Values(m.paths)) {
-		if !slices.ContainsFunc(outermost, func(mount string) bool { return isWithin(path, mount) }) {
+		if !slices.ContainsFunc(outermost, func(mount string) bool { return pathname.IsWithin(path, mount) }) {
 			outermost = append(outermost, path)
 		}
 	}
@@ -72,11 +73,6 @@ func findPrefix(path string) string {
 		}
 	}
 	return path
-}
-
-// isWithin reports whether the absolute path is directory or lies below it.
-func isWithin(path, directory string) bool {
-	return directory != "" && strings.HasPrefix(path+"/", strings.TrimSuffix(directory, "/")+"/")
 }
 
 func isDirectory(path string) bool {

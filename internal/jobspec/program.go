@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 const (
@@ -127,8 +129,8 @@ func (r *resolver) addExecutable(path string, depth int) (string, error) {
 		usesOrigin = r.addLibraries(realPath, nil)
 	}
 	// Uploading or mounting a symbolic link replaces it with its target, which would move $ORIGIN.
-	isInput := isWithin(path, r.mounts.inputDirectory)
-	if depth == 0 && (usesOrigin && findPrefix(path) == path || !isInput && isWithin(realPath, r.mounts.inputDirectory)) {
+	isInput := pathname.IsWithin(path, r.mounts.inputDirectory)
+	if depth == 0 && (usesOrigin && findPrefix(path) == path || !isInput && pathname.IsWithin(realPath, r.mounts.inputDirectory)) {
 		path = realPath
 	}
 	r.mounts.add(path)

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 const (
@@ -150,7 +152,7 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 		return
 	}
 	f.mounts.add(path)
-	if filepath.Ext(path) == ".py" && !isWithin(f.baseDirectories[0], filepath.Dir(path)) && filepath.Dir(path) != "/tmp" {
+	if filepath.Ext(path) == ".py" && !pathname.IsWithin(f.baseDirectories[0], filepath.Dir(path)) && filepath.Dir(path) != "/tmp" {
 		f.mounts.add(filepath.Dir(path)) // Python imports modules from the script's directory.
 	}
 	if strings.HasPrefix(filepath.Base(realPath), "python") {
@@ -163,7 +165,7 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 	if isExecutable {
 		// A script may name a program that it never runs, so a broken one is no error.
 		_, _ = f.addExecutable(path, 1)
-		if isWithin(path, f.mounts.inputDirectory) && !isWithin(realPath, f.mounts.inputDirectory) && f.readDynamicSection(realPath).usesOrigin {
+		if pathname.IsWithin(path, f.mounts.inputDirectory) && !pathname.IsWithin(realPath, f.mounts.inputDirectory) && f.readDynamicSection(realPath).usesOrigin {
 			// The upload keeps a link to a mounted program, because a copy would have another $ORIGIN.
 			f.mounts.addExplicit(findPrefix(realPath))
 		}
@@ -186,7 +188,7 @@ func (f *referenceFinder) addUserPackages() {
 func (f *referenceFinder) isScratchPath(path string) bool {
 	relative, isTemporary := strings.CutPrefix(path, "/tmp/")
 	name, _, _ := strings.Cut(relative, "/")
-	return isTemporary && !isWithin(f.baseDirectories[0], "/tmp/"+name)
+	return isTemporary && !pathname.IsWithin(f.baseDirectories[0], "/tmp/"+name)
 }
 
 // addLibraryDirectory mounts a directory that a script has put in a search path. Other directories

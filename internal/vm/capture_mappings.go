@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -45,7 +46,7 @@ func isAnonymous(mapping procfs.Mapping) bool {
 	return mapping.Inode == 0 && !mapping.IsShared || mapping.Path == "/dev/zero"
 }
 
-func (p *capturedProcess) readAddressSpace(stat procfs.Stat) error {
+func (p *capturedProcess) readAddressSpace(stat proctree.Stat) error {
 	read := procfs.ReadMappings
 	if len(p.threads) == 0 {
 		read = procfs.ReadMappingsWithFlags // A running process waits for nothing, and its layout changes.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
@@ -222,7 +223,7 @@ func (c *capture) addFrozenProcesses(processes []*process) error {
 
 // addProcess records what /proc tells about a process, whether or not it is stopped.
 func (c *capture) addProcess(p *process) error {
-	stat, err := procfs.ReadStat(p.pid)
+	stat, err := proctree.ReadStat(p.pid)
 	if err != nil {
 		return err
 	}

@@ -119,10 +119,6 @@ func TestCachePartition(t *testing.T) {
 }
 
 func TestParseProcFiles(t *testing.T) {
-	times := parseProcessTimes("7 (a) b) S 1 7 7 0 -1 0 0 0 0 0 1 2 3 4 20 0 1 0 999 0")
-	if expected := (processTimes{cpuTicks: 10, startTicks: 999}); times != expected {
-		t.Errorf("process times are %v, expected %v", times, expected)
-	}
 	cpus := parseCPUTimes("cpu  9 9 9 9 9 9 9 9\ncpu3 1 0 1 100 20 0 0 5 0 0\nintr 1 2 3 4 5 6 7 8 9\n")
 	if expected := (cpuTimes{idle: 1200 * time.Millisecond, steal: 50 * time.Millisecond}); len(cpus) != 1 || cpus[3] != expected {
 		t.Errorf("CPU times are %v, expected %v for CPU 3", cpus, expected)
@@ -141,7 +137,6 @@ func FuzzParseKernelFiles(f *testing.F) {
 				t.Errorf("hierarchy %v has no directory or no controller", h)
 			}
 		}
-		parseProcessTimes(first)
 		parseCPUTimes(second)
 		parseStallTime(second)
 		buildCacheSchema(second, 1)

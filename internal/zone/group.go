@@ -38,8 +38,9 @@ func (g *processGroup) attach(pid int, cpus []int) error {
 	if err := g.cgroup.attach(pid); err != nil {
 		return err
 	}
+	stat, _ := proctree.ReadStat(pid) // The process may have exited.
 	g.mu.Lock()
-	g.roots = append(g.roots, rootProcess{pid, readProcessTimes(pid).startTicks})
+	g.roots = append(g.roots, rootProcess{pid, stat.StartTicks})
 	g.mu.Unlock()
 	// Joining a cpuset keeps the process's narrower affinity, so this comes second.
 	return setAffinity(pid, cpus)
@@ -53,7 +54,7 @@ func (g *processGroup) listProcesses() []int {
 	defer g.mu.Unlock()
 	var pids []int
 	for _, root := range g.roots {
-		if readProcessTimes(root.pid).startTicks == root.startTicks {
+		if stat, _ := proctree.ReadStat(root.pid); stat.StartTicks == root.startTicks {
 			pids = append(pids, proctree.ListTree(root.pid)...)
 		}
 	}
@@ -65,7 +66,8 @@ func (g *processGroup) getCPUTime() time.Duration {
 	total := g.cgroup.getCPUTime()
 	if !g.cgroup.has(controllerAccounting) {
 		for _, pid := range g.listProcesses() {
-			total += time.Duration(readProcessTimes(pid).cpuTicks) * clockTick
+			stat, _ := proctree.ReadStat(pid)
+			total += time.Duration(stat.CPUTicks) * clockTick
 		}
 	}
 	g.mu.Lock()
@@ -92,30 +94,6 @@ func (g *processGroup) remove() (err error) {
 		}
 	}
 	return err
-}
-
-// processTimes is part of /proc/PID/stat. It is zero for a process that does not exist.
-type processTimes struct {
-	cpuTicks   int64 // including reaped children
-	startTicks int64
-}
-
-func readProcessTimes(pid int) processTimes {
-	return parseProcessTimes(readSetting("/proc/" + strconv.Itoa(pid) + "/stat"))
-}
-
-func parseProcessTimes(text string) processTimes {
-	// Field numbers from proc(5). The command name before field 3 may contain any character.
-	const firstField, userField, childSystemField, startField = 3, 14, 17, 22
-	numbers := parseNumbers(text[strings.LastIndexByte(text, ')')+1:])
-	if len(numbers) <= startField-firstField {
-		return processTimes{}
-	}
-	times := processTimes{startTicks: numbers[startField-firstField]}
-	for field := userField; field <= childSystemField; field++ {
-		times.cpuTicks += numbers[field-firstField]
-	}
-	return times
 }
 
 // parseNumbers returns the space-separated fields of text, with 0 for each that is not a number.

@@ -7,10 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/proctree"
 )
 
 const (
@@ -53,16 +54,8 @@ func AbortMountsOfExitingServer(pid int, directory string) (isExiting bool, err 
 
 // isProcessExiting examines the leader, because other threads also exit in a live process.
 func isProcessExiting(pid int) bool {
-	// The field numbers are those of proc_pid_stat(5). Field 2, the name, can contain any character.
-	const firstField, flagsField, pendingSignalsField = 3, 9, 31
-	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	fields := strings.Fields(string(data)[strings.LastIndexByte(string(data), ')')+1:])
-	if len(fields) <= pendingSignalsField-firstField {
-		return false
-	}
-	flags, _ := strconv.ParseUint(fields[flagsField-firstField], 10, 64)
-	pendingSignals, _ := strconv.ParseUint(fields[pendingSignalsField-firstField], 10, 64)
-	return flags&exitingFlag != 0 || pendingSignals&(1<<(unix.SIGKILL-1)) != 0
+	stat, _ := proctree.ReadStat(pid) // A process that is gone has no flag.
+	return stat.Flags&exitingFlag != 0 || stat.PendingSignals&(1<<(unix.SIGKILL-1)) != 0
 }
 
 // listConnections returns the fusectl names of this package's mounts below directory.

@@ -1,7 +1,6 @@
 package procfs
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -48,18 +47,6 @@ func TestParseSamples(t *testing.T) {
 	expectParsed(t, parseClockOffsets, clocksSample, ClockOffsets{Monotonic: -1500 * time.Millisecond, Boottime: time.Second})
 }
 
-func TestParseStatIgnoresName(t *testing.T) {
-	text, err := ReadFile(os.Getpid(), "stat")
-	if err != nil {
-		t.Fatal(err)
-	}
-	expected, err := parseStat(text)
-	if err != nil || expected.ExitSignal != int(unix.SIGCHLD) || expected.ArgumentsEnd <= expected.ArgumentsStart {
-		t.Fatalf("own stat is %+v, error %v", expected, err)
-	}
-	expectParsed(t, parseStat, strings.Replace(text, "(", "() 1 2 (\n", 1), expected)
-}
-
 // A guest chooses names and paths that appear in these files, so no input may cause a panic.
 func FuzzParsers(f *testing.F) {
 	for _, sample := range []string{mappingsSample, descriptorSample, timersSample, statusSample, clocksSample} {
@@ -68,7 +55,6 @@ func FuzzParsers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = parseDescriptorInfo(text)
 		_, _ = parseStatus(text)
-		_, _ = parseStat(text)
 		_, _ = parseClockOffsets(text)
 		mappings, _ := parseMappings(text)
 		timers, _ := parseTimers(text)

@@ -2,7 +2,6 @@ package procfs
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 )
@@ -53,42 +52,6 @@ func parseStatus(text string) (Status, error) {
 		}
 	}
 	return status, parser.err
-}
-
-// Stat holds fields of /proc/<pid>/stat.
-type Stat struct {
-	ExitSignal int
-	WaitStatus int
-
-	CodeStart, CodeEnd               uint64
-	DataStart, DataEnd               uint64
-	HeapStart, StackStart            uint64
-	ArgumentsStart, ArgumentsEnd     uint64
-	EnvironmentStart, EnvironmentEnd uint64
-}
-
-// ReadStat returns the stat fields of a process.
-func ReadStat(pid int) (Stat, error) { return readAndParse(pid, "stat", parseStat) }
-
-func parseStat(text string) (Stat, error) {
-	// The field numbers are those of proc_pid_stat(5). Field 2, the name, can contain any character.
-	const firstField, lastField = 3, 52
-	fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
-	if expected := lastField - firstField + 1; len(fields) < expected {
-		return Stat{}, fmt.Errorf("%d fields follow the name, expected %d", len(fields), expected)
-	}
-	var parser numberParser
-	parseAddress := func(number int) uint64 { return parser.parseUnsigned(fields[number-firstField], 10) }
-	stat := Stat{
-		ExitSignal: int(parser.parseSigned(fields[38-firstField])),
-		WaitStatus: int(parser.parseSigned(fields[52-firstField])),
-		CodeStart:  parseAddress(26), CodeEnd: parseAddress(27),
-		DataStart: parseAddress(45), DataEnd: parseAddress(46),
-		HeapStart: parseAddress(47), StackStart: parseAddress(28),
-		ArgumentsStart: parseAddress(48), ArgumentsEnd: parseAddress(49),
-		EnvironmentStart: parseAddress(50), EnvironmentEnd: parseAddress(51),
-	}
-	return stat, parser.err
 }
 
 // Values of sigev_notify.

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 var (
@@ -76,7 +78,7 @@ func openMounts(config *Config, hiddenPaths []string, asGuest bool) (trees []tre
 		if mount.AsGuest != asGuest {
 			continue
 		}
-		isOwn := !asGuest && slices.ContainsFunc(config.HiddenPaths, func(hidden string) bool { return isWithin(mount.Source, hidden) })
+		isOwn := !asGuest && slices.ContainsFunc(config.HiddenPaths, func(hidden string) bool { return pathname.IsWithin(mount.Source, hidden) })
 		cloned, err := openMount(mount, hiddenPaths, isOwn)
 		if err != nil {
 			return nil, err
@@ -88,7 +90,7 @@ func openMounts(config *Config, hiddenPaths []string, asGuest bool) (trees []tre
 
 func (s *sources) openSystem(hiddenPaths []string) error {
 	for _, path := range systemDirectories {
-		if target, err := os.Readlink(path); err == nil && isWithin(filepath.Join("/", target), "/usr") {
+		if target, err := os.Readlink(path); err == nil && pathname.IsWithin(filepath.Join("/", target), "/usr") {
 			s.symlinks[path] = target
 			continue
 		}
@@ -146,11 +148,11 @@ func openMount(mount Mount, hiddenPaths []string, isOwn bool) (tree, error) {
 		return tree{}, fmt.Errorf("mount source %s: %w", mount.Source, err)
 	}
 	for _, hidden := range hiddenPaths {
-		if isWithin(source, hidden) {
+		if pathname.IsWithin(source, hidden) {
 			if !isOwn {
 				return tree{}, fmt.Errorf("mount source %s is inside the hidden path %s: %w", mount.Source, hidden, fs.ErrPermission)
 			}
-		} else if isWithin(hidden, source) {
+		} else if pathname.IsWithin(hidden, source) {
 			cloned.hiddenPaths = append(cloned.hiddenPaths, filepath.Join(cloned.target, strings.TrimPrefix(hidden, source)))
 		}
 	}
@@ -193,10 +195,4 @@ func createFileSystem(kind, target string, attributes int, options map[string]st
 		return tree{}, fmt.Errorf("mount %s for %s: %w", kind, target, err)
 	}
 	return tree{descriptor: descriptor, target: target, isDirectory: true}, nil
-}
-
-// isWithin reports whether path is directory or lies below it, without resolving symlinks.
-func isWithin(path, directory string) bool {
-	relative, err := filepath.Rel(directory, path)
-	return err == nil && filepath.IsLocal(relative)
 }
