@@ -37,7 +37,7 @@ var batchCode = []byte{
 var batchEndAddress = WorkAreaStart + uint64(len(batchCode)) - 2
 
 // trampolineCode makes a system call with modified arguments, then pops a trampolineFrame and
-// returns to the instruction after the original call.
+// returns to the instruction after the original call. It changes rcx, as every system call does.
 var trampolineCode = []byte{
 	0x0f, 0x05, // syscall
 	0x48, 0x8b, 0x4c, 0x24, 0x20, // mov rcx, [rsp+0x20]
@@ -52,6 +52,7 @@ var trampolineCode = []byte{
 	0x5e,       // pop rsi
 	0x5a,       // pop rdx
 	0x41, 0x5a, // pop r10
-	0x48, 0x8d, 0x64, 0x24, 0x28, // lea rsp, [rsp+0x28]
-	0xc2, 0x80, 0x00, // ret 0x80
+	0x48, 0x8b, 0x4c, 0x24, 0x08, // mov rcx, [rsp+0x8]
+	0x48, 0x8b, 0x64, 0x24, 0x10, // mov rsp, [rsp+0x10]
+	0xff, 0xe1, // jmp rcx
 }

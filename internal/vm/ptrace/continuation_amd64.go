@@ -1,7 +1,7 @@
 package ptrace
 
 import (
-	"fmt"
+	"encoding/binary"
 	"math"
 	"time"
 	"unsafe"
@@ -14,7 +14,8 @@ import (
 //
 //   - Some fail with EINTR although no handler ran. They are restarted.
 //   - Some would restart with their full timeout. They continue with what remains of it.
-//   - A blocking write, or a recv with MSG_WAITALL, returns a short count. It continues with the rest.
+//   - A blocking write, or a receive with MSG_WAITALL, returns a short count. It continues with the
+//     rest (transfer_amd64.go).
 //
 // The last two need modified arguments, while the program expects the argument registers to be
 // preserved. So the call is made by a trampoline that afterwards restores them from a stack frame.
@@ -33,14 +34,16 @@ const (
 	futexWait        = 0
 )
 
-// trampolineFrame lies on the thread's stack, below the red zone.
+// trampolineFrame lies on the thread's stack. The vectors of a transfer lie between it and the red zone.
 type trampolineFrame struct {
 	Rdi, Rsi, Rdx, R10 uint64
 	TransferredBytes   uint64 // added to the result
+	ReturnAddress      uint64
+	StackPointer       uint64
 	Number             uint64
 	Deadline           time.Duration
 	Timeout            unix.Timespec
-	ReturnAddress      uint64
+	Message            messageHeader
 }
 
 const frameSize = uint64(unsafe.Sizeof(trampolineFrame{}))
@@ -153,8 +156,7 @@ func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
 		registers.Rax = frame.TransferredBytes + uint64(max(int64(registers.Rax), 0))
 	}
 	registers.Rdi, registers.Rsi, registers.Rdx, registers.R10 = frame.Rdi, frame.Rsi, frame.Rdx, frame.R10
-	registers.Orig_rax, registers.Rip = frame.Number, frame.ReturnAddress
-	registers.Rsp += frameSize + redZoneSize
+	registers.Orig_rax, registers.Rip, registers.Rsp = frame.Number, frame.ReturnAddress, frame.StackPointer
 	return frame.Deadline, nil
 }
 
@@ -198,51 +200,38 @@ func (t *Thread) buildPortableRegisters() unix.PtraceRegs {
 	return registers
 }
 
-// isReceivingWholeBuffer reports whether the thread's call is a recv with MSG_WAITALL on a stream.
-// Other sockets ignore that flag, and their short count is a complete datagram.
-func (t *Thread) isReceivingWholeBuffer() bool {
-	if t.registers.Orig_rax != unix.SYS_RECVFROM || uint32(t.registers.R10)&^unix.MSG_NOSIGNAL != unix.MSG_WAITALL {
-		return false
-	}
-	var protocol [32]byte
-	length, err := unix.Getxattr(fmt.Sprintf("/proc/%d/fd/%d", t.TID, int32(t.registers.Rdi)), "system.sockprotoname", protocol[:])
-	if err != nil {
-		return false
-	}
-	name := unix.ByteSliceToString(protocol[:length])
-	return name == "TCP" || name == "UNIX-STREAM"
-}
-
 // prepareContinuation returns the registers with which the thread continues its interrupted call.
 func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
+	rest, isTransfer := t.findRestOfTransfer()
+	isWait := t.registers.Rax == resultRestartNoHandler && t.wait.deadline != 0
+	if !isTransfer && !isWait {
+		return t.registers
+	}
 	registers := t.registers
 	frame := trampolineFrame{
 		Rdi: registers.Rdi, Rsi: registers.Rsi, Rdx: registers.Rdx, R10: registers.R10,
-		Number: registers.Orig_rax, Deadline: t.wait.deadline, ReturnAddress: registers.Rip,
+		ReturnAddress: registers.Rip, StackPointer: registers.Rsp, Number: registers.Orig_rax, Deadline: t.wait.deadline,
 	}
-	registers.Rsp -= redZoneSize + frameSize
-	isWrite := registers.Orig_rax == unix.SYS_WRITE || registers.Orig_rax == unix.SYS_SENDTO
-	switch {
-	case registers.Rax == resultRestartNoHandler && t.wait.deadline != 0:
-		remaining, argument := t.wait.getRemainingTimeout(), timeoutArguments[registers.Orig_rax]
-		frame.Timeout = unix.NsecToTimespec(remaining.Nanoseconds())
-		value := registers.Rsp + uint64(unsafe.Offsetof(frame.Timeout))
-		if argument.isMilliseconds {
-			value = uint64((remaining + time.Millisecond - 1) / time.Millisecond)
-		}
-		*listArguments(&registers)[argument.index] = value
-	case int64(registers.Rax) > 0 && registers.Rax < registers.Rdx && (isWrite || t.isReceivingWholeBuffer()):
-		// If the count was short for another reason, the second call fails and the count stands.
-		frame.TransferredBytes = registers.Rax
-		registers.Rsi += registers.Rax
-		registers.Rdx -= registers.Rax
-	default:
-		return t.registers
+	registers.Rsp -= redZoneSize + frameSize + uint64(binary.Size(rest))
+	if isWait {
+		t.wait.reduceTimeout(&registers, &frame)
+	} else {
+		advanceTransfer(&registers, &frame, rest)
 	}
-	frameBytes := (*[frameSize]byte)(unsafe.Pointer(&frame))[:]
-	if t.InstallTrampoline(vdso) != nil || t.writeMemory(registers.Rsp, frameBytes) != nil {
+	if t.InstallTrampoline(vdso) != nil || t.writeValues(registers.Rsp, frame, rest) != nil {
 		return t.registers // The stack is full. A full timeout or a short count is still valid.
 	}
 	registers.Rip, registers.Rax = vdso.getTrampolineAddress()+uint64(len(syscallInstruction)), resultRestartNoHandler
 	return registers
+}
+
+// reduceTimeout sets the timeout of the call in registers to what remains of it.
+func (w Wait) reduceTimeout(registers *unix.PtraceRegs, frame *trampolineFrame) {
+	remaining, argument := w.getRemainingTimeout(), timeoutArguments[registers.Orig_rax]
+	frame.Timeout = unix.NsecToTimespec(remaining.Nanoseconds())
+	value := registers.Rsp + uint64(unsafe.Offsetof(frame.Timeout))
+	if argument.isMilliseconds {
+		value = uint64((remaining + time.Millisecond - 1) / time.Millisecond)
+	}
+	*listArguments(registers)[argument.index] = value
 }

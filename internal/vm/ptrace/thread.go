@@ -212,6 +212,17 @@ func (t *Thread) readValue(address uint64, value any) error {
 	return err
 }
 
+// writeValues stores values one after another at address.
+func (t *Thread) writeValues(address uint64, values ...any) (err error) {
+	var data []byte
+	for _, value := range values {
+		if data, err = binary.Append(data, binary.NativeEndian, value); err != nil {
+			return err
+		}
+	}
+	return t.writeMemory(address, data)
+}
+
 func (t *Thread) readMemory(address uint64, buffer []byte) error {
 	return t.transferMemory(unix.ProcessVMReadv, address, buffer)
 }

@@ -1,0 +1,115 @@
+// Streams a known sequence from descriptor 3 to descriptor 4, once the test has replaced them by a
+// connected pair, until its input ends. It checks every byte, every count, and that no system call
+// changes a register or the red zone.
+#include "guest.h"
+#include <poll.h>
+
+enum { SEND_END = 3, RECEIVE_END = 4, MAX_TRANSFER_BYTES = 1 << 17, MAX_VECTOR_COUNT = 40, CANARY = 0x5a5a5a5a };
+
+static _Atomic int is_finished;
+
+static long call_and_check(long number, long first, void *second, long third, long fourth) {
+  long result = number, rdi = first, rdx = third, top, bottom;
+  void *rsi = second;
+  register long r10 __asm__("r10") = fourth, r8 __asm__("r8") = 0, r9 __asm__("r9") = 0;
+  __asm__ volatile(
+      "sub $128, %%rsp; movq %[canary], -8(%%rsp); movq %[canary], -128(%%rsp); syscall;"
+      "mov -8(%%rsp), %[top]; mov -128(%%rsp), %[bottom]; add $128, %%rsp"
+      : "+a"(result), "+D"(rdi), "+S"(rsi), "+d"(rdx), "+r"(r10), "+r"(r8), "+r"(r9), [top] "=r"(top), [bottom] "=r"(bottom)
+      : [canary] "i"(CANARY)
+      : "rcx", "r11", "memory");
+  EXPECT(rdi == first && rsi == second && rdx == third && r10 == fourth && !r8 && !r9);
+  EXPECT(top == CANARY && bottom == CANARY);
+  return result;
+}
+
+static char compute_byte(unsigned long position) { return position * 2654435761u >> 13; }
+
+// split_buffer divides a buffer into vectors of random sizes, some of them empty.
+static struct msghdr split_buffer(char *buffer, long size, struct iovec *vectors, unsigned *seed) {
+  int count = 1 + rand_r(seed) % MAX_VECTOR_COUNT;
+  for (int index = 0; index < count; index++) {
+    long length = index == count - 1 ? size : rand_r(seed) % (size / 4 + 1);
+    vectors[index] = (struct iovec){buffer, length};
+    buffer += length, size -= length;
+  }
+  return (struct msghdr){.msg_iov = vectors, .msg_iovlen = count};
+}
+
+static long send_piece(char *buffer, long size, unsigned *seed) {
+  struct iovec vectors[MAX_VECTOR_COUNT];
+  struct msghdr message = split_buffer(buffer, size, vectors, seed);
+  long count;
+  switch (rand_r(seed) % 5) {
+    case 0: count = call_and_check(SYS_write, SEND_END, buffer, size, 0); break;
+    case 1: count = call_and_check(SYS_sendto, SEND_END, buffer, size, 0); break;
+    case 2: count = call_and_check(SYS_writev, SEND_END, vectors, message.msg_iovlen, 0); break;
+    case 3: count = call_and_check(SYS_sendmsg, SEND_END, &message, 0, 0); break;
+    default:
+      count = call_and_check(SYS_sendto, SEND_END, buffer, size, MSG_DONTWAIT);
+      EXPECT(count == -EAGAIN || (count > 0 && count <= size));
+      return count < 0 ? 0 : count;
+  }
+  EXPECT(count == size);
+  return count;
+}
+
+static void *send_sequence(void *unused) {
+  static char buffer[MAX_TRANSFER_BYTES];
+  unsigned seed = 1;
+  for (unsigned long position = 0; !is_finished;) {
+    long size = 1 + rand_r(&seed) % MAX_TRANSFER_BYTES;
+    for (long index = 0; index < size; index++) buffer[index] = compute_byte(position + index);
+    position += send_piece(buffer, size, &seed);
+    if (rand_r(&seed) % 8 == 0) usleep(2000);
+  }
+  CHECK(shutdown(SEND_END, SHUT_WR));
+  return 0;
+}
+
+static long receive_piece(char *buffer, long size, int epoll, unsigned *seed) {
+  struct iovec vectors[MAX_VECTOR_COUNT];
+  struct msghdr message = split_buffer(buffer, size, vectors, seed);
+  struct epoll_event event;
+  long count;
+  switch (rand_r(seed) % 4) {
+    case 0: count = call_and_check(SYS_recvfrom, RECEIVE_END, buffer, size, MSG_WAITALL); break;
+    case 1: count = call_and_check(SYS_recvmsg, RECEIVE_END, &message, MSG_WAITALL, 0); break;
+    case 2:
+      while ((count = call_and_check(SYS_epoll_wait, epoll, &event, 1, 3)) == 0) continue;
+      EXPECT(count == 1 && event.data.ptr == &is_finished);
+      return call_and_check(SYS_recvfrom, RECEIVE_END, buffer, size, MSG_DONTWAIT);
+    default:
+      while ((count = call_and_check(SYS_poll, (long)&(struct pollfd){RECEIVE_END, POLLIN}, (void *)1, 3, 0)) == 0) continue;
+      EXPECT(count == 1);
+      return call_and_check(SYS_read, RECEIVE_END, buffer, size, 0);
+  }
+  EXPECT(count == size || is_finished);
+  return count;
+}
+
+static void *receive_sequence(void *unused) {
+  static char buffer[MAX_TRANSFER_BYTES];
+  unsigned seed = 2;
+  int epoll = CHECK(epoll_create1(0));
+  CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, RECEIVE_END, &(struct epoll_event){EPOLLIN, {.ptr = &is_finished}}));
+  for (unsigned long position = 0;;) {
+    long count = receive_piece(buffer, 1 + rand_r(&seed) % MAX_TRANSFER_BYTES, epoll, &seed);
+    EXPECT(count > 0 || (count == 0 && is_finished));
+    if (count == 0) return 0;
+    for (long index = 0; index < count; index++) EXPECT(buffer[index] == compute_byte(position++));
+    if (rand_r(&seed) % 8 == 0) usleep(2000);
+  }
+}
+
+int main(void) {
+  EXPECT(socket(AF_INET, SOCK_STREAM, 0) == SEND_END && socket(AF_INET, SOCK_STREAM, 0) == RECEIVE_END);
+  wait_for_step();
+  pthread_t sender, receiver;
+  pthread_create(&sender, 0, send_sequence, 0);
+  pthread_create(&receiver, 0, receive_sequence, 0);
+  while (wait_for_step()) continue;
+  is_finished = 1;
+  pthread_join(sender, 0), pthread_join(receiver, 0);
+  puts("done");
+}
