@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -12,6 +13,8 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
 )
+
+const confirmationTimeout = 5 * time.Second
 
 // OutputSummary describes what DownloadOutput did.
 type OutputSummary struct {
@@ -24,7 +27,8 @@ type OutputSummary struct {
 
 // DownloadOutput applies to directory what the job changed in its job directory, as of its newest
 // saved checkpoint. Each file is replaced atomically, and the call may be repeated. onProgress,
-// if it is not nil, receives the number of bytes received so far.
+// if it is not nil, receives the number of bytes received so far. A finished job can expire only
+// after a call without warnings.
 func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string, onProgress func(byteCount int64)) (OutputSummary, error) {
 	var summary jobfs.Summary
 	err := repeatTransfer(ctx, func() error {
@@ -32,10 +36,14 @@ func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string,
 		if err != nil || job.GetCheckpoint().GetId() == 0 {
 			return err
 		}
-		return c.readFromAnyHolder(job, job.GetCheckpoint().GetDirectory(), func(address *gangpb.HostAddress) (err error) {
+		err = c.readFromAnyHolder(job, job.GetCheckpoint().GetDirectory(), func(address *gangpb.HostAddress) (err error) {
 			summary, err = c.downloadOutput(ctx, job.GetId(), address, directory, onProgress)
 			return err
 		})
+		if err == nil && job.GetHasUnfetchedOutput() && len(summary.Warnings) == 0 {
+			c.confirmOutput(ctx, job)
+		}
+		return err
 	})
 	return OutputSummary{
 		WrittenFileCount: summary.WrittenFileCount,
@@ -43,6 +51,13 @@ func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string,
 		RemovedCount:     summary.RemovedCount,
 		Warnings:         summary.Warnings,
 	}, err
+}
+
+// confirmOutput ignores a failure, after which the cluster only keeps the output for longer.
+func (c *Client) confirmOutput(ctx context.Context, job *gangpb.Job) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	_, _ = c.ConfirmOutput(ctx, &gangpb.ConfirmOutputRequest{Job: job.GetId(), CheckpointId: job.GetCheckpoint().GetId()})
 }
 
 // readFromAnyHolder calls read with the holders of image until one succeeds. The error is

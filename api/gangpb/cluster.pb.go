@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ConfirmOutputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The checkpoint that the client has stored. The call does nothing unless it is the job's last.
+	CheckpointId  uint64 `protobuf:"varint,2,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmOutputRequest) Reset() {
+	*x = ConfirmOutputRequest{}
+	mi := &file_api_gangpb_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmOutputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmOutputRequest) ProtoMessage() {}
+
+func (x *ConfirmOutputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmOutputRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmOutputRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ConfirmOutputRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *ConfirmOutputRequest) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
 type CreateJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -35,7 +88,7 @@ type CreateJobRequest struct {
 
 func (x *CreateJobRequest) Reset() {
 	*x = CreateJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[0]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +100,7 @@ func (x *CreateJobRequest) String() string {
 func (*CreateJobRequest) ProtoMessage() {}
 
 func (x *CreateJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[0]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +113,7 @@ func (x *CreateJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJobRequest.ProtoReflect.Descriptor instead.
 func (*CreateJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{0}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CreateJobRequest) GetSpec() *JobSpec {
@@ -95,7 +148,7 @@ type CreateJobResponse struct {
 
 func (x *CreateJobResponse) Reset() {
 	*x = CreateJobResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +160,7 @@ func (x *CreateJobResponse) String() string {
 func (*CreateJobResponse) ProtoMessage() {}
 
 func (x *CreateJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[1]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +173,7 @@ func (x *CreateJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJobResponse.ProtoReflect.Descriptor instead.
 func (*CreateJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateJobResponse) GetJob() *Job {
@@ -147,7 +200,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +212,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[2]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +225,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -191,7 +244,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +256,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[3]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +269,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListJobsRequest) GetActiveOnly() bool {
@@ -235,7 +288,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +300,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +313,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -282,7 +335,7 @@ type MigrateRankRequest struct {
 
 func (x *MigrateRankRequest) Reset() {
 	*x = MigrateRankRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +347,7 @@ func (x *MigrateRankRequest) String() string {
 func (*MigrateRankRequest) ProtoMessage() {}
 
 func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +360,7 @@ func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRankRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRankRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MigrateRankRequest) GetJob() string {
@@ -341,7 +394,7 @@ type SignalJobRequest struct {
 
 func (x *SignalJobRequest) Reset() {
 	*x = SignalJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +406,7 @@ func (x *SignalJobRequest) String() string {
 func (*SignalJobRequest) ProtoMessage() {}
 
 func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +419,7 @@ func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalJobRequest.ProtoReflect.Descriptor instead.
 func (*SignalJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignalJobRequest) GetJob() string {
@@ -392,7 +445,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +457,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +470,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostRequest) GetHost() string {
@@ -436,7 +489,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +501,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +514,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -483,7 +536,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +548,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +561,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListEventsRequest) GetJob() string {
@@ -541,7 +594,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +606,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +619,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EventBatch) GetEvents() []*Event {
@@ -580,7 +633,10 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\"p\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\"M\n" +
+	"\x14ConfirmOutputRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
+	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\"p\n" +
 	"\x10CreateJobRequest\x12$\n" +
 	"\x04spec\x18\x01 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
@@ -614,7 +670,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xb6\b\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xfe\b\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12+\n" +
 	"\x06GetJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12/\n" +
@@ -628,7 +684,8 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"SuspendJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12.\n" +
 	"\tResumeJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12>\n" +
-	"\tSignalJob\x12\x19.gang.v1.SignalJobRequest\x1a\x16.google.protobuf.Empty\x128\n" +
+	"\tSignalJob\x12\x19.gang.v1.SignalJobRequest\x1a\x16.google.protobuf.Empty\x12F\n" +
+	"\rConfirmOutput\x12\x1d.gang.v1.ConfirmOutputRequest\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\tRemoveJob\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\tListHosts\x12\x16.google.protobuf.Empty\x1a\x1a.gang.v1.ListHostsResponse\x120\n" +
 	"\tDrainHost\x12\x14.gang.v1.HostRequest\x1a\r.gang.v1.Host\x122\n" +
@@ -652,72 +709,75 @@ func file_api_gangpb_cluster_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_cluster_proto_rawDescData
 }
 
-var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_gangpb_cluster_proto_goTypes = []any{
-	(*CreateJobRequest)(nil),   // 0: gang.v1.CreateJobRequest
-	(*CreateJobResponse)(nil),  // 1: gang.v1.CreateJobResponse
-	(*JobRequest)(nil),         // 2: gang.v1.JobRequest
-	(*ListJobsRequest)(nil),    // 3: gang.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),   // 4: gang.v1.ListJobsResponse
-	(*MigrateRankRequest)(nil), // 5: gang.v1.MigrateRankRequest
-	(*SignalJobRequest)(nil),   // 6: gang.v1.SignalJobRequest
-	(*HostRequest)(nil),        // 7: gang.v1.HostRequest
-	(*ListHostsResponse)(nil),  // 8: gang.v1.ListHostsResponse
-	(*ListEventsRequest)(nil),  // 9: gang.v1.ListEventsRequest
-	(*EventBatch)(nil),         // 10: gang.v1.EventBatch
-	(*JobSpec)(nil),            // 11: gang.v1.JobSpec
-	(*Job)(nil),                // 12: gang.v1.Job
-	(*Host)(nil),               // 13: gang.v1.Host
-	(*Event)(nil),              // 14: gang.v1.Event
-	(*emptypb.Empty)(nil),      // 15: google.protobuf.Empty
-	(*Chunk)(nil),              // 16: gang.v1.Chunk
+	(*ConfirmOutputRequest)(nil), // 0: gang.v1.ConfirmOutputRequest
+	(*CreateJobRequest)(nil),     // 1: gang.v1.CreateJobRequest
+	(*CreateJobResponse)(nil),    // 2: gang.v1.CreateJobResponse
+	(*JobRequest)(nil),           // 3: gang.v1.JobRequest
+	(*ListJobsRequest)(nil),      // 4: gang.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),     // 5: gang.v1.ListJobsResponse
+	(*MigrateRankRequest)(nil),   // 6: gang.v1.MigrateRankRequest
+	(*SignalJobRequest)(nil),     // 7: gang.v1.SignalJobRequest
+	(*HostRequest)(nil),          // 8: gang.v1.HostRequest
+	(*ListHostsResponse)(nil),    // 9: gang.v1.ListHostsResponse
+	(*ListEventsRequest)(nil),    // 10: gang.v1.ListEventsRequest
+	(*EventBatch)(nil),           // 11: gang.v1.EventBatch
+	(*JobSpec)(nil),              // 12: gang.v1.JobSpec
+	(*Job)(nil),                  // 13: gang.v1.Job
+	(*Host)(nil),                 // 14: gang.v1.Host
+	(*Event)(nil),                // 15: gang.v1.Event
+	(*emptypb.Empty)(nil),        // 16: google.protobuf.Empty
+	(*Chunk)(nil),                // 17: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
-	11, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
-	12, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
-	12, // 2: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
-	13, // 3: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	14, // 4: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	0,  // 5: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	2,  // 6: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	2,  // 7: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	3,  // 8: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	2,  // 9: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	2,  // 10: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	5,  // 11: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	2,  // 12: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	2,  // 13: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	2,  // 14: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	6,  // 15: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	2,  // 16: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	15, // 17: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	7,  // 18: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	7,  // 19: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	7,  // 20: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	9,  // 21: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	15, // 22: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	15, // 23: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	1,  // 24: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	12, // 25: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	12, // 26: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	4,  // 27: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	12, // 28: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	12, // 29: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	12, // 30: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	12, // 31: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	12, // 32: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	12, // 33: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	15, // 34: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	15, // 35: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	8,  // 36: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	13, // 37: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	13, // 38: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	15, // 39: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	10, // 40: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	16, // 41: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	15, // 42: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	24, // [24:43] is the sub-list for method output_type
-	5,  // [5:24] is the sub-list for method input_type
+	12, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
+	13, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
+	13, // 2: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	14, // 3: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	15, // 4: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	1,  // 5: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	3,  // 6: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	3,  // 7: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	4,  // 8: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	3,  // 9: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	3,  // 10: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	6,  // 11: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	3,  // 12: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	3,  // 13: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	3,  // 14: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	7,  // 15: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 16: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	3,  // 17: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	16, // 18: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	8,  // 19: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	8,  // 20: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	8,  // 21: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	10, // 22: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	16, // 23: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	16, // 24: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	2,  // 25: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	13, // 26: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	13, // 27: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	5,  // 28: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	13, // 29: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	13, // 30: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	13, // 31: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	13, // 32: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	13, // 33: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	13, // 34: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	16, // 35: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	16, // 36: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	16, // 37: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	9,  // 38: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	14, // 39: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	14, // 40: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	16, // 41: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	11, // 42: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	17, // 43: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	16, // 44: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	25, // [25:45] is the sub-list for method output_type
+	5,  // [5:25] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -737,7 +797,7 @@ func file_api_gangpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_cluster_proto_rawDesc), len(file_api_gangpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Cluster_SuspendJob_FullMethodName    = "/gang.v1.Cluster/SuspendJob"
 	Cluster_ResumeJob_FullMethodName     = "/gang.v1.Cluster/ResumeJob"
 	Cluster_SignalJob_FullMethodName     = "/gang.v1.Cluster/SignalJob"
+	Cluster_ConfirmOutput_FullMethodName = "/gang.v1.Cluster/ConfirmOutput"
 	Cluster_RemoveJob_FullMethodName     = "/gang.v1.Cluster/RemoveJob"
 	Cluster_ListHosts_FullMethodName     = "/gang.v1.Cluster/ListHosts"
 	Cluster_DrainHost_FullMethodName     = "/gang.v1.Cluster/DrainHost"
@@ -66,6 +67,8 @@ type ClusterClient interface {
 	SuspendJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	ResumeJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	SignalJob(ctx context.Context, in *SignalJobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// ConfirmOutput states that the client has stored a finished job's output, so that the job may expire.
+	ConfirmOutput(ctx context.Context, in *ConfirmOutputRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RemoveJob deletes a finished job's record and its stored output.
 	RemoveJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	ListHosts(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListHostsResponse, error)
@@ -210,6 +213,16 @@ func (c *clusterClient) SignalJob(ctx context.Context, in *SignalJobRequest, opt
 	return out, nil
 }
 
+func (c *clusterClient) ConfirmOutput(ctx context.Context, in *ConfirmOutputRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_ConfirmOutput_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RemoveJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -333,6 +346,8 @@ type ClusterServer interface {
 	SuspendJob(context.Context, *JobRequest) (*Job, error)
 	ResumeJob(context.Context, *JobRequest) (*Job, error)
 	SignalJob(context.Context, *SignalJobRequest) (*emptypb.Empty, error)
+	// ConfirmOutput states that the client has stored a finished job's output, so that the job may expire.
+	ConfirmOutput(context.Context, *ConfirmOutputRequest) (*emptypb.Empty, error)
 	// RemoveJob deletes a finished job's record and its stored output.
 	RemoveJob(context.Context, *JobRequest) (*emptypb.Empty, error)
 	ListHosts(context.Context, *emptypb.Empty) (*ListHostsResponse, error)
@@ -390,6 +405,9 @@ func (UnimplementedClusterServer) ResumeJob(context.Context, *JobRequest) (*Job,
 }
 func (UnimplementedClusterServer) SignalJob(context.Context, *SignalJobRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignalJob not implemented")
+}
+func (UnimplementedClusterServer) ConfirmOutput(context.Context, *ConfirmOutputRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmOutput not implemented")
 }
 func (UnimplementedClusterServer) RemoveJob(context.Context, *JobRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveJob not implemented")
@@ -627,6 +645,24 @@ func _Cluster_SignalJob_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ConfirmOutput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmOutputRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ConfirmOutput(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ConfirmOutput_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ConfirmOutput(ctx, req.(*ConfirmOutputRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RemoveJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(JobRequest)
 	if err := dec(in); err != nil {
@@ -803,6 +839,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SignalJob",
 			Handler:    _Cluster_SignalJob_Handler,
+		},
+		{
+			MethodName: "ConfirmOutput",
+			Handler:    _Cluster_ConfirmOutput_Handler,
 		},
 		{
 			MethodName: "RemoveJob",

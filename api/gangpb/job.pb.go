@@ -477,9 +477,11 @@ type Job struct {
 	// Addresses of the hosts named in this record. Filled in replies, not stored.
 	Addresses map[string]*HostAddress `protobuf:"bytes,18,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only rollback and recovery are stored. Replies add the rest from progress or checkpoint.
-	TimeAccount   *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
+	// The job has ended, was not canceled, and no client has confirmed its output. It does not expire.
+	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput,proto3" json:"has_unfetched_output,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -643,6 +645,13 @@ func (x *Job) GetTimeAccount() *TimeAccount {
 		return x.TimeAccount
 	}
 	return nil
+}
+
+func (x *Job) GetHasUnfetchedOutput() bool {
+	if x != nil {
+		return x.HasUnfetchedOutput
+	}
+	return false
 }
 
 type RankPlacement struct {
@@ -1510,7 +1519,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x9f\a\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd1\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -1535,7 +1544,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0enetwork_secret\x18\x10 \x01(\fR\rnetworkSecret\x120\n" +
 	"\bprogress\x18\x11 \x01(\v2\x14.gang.v1.JobProgressR\bprogress\x129\n" +
 	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
-	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x1aR\n" +
+	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x120\n" +
+	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +

@@ -67,6 +67,8 @@ type jobView struct {
 	Goodput     *float64           `json:"goodput"`
 	LostSeconds map[string]float64 `json:"lost_seconds"`
 
+	HasUnfetchedOutput bool `json:"has_unfetched_output"`
+
 	job *gangpb.Job
 }
 
@@ -119,7 +121,7 @@ func newJobView(job *gangpb.Job) jobView {
 		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
 	}
 	if job.GetState().IsFinal() {
-		v.ExitCode = new(getExitCode(job))
+		v.ExitCode, v.HasUnfetchedOutput = new(getExitCode(job)), job.GetHasUnfetchedOutput()
 	}
 	if goodput, isKnown := job.GetTimeAccount().GetGoodput(); isKnown {
 		v.Goodput, v.LostSeconds = &goodput, map[string]float64{}
@@ -177,6 +179,9 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	fields.addField("Reason", v.formatReason())
 	if v.ExitCode != nil {
 		fields.addField("Exit code", strconv.Itoa(*v.ExitCode))
+	}
+	if v.HasUnfetchedOutput {
+		fields.addField("Files", "not fetched yet; `gang wait` or `gang fetch` writes them")
 	}
 	addSpecFields(fields, v.job.GetSpec())
 	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))

@@ -77,6 +77,12 @@ func (s *clusterService) ListJobs(ctx context.Context, request *gangpb.ListJobsR
 	})
 }
 
+func (s *clusterService) ConfirmOutput(ctx context.Context, request *gangpb.ConfirmOutputRequest) (*emptypb.Empty, error) {
+	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
+		return core.ConfirmOutput(caller, request)
+	})
+}
+
 func (s *clusterService) RemoveJob(ctx context.Context, request *gangpb.JobRequest) (*emptypb.Empty, error) {
 	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
 		return core.RemoveJob(caller, request.GetJob())

@@ -87,6 +87,23 @@ func TestAbandonedUploadAndFinishedJobExpire(t *testing.T) {
 	h.expectCode(err, codes.NotFound)
 }
 
+func TestUnfetchedOutputDoesNotExpire(t *testing.T) {
+	h := newHarness(t, 2)
+	job := h.run(newSpec(2))
+	h.check(h.core.EndJob(job.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(job), Result: succeeded}))
+	h.now = h.now.Add(2 * leader.FinishedJobRetention)
+	for _, checkpointID := range []uint64{job.GetCheckpoint().GetId() - 1, job.GetCheckpoint().GetId()} {
+		h.advance(time.Hour + time.Minute)
+		if !h.getJob(job.GetId()).GetHasUnfetchedOutput() {
+			t.Fatal("the output counts as fetched")
+		}
+		h.check(h.core.ConfirmOutput(admin, &gangpb.ConfirmOutputRequest{Job: job.GetId(), CheckpointId: checkpointID}))
+	}
+	h.advance(time.Hour + time.Minute)
+	_, err := h.core.GetJob(admin, job.GetId())
+	h.expectCode(err, codes.NotFound)
+}
+
 func TestStopRequestReachesCoordinatorAndIsEnforced(t *testing.T) {
 	h := newHarness(t, 2)
 	spec := newSpec(2)

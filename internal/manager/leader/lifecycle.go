@@ -154,6 +154,7 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 func (c *Core) recordResult(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
 	c.releaseJob(j, result.GetState(), result.GetReason())
 	j.ExitCode, j.EndTime = result.GetExitCode(), timestamppb.New(c.now)
+	j.HasUnfetchedOutput = j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0
 	j.record.PreviousHosts = nil
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobEnded,

@@ -140,7 +140,7 @@ func (c *Core) ResumeJob(caller pki.Identity, reference string) error {
 		return err
 	case j.GetState() == stateSuspended || j.GetState() == stateFailed && len(j.GetCheckpoint().GetRanks()) > 0:
 		j.State, j.waitingSince = stateQueued, c.uptime
-		j.Reason, j.ExitCode, j.EndTime = "", 0, nil
+		j.Reason, j.ExitCode, j.EndTime, j.HasUnfetchedOutput = "", 0, nil, false
 		j.record.FailureCount, j.record.SuspectHosts = 0, nil
 		c.saveJob(j)
 	case j.GetState().IsFinal() || j.GetState() == stateUploading:

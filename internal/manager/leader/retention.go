@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// FinishedJobRetention is how long a finished job and its output are kept.
+	// FinishedJobRetention is how long a finished job and its output are kept. Output that no client
+	// has fetched is kept until one does, or removes the job.
 	FinishedJobRetention = 7 * 24 * time.Hour
 	// MaxFinishedJobs bounds the finished jobs of each kind, so that batch jobs do not displace the
 	// output of MPI jobs.
@@ -18,6 +19,16 @@ const (
 	// maxRemovedEventCount keeps a change within one etcd transaction.
 	maxRemovedEventCount = 100
 )
+
+// ConfirmOutput implements gangpb.ClusterServer.ConfirmOutput.
+func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputRequest) error {
+	j, err := c.findOwnJob(caller, request.GetJob())
+	if err == nil && j.GetHasUnfetchedOutput() && j.GetCheckpoint().GetId() == request.GetCheckpointId() {
+		j.HasUnfetchedOutput, j.waitingSince = false, c.uptime
+		c.saveJob(j)
+	}
+	return err
+}
 
 // RemoveJob implements gangpb.ClusterServer.RemoveJob.
 func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
@@ -49,13 +60,15 @@ func (c *Core) expireRecords() {
 	}
 }
 
+func (j *job) mayExpire() bool { return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() }
+
 // expireJobs removes finished jobs, those that ended first before the others. A job must also have
 // been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
 // deletes no output.
 func (c *Core) expireJobs(kind gangpb.JobKind) {
 	var finished []*job
 	for _, j := range c.jobs {
-		if j.GetState().IsFinal() && j.GetSpec().GetKind() == kind {
+		if j.mayExpire() && j.GetSpec().GetKind() == kind {
 			finished = append(finished, j)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// MaxActiveJobs bounds the jobs that have not finished.
+	// MaxActiveJobs bounds the jobs that have not finished, or whose output has not been fetched.
 	MaxActiveJobs      = 10_000
 	uploadHostCount    = 3
 	maxRequestIDLength = 128
@@ -34,7 +34,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 			c.refreshUploadHosts(j)
 			return c.buildCreateResponse(caller, j), nil
 		}
-		if !j.GetState().IsFinal() {
+		if !j.mayExpire() {
 			activeCount++
 		}
 	}
@@ -46,7 +46,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		return nil, status.Errorf(codes.InvalidArgument, "invalid job: %v", err)
 	}
 	if activeCount >= MaxActiveJobs {
-		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d unfinished jobs", MaxActiveJobs)
+		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
 	}
 	record := &statepb.JobRecord{RequestId: request.GetRequestId(), Job: &gangpb.Job{
 		Spec:       spec,
