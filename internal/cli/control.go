@@ -23,7 +23,7 @@ func (a *application) newJobControlCommands() []*cobra.Command {
 		a.newMigrateCommand(),
 		a.newJobCallCommand("restart", "Restart a job from its newest saved checkpoint", gangpb.ClusterClient.RestartJob, describeJob),
 		a.newJobCallCommand("suspend", "Checkpoint a job and release its hosts", gangpb.ClusterClient.SuspendJob, describeJob),
-		a.newJobCallCommand("resume", "Continue a job that is suspended, or that failed after too many restarts", gangpb.ClusterClient.ResumeJob, describeJob),
+		a.newJobCallCommand("resume", "Continue a job that is suspended, or that failed because it could not be restarted", gangpb.ClusterClient.ResumeJob, describeJob),
 		a.newSignalCommand(),
 		a.newJobCallCommand("cancel", "End a job", gangpb.ClusterClient.CancelJob, describeJob),
 		a.newOperationCommand("remove JOB", "Delete a finished job's record and stored output", "atlantic", a.completeJob,

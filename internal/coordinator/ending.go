@@ -94,7 +94,8 @@ func (c *Coordinator) advanceEnding() {
 	}
 	switch {
 	case c.done || c.active != nil:
-	case !e.sharedStateOpen:
+	case !e.sharedStateOpen || !c.started && len(c.job.Checkpoint.GetRanks()) > 0:
+		// A commit would replace a checkpoint that may be restorable once the cause is removed.
 		c.endWithoutSaving("")
 	case !e.stopped:
 		c.stopRanks()

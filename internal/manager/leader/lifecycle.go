@@ -99,7 +99,7 @@ func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 	case j.isBatch():
 		c.failJob(j, reason)
 	case j.record.GetFailureCount() >= MaxFailureCount:
-		c.abandonJob(j, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
+		c.abandonJob(j, exitCodeFailure, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
@@ -135,11 +135,11 @@ func (c *Core) failJob(j *job, reason string) {
 }
 
 // abandonJob fails a job that the cluster cannot run now. It keeps the whole checkpoint for ResumeJob.
-func (c *Core) abandonJob(j *job, reason string) {
+func (c *Core) abandonJob(j *job, exitCode int32, reason string) {
 	if len(j.GetCheckpoint().GetRanks()) > 0 {
-		reason = fmt.Sprintf("%s; `gang resume %s` continues from checkpoint %d", truncateText(reason, maxReasonLength/2), j.GetId(), j.GetCheckpoint().GetId())
+		reason = fmt.Sprintf("%s; `gang resume %s` tries checkpoint %d again", truncateText(reason, maxReasonLength/2), j.GetId(), j.GetCheckpoint().GetId())
 	}
-	c.recordResult(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason})
+	c.recordResult(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCode, Reason: reason})
 }
 
 // endJob puts the job in its final state, in one transaction with earlierEvents. Its directory and
@@ -244,7 +244,11 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 	if !request.GetResult().GetState().IsFinal() {
 		return status.Errorf(codes.Aborted, "end job %s: state %s is not final", j.GetId(), request.GetResult().GetState().FormatName())
 	}
-	c.endJob(j, request.GetResult())
+	if result := request.GetResult(); result.GetState() == stateFailed && j.GetStopRequest() == nil {
+		c.abandonJob(j, result.GetExitCode(), result.GetReason())
+	} else {
+		c.endJob(j, result)
+	}
 	return nil
 }
 

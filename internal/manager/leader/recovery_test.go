@@ -82,6 +82,20 @@ func TestRestartsWithoutCommitAreBounded(t *testing.T) {
 	h.commit(job)
 }
 
+func TestFailedRestoreKeepsCheckpoint(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(2))
+	result := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1, Reason: "a mount is missing"}
+	h.check(h.core.EndJob(job.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(job), Result: result}))
+	h.flush()
+	h.expectJob(job, "failed", 1, "gang resume")
+	h.check(h.core.ResumeJob(admin, job.GetId()))
+	h.flush()
+	if resumed := h.expectJob(job, "starting", 2, ""); len(resumed.GetCheckpoint().GetRanks()) != 2 {
+		t.Errorf("the job resumes from %v, expected 2 rank images", resumed.GetCheckpoint())
+	}
+}
+
 func TestRestartAvoidsOneOfTwoSuspects(t *testing.T) {
 	h := newHarness(t, 3)
 	job := h.run(newSpec(4))
