@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap/zapcore"
 
@@ -84,7 +83,7 @@ func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
 	if isFounding := disk == diskEmpty && len(byPhase[phaseNew]) == len(e.config.Peers)-1; disk != diskCurrent && !isFounding {
 		return fmt.Errorf("%w: this manager's disk is %s", errRetry, disk)
 	}
-	err = e.start(ctx, embed.ClusterStateFlagNew, e.config.Peers)
+	err = e.start(ctx, newCluster, e.config.Peers)
 	if errors.Is(err, ErrStopped) {
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
@@ -104,7 +103,7 @@ func (e *embedded) startAsLearner(ctx context.Context, members map[string]string
 	if err := os.Rename(member, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := e.start(ctx, embed.ClusterStateFlagExisting, members); err != nil {
+	if err := e.start(ctx, existingCluster, members); err != nil {
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
 	return errors.Join(e.recordOwnRevision(ctx), os.RemoveAll(discarded))

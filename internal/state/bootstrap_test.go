@@ -13,5 +13,5 @@ func TestOutdatedLogIsNotUsedAgain(t *testing.T) {
 			t.Error("expected a panic, and no member data afterward")
 		}
 	}()
-	member.etcd.GetLogger().Sugar().Panicf("tocommit(%d) is out of range [lastIndex(%d)]", 18, 16)
+	member.server.Logger().Sugar().Panicf("tocommit(%d) is out of range [lastIndex(%d)]", 18, 16)
 }

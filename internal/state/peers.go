@@ -24,7 +24,6 @@ import (
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -96,8 +95,8 @@ func listenForPeers(config Config) (*peerService, error) {
 	return p, nil
 }
 
-func (p *peerService) attach(etcd *embed.Etcd, client *clientv3.Client) {
-	p.member.Store(&runningMember{server: etcd.Server, client: client, handler: etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server)})
+func (p *peerService) attach(server *etcdserver.EtcdServer, client *clientv3.Client) {
+	p.member.Store(&runningMember{server: server, client: client, handler: etcdhttp.NewPeerHandler(server.Logger(), server)})
 }
 
 func (p *peerService) detach() { p.member.Store(nil) }
