@@ -64,11 +64,12 @@ func (f *fakeCluster) writeFile(name, contents string) {
 }
 
 func (f *fakeCluster) startServer(role pki.Role, service *grpc.ServiceDesc, implementation any) (address string) {
-	mux, err := transport.Listen("127.0.0.1:0", pkitest.IssueCredentials(f.t, f.authority, role, "node"))
+	node := pkitest.IssueCredentials(f.t, f.authority, role, "node")
+	mux, err := transport.Listen("127.0.0.1:0", node)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	server := transport.NewGRPCServer(map[string][]pki.Role{service.ServiceName: {pki.RoleUser}})
+	server := transport.NewGRPCServer(node, map[string][]pki.Role{service.ServiceName: {pki.RoleUser}})
 	server.RegisterService(service, implementation)
 	go func() { _ = server.Serve(mux.GetListener(transport.ProtocolGRPC)) }()
 	f.t.Cleanup(func() { server.Stop(); mux.Close() })

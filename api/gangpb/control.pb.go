@@ -331,6 +331,7 @@ type HostDirective struct {
 	// The silence after which the host gives up a peer. It exceeds the managers' setting under overload
 	// and after repeated restarts of one of the host's jobs.
 	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
+	Revocations    []*Revocation        `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -410,6 +411,13 @@ func (x *HostDirective) GetDiskRevisions() *DiskRevisions {
 func (x *HostDirective) GetFailureTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.FailureTimeout
+	}
+	return nil
+}
+
+func (x *HostDirective) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1384,7 +1392,7 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf6\x02\n" +
@@ -1408,7 +1416,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xe0\x02\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x97\x03\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1417,7 +1425,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12=\n" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x12B\n" +
-	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\"e\n" +
+	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x125\n" +
+	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\"e\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -1563,16 +1572,17 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*HostLoad)(nil),                 // 27: gang.v1.HostLoad
 	(*Job)(nil),                      // 28: gang.v1.Job
 	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
-	(*Generation)(nil),               // 30: gang.v1.Generation
-	(*Checkpoint)(nil),               // 31: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 32: gang.v1.JobResult
-	(*Migration)(nil),                // 33: gang.v1.Migration
-	(*HostAddress)(nil),              // 34: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 35: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 36: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 37: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 38: google.protobuf.Empty
-	(*Holder)(nil),                   // 39: gang.v1.Holder
+	(*Revocation)(nil),               // 30: gang.v1.Revocation
+	(*Generation)(nil),               // 31: gang.v1.Generation
+	(*Checkpoint)(nil),               // 32: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 33: gang.v1.JobResult
+	(*Migration)(nil),                // 34: gang.v1.Migration
+	(*HostAddress)(nil),              // 35: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 36: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 37: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 38: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 39: google.protobuf.Empty
+	(*Holder)(nil),                   // 40: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
 	26, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
@@ -1586,69 +1596,70 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
 	29, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	30, // 11: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	1,  // 12: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 13: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	29, // 14: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	29, // 15: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	29, // 16: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	24, // 17: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 18: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	31, // 19: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 20: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	32, // 21: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 22: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 23: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	34, // 24: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 25: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 26: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 27: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 28: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	1,  // 29: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 30: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 31: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 32: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 33: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	35, // 34: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	25, // 35: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	36, // 36: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	34, // 37: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	34, // 38: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 39: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 40: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 41: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 42: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 43: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 44: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 45: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 46: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 47: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	37, // 48: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	38, // 49: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 50: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	19, // 51: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	20, // 52: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	21, // 53: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 54: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	38, // 55: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 56: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	38, // 57: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 58: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	38, // 59: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	38, // 60: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	38, // 61: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	38, // 62: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	38, // 63: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 64: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	38, // 65: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	38, // 66: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	38, // 67: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	39, // 68: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	54, // [54:69] is the sub-list for method output_type
-	39, // [39:54] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 11: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	31, // 12: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	1,  // 13: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 14: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	29, // 15: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	29, // 16: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	29, // 17: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	24, // 18: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 19: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 20: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 21: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	33, // 22: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 23: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	34, // 24: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	35, // 25: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	1,  // 26: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 27: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 28: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 29: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	1,  // 30: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 31: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 32: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 33: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	31, // 34: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	36, // 35: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	25, // 36: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	37, // 37: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	35, // 38: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	35, // 39: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 40: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 41: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 42: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 43: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 44: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 45: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 46: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 47: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 48: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	38, // 49: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	39, // 50: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 51: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	19, // 52: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	20, // 53: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	21, // 54: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 55: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	39, // 56: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 57: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	39, // 58: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 59: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	39, // 60: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	39, // 61: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	39, // 62: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	39, // 63: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	39, // 64: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 65: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	39, // 66: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	39, // 67: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	39, // 68: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	40, // 69: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	55, // [55:70] is the sub-list for method output_type
+	40, // [40:55] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -1659,6 +1670,7 @@ func file_api_gangpb_control_proto_init() {
 	file_api_gangpb_cluster_proto_init()
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()
+	file_api_gangpb_membership_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

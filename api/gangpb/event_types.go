@@ -28,6 +28,7 @@ const (
 	EventHostDrained   = "host_drained"
 	EventLeaderElected = "leader_elected"
 
-	EventClusterRestored = "cluster_restored"
-	EventRestoreFinished = "restore_finished"
+	EventCredentialsRevoked = "credentials_revoked"
+	EventClusterRestored    = "cluster_restored"
+	EventRestoreFinished    = "restore_finished"
 )

@@ -385,6 +385,156 @@ func (x *IssuedCertificate) GetAuthorityCertificate() []byte {
 	return nil
 }
 
+type CertificateHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Users and administrators share one set of names, and hosts have another.
+	IsHost        bool   `protobuf:"varint,1,opt,name=is_host,json=isHost,proto3" json:"is_host,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateHolder) Reset() {
+	*x = CertificateHolder{}
+	mi := &file_api_gangpb_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateHolder) ProtoMessage() {}
+
+func (x *CertificateHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateHolder.ProtoReflect.Descriptor instead.
+func (*CertificateHolder) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_membership_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CertificateHolder) GetIsHost() bool {
+	if x != nil {
+		return x.IsHost
+	}
+	return false
+}
+
+func (x *CertificateHolder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Revocation invalidates the holder's certificates that were first issued until time, with their renewals.
+type Revocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        *CertificateHolder     `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_api_gangpb_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Revocation) GetHolder() *CertificateHolder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *Revocation) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_api_gangpb_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RevocationList) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 var File_api_gangpb_membership_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_membership_proto_rawDesc = "" +
@@ -413,13 +563,23 @@ const file_api_gangpb_membership_proto_rawDesc = "" +
 	"\x0fsigning_request\x18\x01 \x01(\fR\x0esigningRequest\"j\n" +
 	"\x11IssuedCertificate\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x123\n" +
-	"\x15authority_certificate\x18\x02 \x01(\fR\x14authorityCertificate2\xc8\x02\n" +
+	"\x15authority_certificate\x18\x02 \x01(\fR\x14authorityCertificate\"@\n" +
+	"\x11CertificateHolder\x12\x17\n" +
+	"\ais_host\x18\x01 \x01(\bR\x06isHost\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"p\n" +
+	"\n" +
+	"Revocation\x122\n" +
+	"\x06holder\x18\x01 \x01(\v2\x1a.gang.v1.CertificateHolderR\x06holder\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"G\n" +
+	"\x0eRevocationList\x125\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x13.gang.v1.RevocationR\vrevocations2\x8f\x03\n" +
 	"\n" +
 	"Membership\x12T\n" +
 	"\x0fCreateJoinToken\x12\x1f.gang.v1.CreateJoinTokenRequest\x1a .gang.v1.CreateJoinTokenResponse\x128\n" +
 	"\x04Join\x12\x14.gang.v1.JoinRequest\x1a\x1a.gang.v1.IssuedCertificate\x12X\n" +
 	"\x14IssueUserCertificate\x12$.gang.v1.IssueUserCertificateRequest\x1a\x1a.gang.v1.IssuedCertificate\x12P\n" +
-	"\x10RenewCertificate\x12 .gang.v1.RenewCertificateRequest\x1a\x1a.gang.v1.IssuedCertificateB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x10RenewCertificate\x12 .gang.v1.RenewCertificateRequest\x1a\x1a.gang.v1.IssuedCertificate\x12E\n" +
+	"\x12RevokeCertificates\x12\x1a.gang.v1.CertificateHolder\x1a\x13.gang.v1.RevocationB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_membership_proto_rawDescOnce sync.Once
@@ -433,7 +593,7 @@ func file_api_gangpb_membership_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_membership_proto_rawDescData
 }
 
-var file_api_gangpb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_gangpb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_gangpb_membership_proto_goTypes = []any{
 	(*CreateJoinTokenRequest)(nil),      // 0: gang.v1.CreateJoinTokenRequest
 	(*CreateJoinTokenResponse)(nil),     // 1: gang.v1.CreateJoinTokenResponse
@@ -441,26 +601,34 @@ var file_api_gangpb_membership_proto_goTypes = []any{
 	(*IssueUserCertificateRequest)(nil), // 3: gang.v1.IssueUserCertificateRequest
 	(*RenewCertificateRequest)(nil),     // 4: gang.v1.RenewCertificateRequest
 	(*IssuedCertificate)(nil),           // 5: gang.v1.IssuedCertificate
-	(*durationpb.Duration)(nil),         // 6: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),       // 7: google.protobuf.Timestamp
+	(*CertificateHolder)(nil),           // 6: gang.v1.CertificateHolder
+	(*Revocation)(nil),                  // 7: gang.v1.Revocation
+	(*RevocationList)(nil),              // 8: gang.v1.RevocationList
+	(*durationpb.Duration)(nil),         // 9: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),       // 10: google.protobuf.Timestamp
 }
 var file_api_gangpb_membership_proto_depIdxs = []int32{
-	6, // 0: gang.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	7, // 1: gang.v1.CreateJoinTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
-	6, // 2: gang.v1.IssueUserCertificateRequest.lifetime:type_name -> google.protobuf.Duration
-	0, // 3: gang.v1.Membership.CreateJoinToken:input_type -> gang.v1.CreateJoinTokenRequest
-	2, // 4: gang.v1.Membership.Join:input_type -> gang.v1.JoinRequest
-	3, // 5: gang.v1.Membership.IssueUserCertificate:input_type -> gang.v1.IssueUserCertificateRequest
-	4, // 6: gang.v1.Membership.RenewCertificate:input_type -> gang.v1.RenewCertificateRequest
-	1, // 7: gang.v1.Membership.CreateJoinToken:output_type -> gang.v1.CreateJoinTokenResponse
-	5, // 8: gang.v1.Membership.Join:output_type -> gang.v1.IssuedCertificate
-	5, // 9: gang.v1.Membership.IssueUserCertificate:output_type -> gang.v1.IssuedCertificate
-	5, // 10: gang.v1.Membership.RenewCertificate:output_type -> gang.v1.IssuedCertificate
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: gang.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	10, // 1: gang.v1.CreateJoinTokenResponse.expire_time:type_name -> google.protobuf.Timestamp
+	9,  // 2: gang.v1.IssueUserCertificateRequest.lifetime:type_name -> google.protobuf.Duration
+	6,  // 3: gang.v1.Revocation.holder:type_name -> gang.v1.CertificateHolder
+	10, // 4: gang.v1.Revocation.time:type_name -> google.protobuf.Timestamp
+	7,  // 5: gang.v1.RevocationList.revocations:type_name -> gang.v1.Revocation
+	0,  // 6: gang.v1.Membership.CreateJoinToken:input_type -> gang.v1.CreateJoinTokenRequest
+	2,  // 7: gang.v1.Membership.Join:input_type -> gang.v1.JoinRequest
+	3,  // 8: gang.v1.Membership.IssueUserCertificate:input_type -> gang.v1.IssueUserCertificateRequest
+	4,  // 9: gang.v1.Membership.RenewCertificate:input_type -> gang.v1.RenewCertificateRequest
+	6,  // 10: gang.v1.Membership.RevokeCertificates:input_type -> gang.v1.CertificateHolder
+	1,  // 11: gang.v1.Membership.CreateJoinToken:output_type -> gang.v1.CreateJoinTokenResponse
+	5,  // 12: gang.v1.Membership.Join:output_type -> gang.v1.IssuedCertificate
+	5,  // 13: gang.v1.Membership.IssueUserCertificate:output_type -> gang.v1.IssuedCertificate
+	5,  // 14: gang.v1.Membership.RenewCertificate:output_type -> gang.v1.IssuedCertificate
+	7,  // 15: gang.v1.Membership.RevokeCertificates:output_type -> gang.v1.Revocation
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_membership_proto_init() }
@@ -474,7 +642,7 @@ func file_api_gangpb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_membership_proto_rawDesc), len(file_api_gangpb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Membership_Join_FullMethodName                 = "/gang.v1.Membership/Join"
 	Membership_IssueUserCertificate_FullMethodName = "/gang.v1.Membership/IssueUserCertificate"
 	Membership_RenewCertificate_FullMethodName     = "/gang.v1.Membership/RenewCertificate"
+	Membership_RevokeCertificates_FullMethodName   = "/gang.v1.Membership/RevokeCertificates"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -40,9 +41,12 @@ type MembershipClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
 	// IssueUserCertificate is for administrators.
 	IssueUserCertificate(ctx context.Context, in *IssueUserCertificateRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
-	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it:
-	// certificates are not revoked, so a user's access ends when the certificate expires.
+	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it, so
+	// their access ends when the certificate expires.
 	RenewCertificate(ctx context.Context, in *RenewCertificateRequest, opts ...grpc.CallOption) (*IssuedCertificate, error)
+	// RevokeCertificates is for administrators. It revokes every certificate that one user or host has
+	// received so far. For a host, it also deletes the join tokens with which that host could join.
+	RevokeCertificates(ctx context.Context, in *CertificateHolder, opts ...grpc.CallOption) (*Revocation, error)
 }
 
 type membershipClient struct {
@@ -93,6 +97,16 @@ func (c *membershipClient) RenewCertificate(ctx context.Context, in *RenewCertif
 	return out, nil
 }
 
+func (c *membershipClient) RevokeCertificates(ctx context.Context, in *CertificateHolder, opts ...grpc.CallOption) (*Revocation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Revocation)
+	err := c.cc.Invoke(ctx, Membership_RevokeCertificates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -108,9 +122,12 @@ type MembershipServer interface {
 	Join(context.Context, *JoinRequest) (*IssuedCertificate, error)
 	// IssueUserCertificate is for administrators.
 	IssueUserCertificate(context.Context, *IssueUserCertificateRequest) (*IssuedCertificate, error)
-	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it:
-	// certificates are not revoked, so a user's access ends when the certificate expires.
+	// RenewCertificate issues a new certificate with the caller's identity. Users cannot call it, so
+	// their access ends when the certificate expires.
 	RenewCertificate(context.Context, *RenewCertificateRequest) (*IssuedCertificate, error)
+	// RevokeCertificates is for administrators. It revokes every certificate that one user or host has
+	// received so far. For a host, it also deletes the join tokens with which that host could join.
+	RevokeCertificates(context.Context, *CertificateHolder) (*Revocation, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -132,6 +149,9 @@ func (UnimplementedMembershipServer) IssueUserCertificate(context.Context, *Issu
 }
 func (UnimplementedMembershipServer) RenewCertificate(context.Context, *RenewCertificateRequest) (*IssuedCertificate, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewCertificate not implemented")
+}
+func (UnimplementedMembershipServer) RevokeCertificates(context.Context, *CertificateHolder) (*Revocation, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCertificates not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -226,6 +246,24 @@ func _Membership_RenewCertificate_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_RevokeCertificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CertificateHolder)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).RevokeCertificates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_RevokeCertificates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).RevokeCertificates(ctx, req.(*CertificateHolder))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -248,6 +286,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RenewCertificate",
 			Handler:    _Membership_RenewCertificate_Handler,
+		},
+		{
+			MethodName: "RevokeCertificates",
+			Handler:    _Membership_RevokeCertificates_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -127,6 +127,9 @@ func (a *agent) prepareDirectory() error {
 }
 
 func (a *agent) openNetwork() (err error) {
+	if err := a.config.Credentials.LoadRevocations(a.getPath(revocationsFileName)); err != nil {
+		return err
+	}
 	if a.mux, err = transport.Listen(a.config.ListenAddress, a.config.Credentials); err != nil {
 		return err
 	}
@@ -245,7 +248,7 @@ func (a *agent) describeHost() error {
 
 // serve starts every service. One that ends before the shutdown stops the agent.
 func (a *agent) serve(tasks *errgroup.Group) {
-	server := transport.NewGRPCServer(map[string][]pki.Role{
+	server := transport.NewGRPCServer(a.config.Credentials, map[string][]pki.Role{
 		gangpb.Agent_ServiceDesc.ServiceName:    {pki.RoleManager},
 		gangpb.Agent_Ping_FullMethodName:        {pki.RoleManager, pki.RoleAgent},
 		gangpb.JobData_ServiceDesc.ServiceName:  {pki.RoleAdmin, pki.RoleUser},

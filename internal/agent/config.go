@@ -57,6 +57,7 @@ const (
 	scratchDirectoryName = "scratch"
 	batchDirectoryName   = "batch"
 	witnessFileName      = "manager-revisions"
+	revocationsFileName  = "revocations"
 	clusterIDFileName    = "cluster-id"
 )
 

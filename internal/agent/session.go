@@ -123,6 +123,11 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 		return err
 	}
 	a.failureTimeout.Set(directive.FailureTimeout.AsDuration())
+	if a.config.Credentials.Revoke(directive.Revocations...) {
+		if err := a.config.Credentials.SaveRevocations(a.getPath(revocationsFileName)); err != nil {
+			a.config.Logger.Warn("a restarted agent will admit revoked peers until it reaches the leader", "error", err)
+		}
+	}
 	var batchJobs, coordinatedJobs []*gangpb.Job
 	for _, job := range directive.Jobs {
 		if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {

@@ -45,11 +45,11 @@ func (a *application) newTokenCommand() *cobra.Command {
 func (a *application) newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "credentials",
-		Short: "Issue and renew users' credentials",
+		Short: "Issue, renew and revoke credentials",
 		Args:  expectArguments(),
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(a.newIssueCommand(), a.newRenewCommand())
+	command.AddCommand(a.newIssueCommand(), a.newRenewCommand(), a.newRevokeCommand())
 	return command
 }
 
@@ -108,6 +108,29 @@ func (a *application) newRenewCommand() *cobra.Command {
 			return a.writeClientConfig(renewed, cluster.GetConfigPath())
 		}),
 	}
+}
+
+func (a *application) newRevokeCommand() *cobra.Command {
+	holder := &gangpb.CertificateHolder{}
+	command := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke all credentials that a user or host has received so far",
+		Long: "Revoke all credentials that a user or host has received so far, and close their connections.\n\n" +
+			"A user's jobs run on. A host counts as failed, so drain it first if there is time; the join tokens\n" +
+			"that it could use are deleted. Credentials that are issued afterwards are valid.",
+		Example: "  gang credentials revoke ada\n  gang credentials revoke --host node17",
+		Args:    expectArguments("NAME"),
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			holder.Name = arguments[0]
+			if _, err := cluster.Membership.RevokeCertificates(ctx, holder); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(a.stdout, "the credentials of %s are revoked\n", holder.Format())
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&holder.IsHost, "host", false, "NAME is a host")
+	return command
 }
 
 func lookUpUser(name string) (uid, gid uint32, err error) {

@@ -165,7 +165,7 @@ func (m Manager) listClientAddresses(peers map[string]string) ([]string, error) 
 // WriteAdminConfig writes a client configuration for the calling user, as an administrator, into
 // dataDirectory. Jobs that it submits run with uid and gid.
 func WriteAdminConfig(authority *pki.Authority, dataDirectory string, managers []string, uid, gid uint32) error {
-	identity := pki.Identity{Role: pki.RoleAdmin, Name: "admin", UID: uid, GID: gid}
+	identity := pki.Identity{Role: pki.RoleAdmin, Name: "admin", UID: uid, GID: gid, IssueTimeNanoseconds: time.Now().UnixNano()}
 	if current, err := user.Current(); err == nil {
 		identity.Name = current.Username
 	}
@@ -191,9 +191,10 @@ func EnsureCredentials(authority *pki.Authority, dataDirectory string, identity 
 func ensureCredentials(authority *pki.Authority, dataDirectory string, identity pki.Identity, lifetime time.Duration) (*pki.Credentials, error) {
 	directory := GetCredentialsDirectory(dataDirectory)
 	credentials, err := pki.LoadCredentials(directory)
-	if err == nil && credentials.GetIdentity() == identity && credentials.GetAuthorityFingerprint() == authority.GetFingerprint() {
+	if err == nil && credentials.GetIdentity().HasSameHolder(identity) && credentials.GetAuthorityFingerprint() == authority.GetFingerprint() {
 		return credentials, nil
 	}
+	identity.IssueTimeNanoseconds = time.Now().UnixNano()
 	if credentials, err = authority.IssueCredentials(identity, lifetime); err != nil {
 		return nil, err
 	}

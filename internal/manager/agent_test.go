@@ -50,7 +50,7 @@ func (c *testCluster) startAgent(name, storeID string) *scriptedAgent {
 		ReservedMemoryBytes: 1 << 40,
 	}}
 	agent.witness = witness.OpenHost(filepath.Join(c.t.TempDir(), "witness"), slog.Default())
-	server := transport.NewGRPCServer(map[string][]pki.Role{gangpb.Agent_ServiceDesc.ServiceName: {pki.RoleManager}})
+	server := transport.NewGRPCServer(credentials, map[string][]pki.Role{gangpb.Agent_ServiceDesc.ServiceName: {pki.RoleManager}})
 	gangpb.RegisterAgentServer(server, agent)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var goroutines sync.WaitGroup

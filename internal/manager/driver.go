@@ -37,7 +37,9 @@ type driver struct {
 	logger *slog.Logger
 	// onEvent receives each event once it is stored.
 	onEvent func(*gangpb.Event)
-	inputs  chan input
+	// onRevocation receives each revocation once it is stored.
+	onRevocation func(...*gangpb.Revocation) bool
+	inputs       chan input
 	// ctx ends with the term.
 	ctx      context.Context
 	cancel   func()
@@ -126,6 +128,9 @@ func (d *driver) release(effects leader.Effects) {
 		d.changes.notify(anyChange)
 	}
 	for _, change := range effects.Changes {
+		if revocation := change.GetRevocation(); revocation != nil {
+			d.onRevocation(revocation)
+		}
 		for _, event := range change.GetEvents() {
 			d.logEvent(event)
 			d.onEvent(event)
@@ -137,7 +142,7 @@ func (d *driver) release(effects leader.Effects) {
 func (d *driver) logEvent(event *gangpb.Event) {
 	level := slog.LevelDebug
 	switch event.GetType() {
-	case gangpb.EventHostFailed, gangpb.EventJobRestarted:
+	case gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventCredentialsRevoked:
 		level = slog.LevelWarn
 	case gangpb.EventLeaderElected, gangpb.EventHostJoined, gangpb.EventHostDrained, gangpb.EventJobStarted, gangpb.EventJobEnded:
 		level = slog.LevelInfo

@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (m *manager) newServer() *grpc.Server {
 	admins := []pki.Role{pki.RoleAdmin}
-	server := transport.NewGRPCServer(map[string][]pki.Role{
+	server := transport.NewGRPCServer(m.config.Credentials, map[string][]pki.Role{
 		gangpb.Cluster_ServiceDesc.ServiceName:                {pki.RoleAdmin, pki.RoleUser},
 		gangpb.Cluster_GetJob_FullMethodName:                  {pki.RoleAdmin, pki.RoleUser, pki.RoleAgent},
 		gangpb.Cluster_DrainHost_FullMethodName:               admins,
@@ -109,6 +109,7 @@ func (m *manager) newServer() *grpc.Server {
 		gangpb.Control_ServiceDesc.ServiceName:                {pki.RoleAgent},
 		gangpb.Membership_CreateJoinToken_FullMethodName:      admins,
 		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,
+		gangpb.Membership_RevokeCertificates_FullMethodName:   admins,
 		gangpb.Membership_RenewCertificate_FullMethodName:     {pki.RoleAdmin, pki.RoleAgent, pki.RoleManager},
 	}, grpc.StaticStreamWindowSize(flowControlWindowBytes), grpc.StaticConnWindowSize(flowControlWindowBytes))
 	gangpb.RegisterClusterServer(server, &clusterService{manager: m})
@@ -171,7 +172,8 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	d := newDriver(leader.New(leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout}, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
-	d.onEvent = m.metrics.ObserveEvent
+	d.onEvent, d.onRevocation = m.metrics.ObserveEvent, m.config.Credentials.Revoke
+	m.config.Credentials.Revoke(snapshot.GetRevocations()...)
 	m.driver.Store(d)
 	defer m.driver.Store(nil)
 	onLeading()

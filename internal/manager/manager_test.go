@@ -157,7 +157,7 @@ func TestJoinAndIssueCertificates(t *testing.T) {
 		t.Helper()
 		credentials, err := key.BuildCredentials(issued.GetCertificate(), issued.GetAuthorityCertificate())
 		check(t, err)
-		if credentials.GetIdentity() != expected {
+		if !credentials.GetIdentity().HasSameHolder(expected) {
 			t.Errorf("identity is %+v, expected %+v", credentials.GetIdentity(), expected)
 		}
 	}

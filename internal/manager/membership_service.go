@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/manager/leader"
@@ -32,10 +33,15 @@ func (s *joinService) Join(ctx context.Context, request *gangpb.JoinRequest) (*g
 	if d == nil {
 		return nil, errNotLeader
 	}
-	if err := d.execute(ctx, func(core *leader.Core) error { return core.AuthorizeJoin(request) }); err != nil {
+	identity := pki.Identity{Role: pki.RoleAgent, Name: request.GetHost()}
+	err := d.execute(ctx, func(core *leader.Core) error {
+		identity.IssueTimeNanoseconds = core.GetIssueTime().UnixNano()
+		return core.AuthorizeJoin(request)
+	})
+	if err != nil {
 		return nil, err
 	}
-	return s.manager.issueCertificate(request.GetSigningRequest(), pki.Identity{Role: pki.RoleAgent, Name: request.GetHost()}, s.manager.config.CertificateLifetime)
+	return s.manager.issueCertificate(request.GetSigningRequest(), identity, s.manager.config.CertificateLifetime)
 }
 
 func (s *membershipService) CreateJoinToken(ctx context.Context, request *gangpb.CreateJoinTokenRequest) (*gangpb.CreateJoinTokenResponse, error) {
@@ -49,7 +55,7 @@ func (s *membershipService) CreateJoinToken(ctx context.Context, request *gangpb
 	return response, nil
 }
 
-func (s *membershipService) IssueUserCertificate(_ context.Context, request *gangpb.IssueUserCertificateRequest) (*gangpb.IssuedCertificate, error) {
+func (s *membershipService) IssueUserCertificate(ctx context.Context, request *gangpb.IssueUserCertificateRequest) (*gangpb.IssuedCertificate, error) {
 	if err := leader.ValidateName("name", request.GetName()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -57,7 +63,15 @@ func (s *membershipService) IssueUserCertificate(_ context.Context, request *gan
 	if lifetime < 0 || lifetime > pki.MaxLifetime {
 		return nil, status.Errorf(codes.InvalidArgument, "lifetime is %v, expected 0s to %v", lifetime, pki.MaxLifetime)
 	}
-	identity := pki.Identity{Role: pki.RoleUser, Name: request.GetName(), UID: request.GetUid(), GID: request.GetGid()}
+	issueTime, err := query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*timestamppb.Timestamp, error) {
+		return timestamppb.New(core.GetIssueTime()), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	identity := pki.Identity{
+		Role: pki.RoleUser, Name: request.GetName(), UID: request.GetUid(), GID: request.GetGid(), IssueTimeNanoseconds: issueTime.AsTime().UnixNano(),
+	}
 	if request.GetAdmin() {
 		identity.Role = pki.RoleAdmin
 	}
@@ -74,6 +88,12 @@ func (s *membershipService) RenewCertificate(ctx context.Context, request *gangp
 		lifetime = defaultUserLifetime
 	}
 	return s.manager.issueCertificate(request.GetSigningRequest(), caller, lifetime)
+}
+
+func (s *membershipService) RevokeCertificates(ctx context.Context, holder *gangpb.CertificateHolder) (*gangpb.Revocation, error) {
+	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Revocation, error) {
+		return core.RevokeCertificates(holder, caller.Name)
+	})
 }
 
 func (m *manager) issueCertificate(signingRequest []byte, identity pki.Identity, lifetime time.Duration) (*gangpb.IssuedCertificate, error) {

@@ -18,11 +18,12 @@ type PEM struct {
 // Credentials are a certificate, its key, and the authority that peers must be signed by.
 type Credentials struct {
 	// text has the first certificate, and pair the current one.
-	text      PEM
-	pair      atomic.Pointer[tls.Certificate]
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	identity  Identity
+	text        PEM
+	pair        atomic.Pointer[tls.Certificate]
+	authority   *x509.Certificate
+	roots       *x509.CertPool
+	identity    Identity
+	revocations revocationTable
 }
 
 // ParseCredentials checks that the key matches the certificate, and that the certificate is

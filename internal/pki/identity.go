@@ -7,6 +7,7 @@
 package pki
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -42,11 +43,20 @@ type Identity struct {
 	Role     Role
 	Name     string
 	UID, GID uint32
+	// IssueTimeNanoseconds is the Unix time of the first certificate. Renewals keep it, so they are
+	// revoked with that certificate.
+	IssueTimeNanoseconds int64
 }
 
 // GetServerName returns the DNS name that all certificates of role carry.
 func GetServerName(role Role) string {
 	return string(role) + ".gang.internal"
+}
+
+// HasSameHolder reports whether the identities differ at most in their issue time.
+func (i Identity) HasSameHolder(other Identity) bool {
+	other.IssueTimeNanoseconds = i.IssueTimeNanoseconds
+	return i == other
 }
 
 func (i Identity) validate() error {
@@ -66,7 +76,7 @@ func (i Identity) encodeURI() *url.URL {
 		Scheme:   identityScheme,
 		Host:     string(i.Role),
 		Path:     "/" + i.Name,
-		RawQuery: fmt.Sprintf("uid=%d&gid=%d", i.UID, i.GID),
+		RawQuery: fmt.Sprintf("uid=%d&gid=%d&issued=%d", i.UID, i.GID, i.IssueTimeNanoseconds),
 	}
 }
 
@@ -77,10 +87,11 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	uri := certificate.URIs[0]
 	uid, uidErr := strconv.ParseUint(uri.Query().Get("uid"), 10, 32)
 	gid, gidErr := strconv.ParseUint(uri.Query().Get("gid"), 10, 32)
-	if err := errors.Join(uidErr, gidErr); err != nil {
+	issueTime, issueTimeErr := strconv.ParseInt(cmp.Or(uri.Query().Get("issued"), "0"), 10, 64)
+	if err := errors.Join(uidErr, gidErr, issueTimeErr); err != nil {
 		return Identity{}, fmt.Errorf("parse identity %q: %w", uri, err)
 	}
-	identity := Identity{Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), UID: uint32(uid), GID: uint32(gid)}
+	identity := Identity{Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), UID: uint32(uid), GID: uint32(gid), IssueTimeNanoseconds: issueTime}
 	return identity, identity.validate()
 }
 

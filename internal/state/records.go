@@ -16,16 +16,17 @@ import (
 const formatVersion = "1"
 
 const (
-	leaderKey      = "/gang/leader"
-	lineageKey     = "/gang/lineage"
-	electionPrefix = "/gang/election"
-	recordPrefix   = "/gang/records/"
-	clusterKey     = recordPrefix + "cluster"
-	eventPrefix    = recordPrefix + "events/"
-	hostPrefix     = recordPrefix + "hosts/"
-	jobPrefix      = recordPrefix + "jobs/"
-	restoreKey     = recordPrefix + "restore-pending"
-	tokenPrefix    = recordPrefix + "tokens/"
+	leaderKey        = "/gang/leader"
+	lineageKey       = "/gang/lineage"
+	electionPrefix   = "/gang/election"
+	recordPrefix     = "/gang/records/"
+	clusterKey       = recordPrefix + "cluster"
+	eventPrefix      = recordPrefix + "events/"
+	hostPrefix       = recordPrefix + "hosts/"
+	jobPrefix        = recordPrefix + "jobs/"
+	restoreKey       = recordPrefix + "restore-pending"
+	revocationPrefix = recordPrefix + "revocations/"
+	tokenPrefix      = recordPrefix + "tokens/"
 	// versionKey sorts after all other records.
 	versionKey = recordPrefix + "version"
 )
@@ -64,6 +65,7 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	put(hostPrefix+change.GetHost().GetDescription().GetName(), change.GetHost())
 	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
 	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
+	put(revocationPrefix+change.GetRevocation().GetHolder().Format(), change.GetRevocation())
 	for _, event := range change.GetEvents() {
 		put(formatEventKey(event.GetSequence()), event)
 	}
@@ -94,6 +96,8 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 		record = appendNew(&snapshot.Jobs)
 	case strings.HasPrefix(key, tokenPrefix):
 		record = appendNew(&snapshot.JoinTokens)
+	case strings.HasPrefix(key, revocationPrefix):
+		record = appendNew(&snapshot.Revocations)
 	case strings.HasPrefix(key, eventPrefix):
 		record = appendNew(&snapshot.Events)
 	default:

@@ -15,6 +15,7 @@
 //	records/hosts/NAME  statepb.HostRecord
 //	records/jobs/ID     statepb.JobRecord
 //	records/restore-pending "true" from a restore until it is finished
+//	records/revocations/HOLDER gangpb.Revocation
 //	records/tokens/HASH statepb.JoinToken
 //	records/events/SEQ  gangpb.Event, with SEQ in 16 hexadecimal digits
 package state

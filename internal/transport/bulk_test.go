@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +47,7 @@ func TestBulkConnectionsCarryDataAtLowPriority(t *testing.T) {
 	if !bytes.Equal(received, sent) {
 		t.Errorf("received %d bytes that differ from the %d sent", len(received), len(sent))
 	}
-	socket, err := conn.(*bulkConn).raw.Conn.(*net.TCPConn).SyscallConn()
+	socket, err := conn.(*bulkConn).raw.Conn.(*revocableConn).SyscallConn()
 	requireSuccess(err)
 	requireSuccess(socket.Control(func(descriptor uintptr) {
 		if priority, err := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY); priority != bulkPriority {

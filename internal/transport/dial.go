@@ -33,7 +33,7 @@ type dialFunc func(ctx context.Context, address string) (net.Conn, error)
 func Dial(ctx context.Context, credentials *pki.Credentials, address, protocol string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := newDialer(credentials.NewClientConfig(pki.RoleAgent), protocol)(ctx, address)
+	conn, err := newAgentDialer(credentials, protocol)(ctx, address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to agent %s for %s: %w", address, protocol, err)
 	}
@@ -47,7 +47,7 @@ func newDialer(config *tls.Config, protocol string) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		conn := tls.Client(&batchingConn{Conn: raw}, config)
+		conn := tls.Client(&batchingConn{Conn: &revocableConn{TCPConn: raw.(*net.TCPConn)}}, config)
 		if err := conn.HandshakeContext(ctx); err != nil {
 			raw.Close()
 			return nil, err

@@ -5,6 +5,9 @@
 //   - ProtocolGRPC admits every certificate of the cluster; NewGRPCServer checks roles per call.
 //   - ProtocolJoin admits peers without a certificate, and exists only on managers.
 //   - Every other protocol admits only agents.
+//
+// Revoking a certificate closes its connections, accepted or dialed. Its later connections reach only
+// ProtocolGRPC, where each call fails with the reason.
 package transport
 
 import (
@@ -31,10 +34,11 @@ const (
 
 // Mux accepts TLS connections on one port and distributes them by protocol.
 type Mux struct {
-	listener net.Listener
-	config   *tls.Config
-	ctx      context.Context
-	cancel   context.CancelFunc
+	listener    net.Listener
+	credentials *pki.Credentials
+	config      *tls.Config
+	ctx         context.Context
+	cancel      context.CancelFunc
 	// Accepting starts with the first Accept of any listener. Until then connections wait in the
 	// backlog, so that a node can register all its protocols before a peer is refused.
 	startAccepting func()
@@ -49,7 +53,7 @@ func Listen(address string, credentials *pki.Credentials) (*Mux, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mux{listener: listener, config: credentials.NewServerConfig(), listeners: map[string]*protocolListener{}}
+	m := &Mux{listener: listener, credentials: credentials, config: credentials.NewServerConfig(), listeners: map[string]*protocolListener{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.startAccepting = sync.OnceFunc(func() { go m.acceptConnections() })
 	return m, nil
@@ -96,13 +100,14 @@ func (m *Mux) acceptConnections() {
 func (m *Mux) routeConnection(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Server(&batchingConn{Conn: raw}, &tls.Config{GetConfigForClient: m.selectConfig})
+	revocable := &revocableConn{TCPConn: raw.(*net.TCPConn)}
+	conn := tls.Server(&batchingConn{Conn: revocable}, &tls.Config{GetConfigForClient: m.selectConfig})
 	if conn.HandshakeContext(ctx) != nil {
 		raw.Close()
 		return
 	}
 	listener := m.findListener(conn.ConnectionState().NegotiatedProtocol)
-	if listener == nil || !isAdmitted(conn) {
+	if listener == nil || !m.admit(conn, revocable) {
 		conn.Close()
 		return
 	}
@@ -134,12 +139,13 @@ func (m *Mux) findListener(protocol string) *protocolListener {
 	return m.listeners[protocol]
 }
 
-func isAdmitted(conn *tls.Conn) bool {
-	if protocol := conn.ConnectionState().NegotiatedProtocol; protocol == ProtocolGRPC || protocol == ProtocolJoin {
+func (m *Mux) admit(conn *tls.Conn, revocable *revocableConn) bool {
+	protocol := conn.ConnectionState().NegotiatedProtocol
+	if protocol == ProtocolJoin {
 		return true
 	}
-	identity, err := pki.GetConnIdentity(conn)
-	return err == nil && identity.Role == pki.RoleAgent
+	identity, err := revocable.watchPeer(conn, m.credentials)
+	return protocol == ProtocolGRPC || err == nil && identity.Role == pki.RoleAgent
 }
 
 type protocolListener struct {

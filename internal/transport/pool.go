@@ -23,7 +23,7 @@ type Pool struct {
 // NewPool returns an empty pool.
 func NewPool(credentials *pki.Credentials) *Pool {
 	return &Pool{
-		dial:        newDialer(credentials.NewClientConfig(pki.RoleAgent), ProtocolGRPC),
+		dial:        newAgentDialer(credentials, ProtocolGRPC),
 		connections: map[string]*grpc.ClientConn{},
 	}
 }

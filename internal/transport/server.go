@@ -31,21 +31,22 @@ const (
 
 // NewGRPCServer returns a server for the ProtocolGRPC listener of a Mux. The keys of access are
 // service names ("gang.v1.Cluster") or full method names ("/gang.v1.Cluster/GetJob"), and a
-// method's entry replaces its service's. A call that access does not allow is denied.
-func NewGRPCServer(access map[string][]pki.Role, options ...grpc.ServerOption) *grpc.Server {
+// method's entry replaces its service's. A call that access does not allow is denied, and so
+// is every call of a peer that node knows to be revoked.
+func NewGRPCServer(node *pki.Credentials, access map[string][]pki.Role, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(muxCredentials{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := authorizeCall(ctx, access, info.FullMethod); err != nil {
+			if err := authorizeCall(ctx, node, access, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := authorizeCall(stream.Context(), access, info.FullMethod); err != nil {
+			if err := authorizeCall(stream.Context(), node, access, info.FullMethod); err != nil {
 				return err
 			}
 			return handler(service, stream)
@@ -65,10 +66,13 @@ func NewJoinServer() *grpc.Server {
 	)
 }
 
-func authorizeCall(ctx context.Context, access map[string][]pki.Role, method string) error {
+func authorizeCall(ctx context.Context, node *pki.Credentials, access map[string][]pki.Role, method string) error {
 	identity, err := pki.GetPeerIdentity(ctx)
 	if err != nil {
 		return status.Errorf(codes.Unauthenticated, "call %s: %v", method, err)
+	}
+	if err := node.CheckRevocation(identity); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
 	}
 	roles, ok := access[method]
 	if !ok {

@@ -56,7 +56,7 @@ func startNode(t *testing.T, authority *pki.Authority, role pki.Role, name strin
 	node := &testNode{name: name, mux: mux}
 	for protocol, server := range map[string]*grpc.Server{
 		ProtocolJoin: NewJoinServer(),
-		ProtocolGRPC: NewGRPCServer(map[string][]pki.Role{
+		ProtocolGRPC: NewGRPCServer(mux.credentials, map[string][]pki.Role{
 			gangpb.Cluster_ServiceDesc.ServiceName: {pki.RoleUser},
 			gangpb.Cluster_GetJob_FullMethodName:   {pki.RoleUser, pki.RoleAgent},
 		}),

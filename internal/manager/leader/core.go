@@ -83,9 +83,11 @@ type Core struct {
 
 	events     eventLog
 	joinTokens map[string]*statepb.JoinToken
-	copies     []*imageCopy
-	calls      map[CallID]func(CallResult)
-	lastCall   CallID
+	// revocations is replaced and never modified, because directives share it.
+	revocations []*gangpb.Revocation
+	copies      []*imageCopy
+	calls       map[CallID]func(CallResult)
+	lastCall    CallID
 
 	// reconcileAt is the uptime at which reconcile runs next.
 	reconcileAt time.Duration
@@ -114,6 +116,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		jobsByID:         map[string]*job{},
 		events:           newEventLog(snapshot.GetEvents()),
 		joinTokens:       map[string]*statepb.JoinToken{},
+		revocations:      snapshot.GetRevocations(),
 		calls:            map[CallID]func(CallResult){},
 	}
 	if c.clusterID == "" {

@@ -15,7 +15,7 @@ import (
 
 // ExportRecords returns the stored state, without join tokens, for a backup.
 func (c *Core) ExportRecords() *statepb.Snapshot {
-	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events)}
+	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events), Revocations: c.revocations}
 	for _, name := range slices.Sorted(maps.Keys(c.hostsByName)) {
 		snapshot.Hosts = append(snapshot.Hosts, proto.CloneOf(c.hostsByName[name].record))
 	}
@@ -44,6 +44,9 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 			stopRestoredJob(record, now, "the managers were restored from a backup of "+backupTime)
 		}
 		changes = append(changes, &statepb.Change{Job: record})
+	}
+	for _, revocation := range records.GetRevocations() {
+		changes = append(changes, &statepb.Change{Revocation: revocation})
 	}
 	events := newEventLog(records.GetEvents())
 	events.append(&gangpb.Event{

@@ -64,14 +64,18 @@ func (c *Core) isExpired(token *statepb.JoinToken) bool {
 }
 
 func (c *Core) expireJoinTokens() {
-	var expired []string
+	c.removeJoinTokens(c.isExpired)
+}
+
+func (c *Core) removeJoinTokens(isSelected func(*statepb.JoinToken) bool) {
+	var hashes []string
 	for hash, token := range c.joinTokens {
-		if c.isExpired(token) {
-			expired = append(expired, hash)
+		if isSelected(token) {
+			hashes = append(hashes, hash)
 		}
 	}
-	slices.Sort(expired)
-	for _, hash := range expired {
+	slices.Sort(hashes)
+	for _, hash := range hashes {
 		delete(c.joinTokens, hash)
 		c.record(&statepb.Change{RemovedJoinToken: hash})
 	}

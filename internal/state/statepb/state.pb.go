@@ -84,7 +84,8 @@ type Snapshot struct {
 	// In order of sequence.
 	Events []*gangpb.Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
 	// The records come from a backup, so hosts may store newer data, and must delete nothing.
-	IsRestorePending bool `protobuf:"varint,10,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	IsRestorePending bool                 `protobuf:"varint,10,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	Revocations      []*gangpb.Revocation `protobuf:"bytes,11,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -159,6 +160,13 @@ func (x *Snapshot) GetIsRestorePending() bool {
 		return x.IsRestorePending
 	}
 	return false
+}
+
+func (x *Snapshot) GetRevocations() []*gangpb.Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Backup is the contents of a file of `gang backup`.
@@ -251,8 +259,9 @@ type Change struct {
 	RemovedJob       string                 `protobuf:"bytes,7,opt,name=removed_job,json=removedJob,proto3" json:"removed_job,omitempty"`
 	RemovedJoinToken string                 `protobuf:"bytes,8,opt,name=removed_join_token,json=removedJoinToken,proto3" json:"removed_join_token,omitempty"`
 	// Sequences, at most 100.
-	RemovedEvents    []uint64 `protobuf:"varint,9,rep,packed,name=removed_events,json=removedEvents,proto3" json:"removed_events,omitempty"`
-	IsRestorePending *bool    `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending,proto3,oneof" json:"is_restore_pending,omitempty"`
+	RemovedEvents    []uint64           `protobuf:"varint,9,rep,packed,name=removed_events,json=removedEvents,proto3" json:"removed_events,omitempty"`
+	IsRestorePending *bool              `protobuf:"varint,15,opt,name=is_restore_pending,json=isRestorePending,proto3,oneof" json:"is_restore_pending,omitempty"`
+	Revocation       *gangpb.Revocation `protobuf:"bytes,16,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -355,6 +364,13 @@ func (x *Change) GetIsRestorePending() bool {
 		return *x.IsRestorePending
 	}
 	return false
+}
+
+func (x *Change) GetRevocation() *gangpb.Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
 }
 
 type HostRecord struct {
@@ -634,7 +650,7 @@ var File_internal_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x02\n" +
+	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x02\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -644,13 +660,14 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"joinTokens\x12&\n" +
 	"\x06events\x18\x05 \x03(\v2\x0e.gang.v1.EventR\x06events\x12,\n" +
 	"\x12is_restore_pending\x18\n" +
-	" \x01(\bR\x10isRestorePending\"\xec\x01\n" +
+	" \x01(\bR\x10isRestorePending\x125\n" +
+	"\vrevocations\x18\v \x03(\v2\x13.gang.v1.RevocationR\vrevocations\"\xec\x01\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
 	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xc6\x03\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xfb\x03\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -664,7 +681,10 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"removedJob\x12,\n" +
 	"\x12removed_join_token\x18\b \x01(\tR\x10removedJoinToken\x12%\n" +
 	"\x0eremoved_events\x18\t \x03(\x04R\rremovedEvents\x121\n" +
-	"\x12is_restore_pending\x18\x0f \x01(\bH\x00R\x10isRestorePending\x88\x01\x01B\x15\n" +
+	"\x12is_restore_pending\x18\x0f \x01(\bH\x00R\x10isRestorePending\x88\x01\x01\x123\n" +
+	"\n" +
+	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
+	"revocationB\x15\n" +
 	"\x13_is_restore_pending\"\x88\x01\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
@@ -722,33 +742,36 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
 	(*JoinToken)(nil),              // 6: gang.state.v1.JoinToken
 	(*gangpb.Event)(nil),           // 7: gang.v1.Event
-	(*timestamppb.Timestamp)(nil),  // 8: google.protobuf.Timestamp
-	(*gangpb.HostDescription)(nil), // 9: gang.v1.HostDescription
-	(*gangpb.Job)(nil),             // 10: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 11: google.protobuf.Duration
+	(*gangpb.Revocation)(nil),      // 8: gang.v1.Revocation
+	(*timestamppb.Timestamp)(nil),  // 9: google.protobuf.Timestamp
+	(*gangpb.HostDescription)(nil), // 10: gang.v1.HostDescription
+	(*gangpb.Job)(nil),             // 11: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
 	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
 	6,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
 	7,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	8,  // 4: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
-	1,  // 5: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
-	4,  // 6: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
-	5,  // 7: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	6,  // 8: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	7,  // 9: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	9,  // 10: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
-	0,  // 11: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	10, // 12: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	11, // 13: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	8,  // 14: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	8,  // 15: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
+	9,  // 5: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	1,  // 6: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
+	4,  // 7: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
+	5,  // 8: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
+	6,  // 9: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	7,  // 10: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	8,  // 11: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	10, // 12: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	0,  // 13: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
+	11, // 14: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	12, // 15: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	9,  // 16: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	9,  // 17: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
