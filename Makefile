@@ -37,8 +37,9 @@ night: setup build examples ## Run the night benchmark, 15 minutes for the refer
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
 	bin/night $(NIGHT_FLAGS)
 
-episodes: setup build examples ## Measure detection and remedies under seeded noise; takes EPISODES_FLAGS
+episodes: setup build ## Measure detection and remedies under seeded noise; takes EPISODES_FLAGS
 	CGO_ENABLED=0 go build -o bin/episodes ./bench/episodes
+	$$(command -v mpicc.mpich || echo mpicc) -O3 -o bin/workload bench/episodes/workload/workload.c
 	bin/episodes $(EPISODES_FLAGS)
 
 lint: ## Check formatting, and run go vet and golangci-lint

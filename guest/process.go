@@ -8,12 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
 const (
-	threadListLifetime = time.Second
+	threadListLifetime = 2 * time.Second
 	// maxSampledThreads bounds the descriptors and the time that one rank can cost the agent.
 	maxSampledThreads = 128
 )
@@ -118,21 +120,35 @@ func (r *processReader) openNewThreads() {
 	}
 }
 
+// readFileBytes returns the sum of rchar and wchar.
 func (r *processReader) readFileBytes() int64 {
-	var readBytes, writtenBytes int64
-	scanFile(r.ioFile, "rchar: %d\nwchar: %d", &readBytes, &writtenBytes)
+	readBytes, writtenBytes, _ := readTwoNumbers(r.ioFile)
 	return readBytes + writtenBytes
 }
 
 func readSchedulerTime(file *os.File) (result schedulerTime, ok bool) {
-	ok = scanFile(file, "%d %d", &result.cpu, &result.delay)
+	result.cpu, result.delay, ok = readTwoNumbers(file)
 	return result, ok
 }
 
-// scanFile parses two numbers at the start of a /proc file, and reports whether it found both.
-func scanFile(file *os.File, format string, first, second *int64) bool {
-	var buffer [256]byte
-	size, _ := file.ReadAt(buffer[:], 0) // A short read is normal, and a failed one has size 0.
-	_, err := fmt.Fscanf(bytes.NewReader(buffer[:size]), format, first, second)
-	return err == nil
+// readTwoNumbers returns the first two numbers in a /proc file. It makes one system call, whereas
+// os.File.ReadAt would have the kernel generate the file again to find its end.
+func readTwoNumbers(file *os.File) (first, second int64, ok bool) {
+	var buffer [64]byte
+	size, err := unix.Pread(int(file.Fd()), buffer[:], 0)
+	if err != nil {
+		return 0, 0, false
+	}
+	var storage [2]int64
+	numbers := storage[:0]
+	for field := range bytes.FieldsSeq(buffer[:size]) {
+		if field[0] < '0' || field[0] > '9' {
+			continue
+		}
+		number, _ := strconv.ParseInt(string(field), 10, 64) // The kernel prints decimal digits.
+		if numbers = append(numbers, number); len(numbers) == len(storage) {
+			return numbers[0], numbers[1], true
+		}
+	}
+	return 0, 0, false
 }

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +19,7 @@ import (
 const (
 	pageBytes      = 4096
 	gapBucketCount = 64
+	probeCountBits = 16
 	maxGapBucket   = 35 // up to about 25 s
 	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. Waking from a
 	// block adds about 50 µs, which is at most 2.5% of a wait this long.
@@ -36,6 +37,7 @@ type pageLayout struct {
 	CallCount       uint64
 	CallTicks       uint64
 	GapCounts       [gapBucketCount]uint64
+	MemoryProbes    uint64
 }
 
 // stopwatch mirrors the type of that name in src/library.h.
@@ -124,13 +126,11 @@ func (p *TimingPage) Close() {
 
 // readPage returns a zero page if the file is unreadable or truncated.
 func (p *TimingPage) readPage() pageReading {
-	var contents [pageBytes]byte
-	_, err := p.file.ReadAt(contents[:], 0)
-	reading := pageReading{ticks: readTicks(), time: time.Now()}
-	if err == nil {
-		_, _ = binary.Decode(contents[:], binary.NativeEndian, &reading.page) // The layout fits in a page.
+	var page pageLayout
+	if _, err := p.file.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&page)), unsafe.Sizeof(page)), 0); err != nil {
+		page = pageLayout{}
 	}
-	return reading
+	return pageReading{page: page, ticks: readTicks(), time: time.Now()}
 }
 
 func (p *TimingPage) startEpoch(hostPID int, reading pageReading) {
@@ -165,6 +165,10 @@ func (p *TimingPage) addPageDifference(current pageReading) {
 		p.totals.CallCount += callCount
 		p.totals.CallTimeNanoseconds = p.totals.ElapsedNanoseconds - age
 	}
+	if probes := current.page.MemoryProbes - previous.page.MemoryProbes; int64(probes>>probeCountBits) < elapsedTicks {
+		p.totals.MemoryProbeCount += int64(probes % (1 << probeCountBits))
+		p.totals.MemoryProbeNanoseconds += toNanoseconds(int64(probes >> probeCountBits))
+	}
 	p.totals.StepCount += p.countSteps(&previous.page, &current.page, elapsed)
 }
 
@@ -177,7 +181,7 @@ func (p *TimingPage) countSteps(before, after *pageLayout, limit int64) (stepCou
 		counts[bucket] = limitDifference(before.GapCounts[bucket], after.GapCounts[bucket], limit)
 		// A gap this long spans a restore on a machine with another time stamp counter.
 		if bucket <= maxGapBucket {
-			p.gapWeights[bucket] = p.gapWeights[bucket]*gapWeightDecay + math.Ldexp(float64(counts[bucket]), bucket)
+			p.gapWeights[bucket] = p.gapWeights[bucket]*gapWeightDecay + float64(counts[bucket])*float64(int64(1)<<bucket)
 		}
 		if p.gapWeights[bucket] > p.gapWeights[heaviest] {
 			heaviest = bucket

@@ -17,6 +17,7 @@ const (
 	EventReplicaRepaired     = "replica_repaired"
 
 	EventStragglerDetected  = "straggler_detected"
+	EventStragglerEnded     = "straggler_ended"
 	EventZoneThrottled      = "zone_throttled"
 	EventMitigationAssessed = "mitigation_assessed"
 	EventMigrationStarted   = "migration_started"

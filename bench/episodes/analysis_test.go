@@ -15,7 +15,7 @@ func getTime(milliseconds int64) time.Time { return time.UnixMilli(milliseconds)
 func createRecording(slowEnd int64, events ...harness.Event) recording {
 	r := recording{
 		Start: getTime(0), End: getTime(8000), Events: events,
-		Injections: []injection{{episode: episode{Duration: 4 * time.Second}, Start: getTime(2000), Ranks: []int{1}}},
+		Injections: []injection{{episode: episode{Kind: harness.KindCPU, Duration: 4 * time.Second}, Start: getTime(2000), Ranks: []int{1}}},
 	}
 	for now := int64(0); now < 8000; now += 50 {
 		r.Steps = append(r.Steps, getTime(now))
@@ -28,7 +28,7 @@ func createRecording(slowEnd int64, events ...harness.Event) recording {
 
 func TestDetectionAndRecoveryCountFromTheOnset(t *testing.T) {
 	r := createRecording(4250,
-		harness.Event{Type: "straggler_detected", Rank: 0, Time: getTime(2300)},
+		harness.Event{Type: "straggler_detected", Rank: 0, Time: getTime(2600)},
 		harness.Event{Type: "straggler_detected", Rank: 1, Time: getTime(2700)},
 		harness.Event{Type: "zone_throttled", Rank: 1, Time: getTime(2700)},
 		harness.Event{Type: "migration_completed", Rank: 1, Time: getTime(4100)},
@@ -38,8 +38,9 @@ func TestDetectionAndRecoveryCountFromTheOnset(t *testing.T) {
 	if o.detectionSeconds != 0.7 || o.remedy != "migration_completed" || math.Abs(o.recoverySeconds-2.25) > 0.1 || math.Abs(o.measuredSlowdown-0.5) > 1e-6 {
 		t.Errorf("outcome is %+v, expected a 50%% slowdown, named after 0.7 s and restored by migration after 2.25 s", o)
 	}
-	if correctCount, totalCount := r.countDetections(); correctCount != 1 || totalCount != 3 {
-		t.Errorf("%d of %d detections are correct, expected 1 of 3", correctCount, totalCount)
+	var counts detectionCounts
+	if counts.add(r); counts != (detectionCounts{injected: 1, uninjected: 1, unfounded: 1}) {
+		t.Errorf("detection counts are %+v, expected 1 of each", counts)
 	}
 }
 
@@ -51,10 +52,10 @@ func TestEndOfTheNoiseIsNotARecovery(t *testing.T) {
 }
 
 func TestDifferentOutputIsAnError(t *testing.T) {
-	if err := writeComparison(io.Discard, recording{Stdout: "a\nb\n"}, recording{Stdout: "a\n"}); err != nil {
+	if err := writeComparison(io.Discard, []recording{{Stdout: "a\nb\n"}}, []recording{{Stdout: "a\n"}}); err != nil {
 		t.Error(err)
 	}
-	if writeComparison(io.Discard, recording{Stdout: "a\nb\n"}, recording{Stdout: "a\nc\n"}) == nil {
+	if writeComparison(io.Discard, []recording{{Stdout: "a\nb\n"}}, []recording{{Stdout: "a\nc\n"}}) == nil {
 		t.Error("runs with different output passed")
 	}
 }

@@ -2,11 +2,12 @@
 // right rank is named and the step time restored. docs/performance.md describes the method.
 //
 // Each run is saved in the directory, and the report covers all runs there. So several instances
-// with different seeds and CPUs can run side by side.
+// with different seeds and CPUs can run side by side. A local run also saves the detector's input,
+// which --detector replays.
 //
 // On separate machines, whose clocks must agree, start one instance on each host with the same
-// --seed, --duration and --start, one scenario, one --mitigation and its own --host. Give all but
-// one of them --noise-only.
+// flags, one scenario, one --mitigation, a --start and its own --host. Give all but one of them
+// --noise-only. With --job-status, they disturb a job that is running already.
 package main
 
 import (
@@ -28,13 +29,15 @@ import (
 )
 
 type options struct {
-	gang, model, directory string
-	seed                   uint64
-	duration, interval     time.Duration
+	gang, workload, directory                string
+	seed                                     uint64
+	duration, episodeDuration, gap, interval time.Duration
+	detector                                 string
 	// The rest is set on separate machines.
-	host        string
-	startSecond int64
-	isNoiseOnly bool
+	host, jobStatusPath string
+	ranksPerHost        int
+	startSecond         int64
+	isNoiseOnly         bool
 }
 
 // getPath returns the common prefix of a recording's files.
@@ -44,22 +47,8 @@ func (o options) getPath(r recording) string {
 
 func main() {
 	harness.RunLoadIfRequested()
-	var o options
-	flag.StringVar(&o.gang, "gang", "bin/gang", "`path` of the binary under test")
-	flag.StringVar(&o.model, "model", "build/examples/shallow_water", "`path` of the model")
-	flag.StringVar(&o.directory, "directory", "build/episodes", "`directory` for the cluster and the recordings")
-	flag.Uint64Var(&o.seed, "seed", 1, "seed of the episodes")
-	flag.DurationVar(&o.duration, "duration", time.Minute, "length of each run")
-	flag.DurationVar(&o.interval, "checkpoint-interval", time.Minute, "checkpoint interval of the job")
-	flag.StringVar(&o.host, "host", "", "use the cluster in $GANG_CONFIG, and generate only the noise of the host with this `name`")
-	flag.Int64Var(&o.startSecond, "start", 0, "with --host: Unix time in `seconds` at which the job is submitted")
-	flag.BoolVar(&o.isNoiseOnly, "noise-only", false, "with --host: another instance runs and records the job")
-	names := flag.String("scenarios", strings.Join(slices.Sorted(maps.Keys(scenarios)), ","), "comma-separated `list`; empty only prints the report")
-	mitigations := flag.String("mitigation", "auto,off", "comma-separated `list` of the settings with which each scenario runs")
-	flag.Parse()
-
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runScenarios(ctx, o, harness.SplitList(*names), harness.SplitList(*mitigations))
+	err := runCommand(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "episodes:", err)
@@ -67,12 +56,46 @@ func main() {
 	}
 }
 
-func runScenarios(ctx context.Context, o options, names, mitigations []string) error {
-	if err := harness.EnterDirectory(&o.directory, &o.gang, &o.model); err != nil {
+func runCommand(ctx context.Context) error {
+	if len(os.Args) == 3 && os.Args[1] == neighborArgument {
+		return runNeighborJob(ctx, os.Args[2])
+	}
+	var o options
+	flag.StringVar(&o.gang, "gang", "bin/gang", "`path` of the binary under test")
+	flag.StringVar(&o.workload, "workload", "bin/workload", "`path` of the program in ./workload")
+	flag.StringVar(&o.directory, "directory", "build/episodes", "`directory` for the cluster and the recordings, on a disk")
+	flag.Uint64Var(&o.seed, "seed", 1, "seed of the episodes")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "length of each run")
+	flag.DurationVar(&o.episodeDuration, "episode-duration", 4*time.Second, "length of the noise")
+	flag.DurationVar(&o.gap, "gap", 2500*time.Millisecond, "least time between episodes; a throttle ends 7 s after it began")
+	flag.DurationVar(&o.interval, "checkpoint-interval", time.Minute, "checkpoint interval of the job")
+	flag.StringVar(&o.detector, "detector", "", fmt.Sprintf("report what this `name` of %v detects in the traces of the runs", slices.Sorted(maps.Keys(detectors))))
+	flag.StringVar(&o.host, "host", "", "use the cluster in $GANG_CONFIG, and generate only the noise of the host with this `name`")
+	flag.Int64Var(&o.startSecond, "start", 0, "with --host: Unix time in `seconds` at which the job is submitted")
+	flag.IntVar(&o.ranksPerHost, "reserved-cpus", 1, "with --host: `count` of each host's reserved CPUs")
+	flag.BoolVar(&o.isNoiseOnly, "noise-only", false, "with --host: another instance runs and records the job")
+	flag.StringVar(&o.jobStatusPath, "job-status", "", "with --host: absolute `path` of the output of gang status --json, for a job with mitigation off")
+	names := flag.String("scenarios", strings.Join(slices.Sorted(maps.Keys(scenarios)), ","),
+		"comma-separated `list`, in which the suffix "+commoditySuffix+" makes the noise a batch job; empty only prints the report")
+	mitigations := flag.String("mitigation", "auto,off", "comma-separated `list` of the settings with which each scenario runs")
+	flag.Parse()
+
+	if err := harness.EnterDirectory(&o.directory, &o.gang, &o.workload); err != nil {
 		return err
 	}
+	if err := runScenarios(ctx, o, harness.SplitList(*names), harness.SplitList(*mitigations)); err != nil {
+		return err
+	}
+	recordings, err := readRecordings(o.directory, o.detector)
+	if err != nil {
+		return err
+	}
+	return writeReport(os.Stdout, recordings)
+}
+
+func runScenarios(ctx context.Context, o options, names, mitigations []string) error {
 	for _, name := range names {
-		if _, exists := scenarios[name]; !exists {
+		if _, exists := findScenario(name); !exists {
 			return fmt.Errorf("--scenarios has %q, expected one of %v", name, slices.Sorted(maps.Keys(scenarios)))
 		}
 		for _, mitigation := range mitigations {
@@ -92,25 +115,30 @@ func runScenarios(ctx context.Context, o options, names, mitigations []string) e
 			}
 		}
 	}
-	recordings, err := readRecordings()
-	if err != nil {
-		return err
-	}
-	return writeReport(os.Stdout, recordings)
+	return nil
 }
 
-// readRecordings returns the recordings in the working directory.
-func readRecordings() ([]recording, error) {
-	paths, _ := filepath.Glob("*.json") // The pattern is valid.
+// readRecordings returns the recordings in directory. If detector is not empty, its detections
+// replace the recorded ones.
+func readRecordings(directory, detector string) ([]recording, error) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.json")) // The pattern is valid.
 	recordings := make([]recording, len(paths))
 	for index, path := range paths {
-		contents, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(contents, &recordings[index])
+		err := readJSON(path, &recordings[index])
+		if err == nil && detector != "" {
+			err = recordings[index].replay(strings.TrimSuffix(path, ".json")+traceDirectorySuffix, detector)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read recording %s: %w", path, err)
 		}
 	}
 	return recordings, nil
+}
+
+func readJSON(path string, result any) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(contents, result)
 }

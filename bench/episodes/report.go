@@ -9,28 +9,25 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// detectionLimitSeconds is the target: 1 s, or 20 steps of 50 ms.
-const detectionLimitSeconds = 1
+// maxWeakSlowdown bounds the measured slowdown of the episodes that are also reported apart.
+const maxWeakSlowdown = 0.3
 
-// writeReport summarizes recordings by scenario.
+// writeReport summarizes recordings by scenario and mitigation.
 func writeReport(output io.Writer, recordings []recording) error {
-	byScenario := map[string][]recording{}
+	groups := map[string][]recording{}
 	for _, r := range recordings {
-		byScenario[r.Scenario] = append(byScenario[r.Scenario], r)
+		name := r.Scenario + ", mitigation " + r.Mitigation
+		groups[name] = append(groups[name], r)
 	}
-	for _, name := range slices.Sorted(maps.Keys(byScenario)) {
-		mitigated := slices.DeleteFunc(slices.Clone(byScenario[name]), func(r recording) bool { return r.Mitigation != "auto" })
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		fmt.Fprintf(output, "\n%s\n", name)
-		writeOutcomes(output, mitigated)
-		for _, r := range mitigated {
-			index := slices.IndexFunc(byScenario[name], func(other recording) bool { return other.Mitigation == "off" && other.Seed == r.Seed })
-			if index < 0 {
-				continue
-			}
-			if err := writeComparison(output, r, byScenario[name][index]); err != nil {
+		writeOutcomes(output, groups[name])
+		if first := groups[name][0]; first.Mitigation != "off" {
+			if err := writeComparison(output, groups[name], groups[first.Scenario+", mitigation off"]); err != nil {
 				return err
 			}
 		}
@@ -39,56 +36,63 @@ func writeReport(output io.Writer, recordings []recording) error {
 }
 
 func writeOutcomes(output io.Writer, recordings []recording) {
-	groups := map[string][]outcome{}
-	var correctCount, detectionCount, migrationCount, throttleCount int
+	var all, fresh, weak []outcome
+	var counts detectionCounts
+	var migrationCount, throttleCount, stragglerCount int
 	var seconds float64
 	for _, r := range recordings {
 		for _, i := range r.Injections {
-			o := r.analyzeInjection(i)
-			for _, group := range []string{"all", "kind " + i.Kind, fmt.Sprintf("slowdown %3.0f%%", 100*i.Slowdown)} {
-				groups[group] = append(groups[group], o)
-			}
+			all = append(all, r.analyzeInjection(i))
 		}
-		correct, total := r.countDetections()
-		correctCount, detectionCount = correctCount+correct, detectionCount+total
-		migrationCount += len(r.listEvents(r.Start, r.End, "migration_completed"))
-		throttleCount += len(r.listEvents(r.Start, r.End, "zone_throttled"))
+		counts.add(r)
+		migrationCount += len(r.listEvents(r.Start, r.End, gangpb.EventMigrationCompleted))
+		throttleCount += len(r.listEvents(r.Start, r.End, gangpb.EventZoneThrottled))
 		seconds += r.End.Sub(r.Start).Seconds()
 	}
-	fmt.Fprintf(output, "%.0f s: %d of %d detections are correct; %d ranks moved, %d throttles\n", seconds, correctCount, detectionCount, migrationCount, throttleCount)
-	if len(groups) == 0 {
+	for _, o := range all {
+		if !o.isStraggler() {
+			continue
+		}
+		if stragglerCount++; !o.wasNamedBefore {
+			fresh = append(fresh, o)
+		}
+		if !o.wasNamedBefore && o.measuredSlowdown < maxWeakSlowdown {
+			weak = append(weak, o)
+		}
+	}
+	fmt.Fprintf(output, "%.0f s, %d episodes, %d stragglers, %d of them named before the onset; %d ranks moved, %d throttles\n",
+		seconds, len(all), stragglerCount, stragglerCount-len(fresh), migrationCount, throttleCount)
+	fmt.Fprintf(output, "detections: %d of injected noise, %d of other slowdowns, %d without a slowdown\n", counts.injected, counts.uninjected, counts.unfounded)
+	if len(fresh) == 0 {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "EPISODES\tCOUNT\tMEDIAN SLOWDOWN\tSTRAGGLERS\tNAMED IN 1 S\tNAMED\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
-	for _, group := range slices.Sorted(maps.Keys(groups)) {
-		fmt.Fprintf(table, "%s\t%s\n", group, formatOutcomes(groups[group]))
-	}
+	fmt.Fprintln(table, "SLOWDOWN\tCOUNT\tMEDIAN\tIN TIME\tIN 1 S\tNAMED\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
+	fmt.Fprintf(table, "any\t%s\nbelow %.0f%%\t%s\n", formatOutcomes(fresh), 100*maxWeakSlowdown, formatOutcomes(weak))
 	table.Flush()
 }
 
 func formatOutcomes(outcomes []outcome) string {
 	var slowdowns, detections []float64
-	var stragglerCount, timelyCount int
+	var timelyCount, promptCount int
 	recoveries := map[string][]float64{}
 	for _, o := range outcomes {
 		if !math.IsNaN(o.measuredSlowdown) {
 			slowdowns = append(slowdowns, o.measuredSlowdown)
 		}
-		if !o.isStraggler() {
-			continue
-		}
-		stragglerCount++
-		if o.detectionSeconds <= detectionLimitSeconds {
+		if o.detectionSeconds <= o.deadlineSeconds {
 			timelyCount++
 		}
-		if o.detectionSeconds <= (o.Duration + reportDelay).Seconds() {
+		if o.detectionSeconds <= minDeadline.Seconds() {
+			promptCount++
+		}
+		if !math.IsInf(o.detectionSeconds, 1) {
 			detections = append(detections, o.detectionSeconds)
 		}
 		recoveries[o.remedy] = append(recoveries[o.remedy], o.recoverySeconds)
 	}
-	return fmt.Sprintf("%d\t%.0f%%\t%d\t%d\t%s\t%s\t%s", len(outcomes), 100*harness.GetQuantile(slowdowns, 0.5), stragglerCount, timelyCount,
-		formatSeconds(detections), formatSeconds(recoveries["zone_throttled"]), formatSeconds(recoveries["migration_completed"]))
+	return fmt.Sprintf("%d\t%.0f%%\t%d\t%d\t%s\t%s\t%s", len(outcomes), 100*harness.GetQuantile(slowdowns, 0.5), timelyCount, promptCount,
+		formatSeconds(detections), formatSeconds(recoveries[gangpb.EventZoneThrottled]), formatSeconds(recoveries[gangpb.EventMigrationCompleted]))
 }
 
 func formatSeconds(seconds []float64) string {
@@ -98,13 +102,24 @@ func formatSeconds(seconds []float64) string {
 	return fmt.Sprintf("%d, p50 %.2f s, p99 %.2f s", len(seconds), harness.GetQuantile(seconds, 0.5), harness.GetQuantile(seconds, 0.99))
 }
 
-// writeComparison compares the progress under the same episodes, and checks that both runs computed the same.
-func writeComparison(output io.Writer, mitigated, unmitigated recording) error {
-	if !strings.HasPrefix(mitigated.Stdout, unmitigated.Stdout) && !strings.HasPrefix(unmitigated.Stdout, mitigated.Stdout) {
-		return fmt.Errorf("scenario %s, seed %d: stdout differs with and without mitigation", mitigated.Scenario, mitigated.Seed)
-	}
+// writeComparison compares the progress of runs with the same episodes, and checks that they computed the same.
+func writeComparison(output io.Writer, mitigated, unmitigated []recording) error {
 	countSteps := func(r recording) int { return len(r.Steps.GetRange(r.Start, r.End)) }
-	fmt.Fprintf(output, "seed %d: %d steps against %d with mitigation off, ratio %.4f\n",
-		mitigated.Seed, countSteps(mitigated), countSteps(unmitigated), float64(countSteps(mitigated))/float64(countSteps(unmitigated)))
+	for _, r := range mitigated {
+		index := slices.IndexFunc(unmitigated, func(other recording) bool { return other.Seed == r.Seed })
+		if index < 0 {
+			continue
+		}
+		other := unmitigated[index]
+		if !strings.HasPrefix(r.Stdout, other.Stdout) && !strings.HasPrefix(other.Stdout, r.Stdout) {
+			return fmt.Errorf("scenario %s, seed %d: stdout differs with and without mitigation", r.Scenario, r.Seed)
+		}
+		var blackoutSeconds float64
+		for _, event := range r.listEvents(r.Start, r.End, gangpb.EventMigrationCompleted, gangpb.EventMigrationAborted) {
+			blackoutSeconds += event.BlackoutSeconds
+		}
+		fmt.Fprintf(output, "seed %d: %d steps against %d with mitigation off, ratio %.4f; blackouts %.2f%% of the time\n",
+			r.Seed, countSteps(r), countSteps(other), float64(countSteps(r))/float64(countSteps(other)), 100*blackoutSeconds/r.End.Sub(r.Start).Seconds())
+	}
 	return nil
 }

@@ -5,42 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 	"github.com/gang-cluster/gang/internal/machine"
 )
 
-const (
-	// warmUpTime covers the job's start and its first checkpoint.
-	warmUpTime = 5 * time.Second
-	// lookupTime is how long before the noise its rank's host is looked up.
-	lookupTime = 400 * time.Millisecond
-	// followInterval is how often noise that follows a rank looks for it.
-	followInterval = 500 * time.Millisecond
-)
-
-// injection is an episode as it ran.
-type injection struct {
-	episode
-	Start time.Time
-	// Ranks is those on the noisy hosts at Start.
-	Ranks []int
-}
-
-func (i injection) getEnd() time.Time { return i.Start.Add(i.Duration) }
+// warmUpTime covers the job's start and its first checkpoint.
+const warmUpTime = 8 * time.Second
 
 // recording is one run of a scenario.
 type recording struct {
 	Scenario, Mitigation string
 	Seed                 uint64
+	JobID                string
 	Start, End           time.Time
 	Injections           []injection
 	Steps                harness.Steps
@@ -55,16 +38,24 @@ type runner struct {
 	cluster  harness.Cluster
 	hosts    map[string]harness.Host
 	jobName  string
+	// attachedJob is the contents of options.jobStatusPath, or nil.
+	attachedJob *harness.Job
 }
 
 func recordScenario(ctx context.Context, o options, name, mitigation string) (record recording, err error) {
 	record = recording{Scenario: name, Mitigation: mitigation, Seed: o.seed}
-	r := &runner{options: o, scenario: scenarios[name], cluster: harness.Cluster{Binary: o.gang}, jobName: fmt.Sprint("episodes-", o.startSecond)}
+	r := &runner{options: o, cluster: harness.Cluster{Binary: o.gang}, jobName: fmt.Sprint("episodes-", o.startSecond)}
+	r.scenario, _ = findScenario(name)
+	if r.scenario.kind == harness.KindIO {
+		if err := createInput(o.getInputPath()); err != nil {
+			return record, err
+		}
+	}
 	submitTime := time.Unix(o.startSecond, 0)
 	if o.host == "" {
-		r.cluster.Directory = o.getPath(record) + "-cluster"
+		r.cluster.Directory, r.ranksPerHost = o.getPath(record)+"-cluster", r.scenario.ranksPerHost
 		defer func() { err = errors.Join(err, r.cluster.Stop()) }()
-		if err := r.startCluster(ctx); err != nil {
+		if err := r.startCluster(ctx, o.getPath(record)+traceDirectorySuffix); err != nil {
 			return record, err
 		}
 		submitTime = time.Now()
@@ -72,40 +63,78 @@ func recordScenario(ctx context.Context, o options, name, mitigation string) (re
 		return record, fmt.Errorf("--start is %d, expected a time in the future", o.startSecond)
 	}
 	harness.SleepUntil(ctx, submitTime)
-	if r.hosts, err = r.cluster.ListHosts(ctx); err != nil {
+	if err := r.findHosts(ctx); err != nil {
 		return record, err
 	}
 	record.Start = submitTime.Add(warmUpTime)
-	if o.isNoiseOnly {
+	switch {
+	case o.isNoiseOnly:
 		return record, r.injectEpisodes(ctx, &record)
+	case r.attachedJob != nil:
+		err = r.observeJob(ctx, &record)
+	default:
+		err = r.runJob(ctx, &record)
 	}
-	if err := r.runJob(ctx, &record); err != nil {
+	if err != nil {
 		return record, err
 	}
-	record.Events, err = r.cluster.SaveEvents(ctx, o.getPath(record)+".events")
+	events, err := r.cluster.SaveEvents(ctx, o.getPath(record)+".events")
+	record.Events = slices.DeleteFunc(events, func(event harness.Event) bool { return event.Job != record.JobID })
 	return record, err
 }
 
-func (r *runner) startCluster(ctx context.Context) error {
+func (r *runner) startCluster(ctx context.Context, traceDirectory string) error {
 	cpus, err := machine.ListCPUs()
 	if err != nil {
 		return err
 	}
-	hostCount, reservedCount := r.scenario.countHosts(), r.scenario.ranksPerHost
-	if len(cpus) < hostCount*reservedCount {
-		return fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), hostCount*reservedCount)
+	hostCount := r.scenario.countHosts()
+	if len(cpus) < hostCount*r.ranksPerHost {
+		return fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), hostCount*r.ranksPerHost)
 	}
-	return r.cluster.Start(ctx, hostCount, len(cpus)/hostCount, reservedCount)
+	if err := errors.Join(os.RemoveAll(traceDirectory), os.Mkdir(traceDirectory, 0o755), os.Setenv("GANG_TRACE_DIRECTORY", traceDirectory)); err != nil {
+		return err
+	}
+	return r.cluster.Start(ctx, hostCount, len(cpus)/hostCount, r.ranksPerHost)
 }
 
-// runJob runs the model for as long as the episodes last.
+// findHosts does not ask the cluster about an attached job, so that its hosts need no credentials.
+func (r *runner) findHosts(ctx context.Context) (err error) {
+	if r.jobStatusPath == "" {
+		r.hosts, err = r.cluster.ListHosts(ctx)
+		return err
+	}
+	cpus, err := machine.ListCPUs()
+	r.hosts = map[string]harness.Host{r.host: {Name: r.host, CPUs: cpus}}
+	return errors.Join(err, readJSON(r.jobStatusPath, &r.attachedJob))
+}
+
+func (r *runner) getJob(ctx context.Context) (harness.Job, error) {
+	if r.attachedJob != nil {
+		return *r.attachedJob, nil
+	}
+	return r.cluster.WaitUntilRunning(ctx, r.jobName)
+}
+
+// observeJob records the attached job, whose ranks must not move.
+func (r *runner) observeJob(ctx context.Context, record *recording) error {
+	record.JobID = r.attachedJob.ID
+	if err := r.injectEpisodes(ctx, record); err != nil {
+		return err
+	}
+	output, err := r.cluster.NewCommand(ctx, "logs", record.JobID).CombinedOutput()
+	record.Steps = harness.ParseSteps(string(output))
+	return err
+}
+
+// runJob runs the workload for as long as the episodes last.
 func (r *runner) runJob(ctx context.Context, record *recording) error {
+	flags := []string{"run", "-n", strconv.Itoa(r.scenario.rankCount), "--name", r.jobName, "--mitigation", record.Mitigation, "--checkpoint-interval", r.interval.String()}
+	if r.scenario.kind == harness.KindIO {
+		flags = append(flags, "--mount", r.getInputPath())
+	}
 	var stdout, stderr bytes.Buffer
-	command := r.cluster.NewCommand(ctx, slices.Concat([]string{
-		"run", "-n", strconv.Itoa(r.scenario.rankCount), "--name", r.jobName, "--mitigation", record.Mitigation,
-		"--checkpoint-interval", r.interval.String(), "--", r.model,
-		"--steps", "999999999", "--step-ms", "45", "--solver-iterations", "4", "--history-interval", "0", "--timestamps",
-	}, r.scenario.modelArguments)...)
+	command := r.cluster.NewCommand(ctx, slices.Concat(flags, []string{"--", r.workload, "--input", r.getInputPath()}, strings.Fields(r.scenario.workloadArguments))...)
 	command.Dir, command.Stdout, command.Stderr = r.getPath(*record)+"-input", &stdout, &stderr
 	if err := os.MkdirAll(command.Dir, 0o755); err != nil {
 		return err
@@ -114,99 +143,20 @@ func (r *runner) runJob(ctx context.Context, record *recording) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	err := r.injectEpisodes(ctx, record)
-	_, cancelError := r.cluster.Run(ctx, "cancel", r.jobName)
+	job, err := r.getJob(ctx)
+	if record.JobID = job.ID; err == nil {
+		err = r.injectEpisodes(ctx, record)
+	}
+	_, cancelError := r.cluster.Run(context.WithoutCancel(ctx), "cancel", r.jobName)
 	if cancelError != nil {
 		_ = command.Process.Kill() // It may have exited.
 	}
 	_ = command.Wait() // A canceled job has a nonzero exit code.
 	record.Stdout, record.Steps = stdout.String(), harness.ParseSteps(stderr.String())
-	return errors.Join(err, cancelError)
+	if err = errors.Join(err, cancelError); err != nil {
+		return fmt.Errorf("%w; the job's stderr ends with %q", err, stderr.String()[max(0, stderr.Len()-500):])
+	}
+	return nil
 }
 
-func (r *runner) injectEpisodes(ctx context.Context, record *recording) error {
-	if _, err := r.cluster.WaitUntilRunning(ctx, r.jobName); err != nil {
-		return err
-	}
-	record.End = record.Start
-	for _, e := range r.scenario.drawEpisodes(r.seed, r.duration) {
-		next := injection{episode: e, Start: record.End.Add(e.Gap)}
-		record.End = next.getEnd()
-		if e.Duration == 0 {
-			continue
-		}
-		if err := r.inject(ctx, &next); err != nil {
-			return err
-		}
-		record.Injections = append(record.Injections, next)
-	}
-	harness.SleepUntil(ctx, record.End.Add(time.Second))
-	return ctx.Err()
-}
-
-// inject generates the noise of i, sets its Ranks, and corrects its Start if the noise began late.
-func (r *runner) inject(ctx context.Context, i *injection) error {
-	sliceDuration := i.Duration
-	if i.Target == followingRank {
-		sliceDuration = followInterval
-	}
-	var loads loadGroup
-	for start := i.Start; start.Before(i.getEnd()) && harness.SleepUntil(ctx, start.Add(-lookupTime)); start = start.Add(sliceDuration) {
-		job, err := r.cluster.WaitUntilRunning(ctx, r.jobName)
-		if err != nil {
-			return errors.Join(err, loads.Wait())
-		}
-		names := []string{job.Ranks[i.Rank].Host}
-		if i.Target == onAllHosts {
-			names = slices.Collect(maps.Keys(r.hosts))
-		}
-		for rank, placement := range job.Ranks {
-			if start.Equal(i.Start) && slices.Contains(names, placement.Host) {
-				i.Ranks = append(i.Ranks, rank)
-			}
-		}
-		load := harness.Load{Kind: i.Kind, Slowdown: i.Slowdown, Start: start, End: start.Add(sliceDuration)}
-		for _, name := range names {
-			if r.host == "" || r.host == name {
-				r.startLoads(ctx, &loads, r.hosts[name], i.Target, load)
-			}
-		}
-	}
-	err := loads.Wait()
-	if !loads.start.IsZero() {
-		i.Start, i.Duration = loads.start, i.getEnd().Sub(loads.start)
-	}
-	return err
-}
-
-// loadGroup is the loads of one episode.
-type loadGroup struct {
-	errgroup.Group
-	mu sync.Mutex
-	// start is that of the first load.
-	start time.Time
-}
-
-func (r *runner) startLoads(ctx context.Context, loads *loadGroup, host harness.Host, where target, load harness.Load) {
-	cpus := host.CPUs[:r.scenario.ranksPerHost]
-	if where == inCommodityZone && len(host.CPUs) > len(cpus) {
-		cpus = host.CPUs[len(cpus):]
-	}
-	for _, cpu := range cpus {
-		loads.Go(func() (err error) {
-			var result harness.LoadResult
-			load := load
-			if load.CPU = cpu; where == inCommodityZone {
-				result, err = r.cluster.RunBatch(ctx, host.Name, load)
-			} else {
-				result, err = load.Run(ctx)
-			}
-			loads.mu.Lock()
-			defer loads.mu.Unlock()
-			if loads.start.IsZero() || result.Start.Before(loads.start) {
-				loads.start = result.Start
-			}
-			return err
-		})
-	}
-}
+func (o options) getInputPath() string { return filepath.Join(o.directory, "input.dat") }

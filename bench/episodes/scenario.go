@@ -2,88 +2,105 @@ package main
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// target is where the noise of an episode runs.
+// target is the hosts on which the noise of an episode runs.
 type target int
 
 const (
-	// onHost: every reserved CPU of the host that has the episode's rank at its start.
+	// onHost: the host that has the episode's rank at its start.
 	onHost target = iota
 	// followingRank: the same, but the noise moves whenever the rank does.
 	followingRank
 	onAllHosts
-	// inCommodityZone: batch jobs on the host that has the rank, one for each commodity CPU.
-	inCommodityZone
 )
-
-// saturatingSlowdown makes a load ask for nearly all of a CPU.
-const saturatingSlowdown = 99
 
 // episode is a quiet gap and then noise.
 type episode struct {
 	Gap, Duration time.Duration
 	Target        target
 	Rank          int
-	Kind          string
-	Slowdown      float64
+	// Kind is that of a harness.Load on the ranks' CPUs, or of a neighbor on the host's other CPUs.
+	Kind string
+	// Level is the intended slowdown for CPU noise, and otherwise the share of the most load.
+	Level       float64
+	IsCommodity bool
 }
 
-// scenario is a cluster, a job and a distribution of episodes.
+// scenario is a job, its local cluster and a distribution of episodes.
 type scenario struct {
 	rankCount, ranksPerHost, spareHostCount int
-	modelArguments                          []string
-	// adjust turns the standard episode into one of this scenario.
+	workloadArguments                       string
+	kind                                    string
+	// adjust, if not nil, turns the standard episode into one of this scenario.
 	adjust func(e *episode, random *rand.Rand)
 }
 
+// Each has steps of about 50 ms.
+const (
+	cpuBound    = "--compute-ms 48"
+	memoryBound = "--sweep-mib 256 --sweeps 3"
+	diskBound   = "--compute-ms 35 --reads 32"
+)
+
+func removeNoise(e *episode, _ *rand.Rand) { e.Gap, e.Duration = e.Gap+e.Duration, 0 }
+
+// scenarios also exist with commoditySuffix, in which the noise is a batch job.
 var scenarios = map[string]scenario{
-	"outside": {rankCount: 2, ranksPerHost: 1, spareHostCount: 1, adjust: func(*episode, *rand.Rand) {}},
-	"commodity": {rankCount: 2, ranksPerHost: 1, spareHostCount: 1, adjust: func(e *episode, _ *rand.Rand) {
-		e.Target = inCommodityZone
+	"cpu":   {2, 1, 1, cpuBound, harness.KindCPU, nil},
+	"cache": {2, 1, 0, memoryBound, harness.KindCache, nil},
+	"io":    {2, 1, 0, diskBound, harness.KindIO, nil},
+
+	"collectives":    {3, 1, 1, cpuBound + " --collectives 100", harness.KindCPU, nil},
+	"no-collectives": {4, 1, 0, cpuBound + " --collectives 0", harness.KindCPU, nil},
+	"split":          {4, 1, 0, cpuBound + " --groups 2 --collectives 10", harness.KindCPU, nil},
+	"output":         {3, 1, 1, cpuBound + " --output-interval 100", harness.KindCPU, nil},
+	"writers": {4, 1, 0, cpuBound + " --writers 1 --output-interval 100", harness.KindCPU, func(e *episode, _ *rand.Rand) {
+		e.Rank %= 3
 	}},
-	// The model is bound by memory bandwidth, which the zones share. Hosts on one machine share it too,
-	// so this job has one host and is compared with its history. It needs about 8 CPUs a host.
-	"bandwidth": {
-		rankCount: 1, ranksPerHost: 1, spareHostCount: 1,
-		modelArguments: []string{"--step-ms", "0", "--memory-mib", "384", "--dirty-percent", "100", "--sweep-mib", "384"},
-		adjust: func(e *episode, _ *rand.Rand) {
-			e.Gap, e.Target, e.Kind, e.Slowdown = e.Gap+6*time.Second, inCommodityZone, harness.KindCache, saturatingSlowdown
-		},
-	},
-	"imbalance": {
-		rankCount: 3, ranksPerHost: 1, spareHostCount: 1,
-		modelArguments: []string{"--imbalance-percent", "50", "--imbalance-period", "100"},
-		adjust:         func(e *episode, _ *rand.Rand) { e.Gap, e.Duration = e.Gap+e.Duration, 0 },
-	},
-	"bursts": {rankCount: 2, ranksPerHost: 1, spareHostCount: 1, adjust: func(e *episode, random *rand.Rand) {
-		e.Duration = time.Duration(100+random.IntN(1400)) * time.Millisecond
+
+	"imbalance":     {3, 1, 1, cpuBound + " --imbalance-percent 50", harness.KindCPU, removeNoise},
+	"no-spare":      {3, 1, 0, cpuBound, harness.KindCPU, nil},
+	"several-ranks": {4, 2, 1, cpuBound, harness.KindCPU, nil},
+	"everywhere":    {3, 1, 1, cpuBound, harness.KindCPU, func(e *episode, _ *rand.Rand) { e.Target = onAllHosts }},
+	"bursts": {2, 1, 1, cpuBound, harness.KindCPU, func(e *episode, random *rand.Rand) {
+		e.Duration = time.Duration(100+random.IntN(2900)) * time.Millisecond
 	}},
-	"following": {rankCount: 2, ranksPerHost: 1, spareHostCount: 2, adjust: func(e *episode, _ *rand.Rand) {
+	"following": {2, 1, 2, cpuBound, harness.KindCPU, func(e *episode, _ *rand.Rand) {
 		e.Target, e.Rank, e.Duration = followingRank, 0, 30*time.Second
 	}},
-	"everywhere": {rankCount: 3, ranksPerHost: 1, spareHostCount: 1, adjust: func(e *episode, _ *rand.Rand) {
-		e.Target = onAllHosts
-	}},
-	"no-spare":      {rankCount: 3, ranksPerHost: 1, adjust: func(*episode, *rand.Rand) {}},
-	"several-ranks": {rankCount: 4, ranksPerHost: 2, spareHostCount: 1, adjust: func(*episode, *rand.Rand) {}},
 }
+
+const commoditySuffix = "-commodity"
 
 func (s scenario) countHosts() int { return s.rankCount/s.ranksPerHost + s.spareHostCount }
 
-// drawEpisodes returns episodes that together last at least duration.
-func (s scenario) drawEpisodes(seed uint64, duration time.Duration) (episodes []episode) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	for duration > 0 {
+func findScenario(name string) (s scenario, exists bool) {
+	s, exists = scenarios[strings.TrimSuffix(name, commoditySuffix)]
+	return s, exists
+}
+
+// drawEpisodes returns episodes of the named scenario that together last at least o.duration.
+func drawEpisodes(o options, name string, rankCount int) (episodes []episode) {
+	s, _ := findScenario(name)
+	random := rand.New(rand.NewPCG(o.seed, 0))
+	for remaining := o.duration; remaining > 0; {
 		e := episode{
-			Target: onHost, Gap: time.Duration(2000+random.IntN(500)) * time.Millisecond, Duration: 4 * time.Second, Rank: random.IntN(s.rankCount),
-			Kind: harness.Kinds[random.IntN(len(harness.Kinds))], Slowdown: harness.Slowdowns[random.IntN(len(harness.Slowdowns))],
+			Gap: o.gap + time.Duration(random.IntN(500))*time.Millisecond, Duration: o.episodeDuration, Rank: random.IntN(rankCount),
+			// Half of the episodes are of the weakest level, which is the hardest to detect.
+			Kind: s.kind, Level: []float64{0.2, 0.2, 0.5, 1}[random.IntN(4)], IsCommodity: strings.HasSuffix(name, commoditySuffix),
 		}
-		s.adjust(&e, random)
-		episodes, duration = append(episodes, e), duration-e.Gap-e.Duration
+		if o.host == "" && s.kind != harness.KindCPU {
+			e.Target = onAllHosts // Hosts on one machine share its memory and disks.
+		}
+		if s.adjust != nil {
+			s.adjust(&e, random)
+		}
+		episodes, remaining = append(episodes, e), remaining-e.Gap-e.Duration
 	}
 	return episodes
 }

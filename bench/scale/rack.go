@@ -27,7 +27,7 @@ type quietZones struct{ startTime time.Time }
 func (quietZones) Throttle(time.Duration) bool { return false }
 
 func (z quietZones) GetSignals() *stragglerpb.HostSignals {
-	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime)), MemoryLatencyNanoseconds: 100}
+	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime))}
 }
 
 // runRack runs the agents of one rack in this process, in a private mount namespace.

@@ -23,9 +23,13 @@ _Atomic unsigned mpi_thread_count;
 
 // The timed thread's totals. They are kept here because the page can be replaced.
 static struct {
-  uint64_t pid, call_count, call_ticks, last_exit_ticks;
+  uint64_t pid, call_count, call_ticks, last_exit_ticks, memory_probes, last_probe_ticks;
   stopwatch inside_mpi;
+  bool can_probe;
 } totals;
+
+// About 40 ms. A probe takes about 30 us.
+enum { PROBE_INTERVAL_TICKS = 100000000 };
 
 static void map_timing_page(void) {
   const char *path = getenv("GANG_TIMING_PAGE");
@@ -39,6 +43,7 @@ static void map_timing_page(void) {
 
 static void start_timing(void) {
   totals.pid = getpid();
+  totals.can_probe = prepare_memory_probe();
   totals.last_exit_ticks = read_ticks();
   this_thread.is_timed = true;
 }
@@ -46,6 +51,13 @@ static void start_timing(void) {
 static void stop_timing(void) {
   this_thread.is_timed = false;
   timing_page->pid = 0;
+}
+
+// A rank on shared CPUs moves among them, so its probes would not be comparable.
+static void record_probe(uint64_t now) {
+  totals.last_probe_ticks = now;
+  if (!totals.can_probe || timing_page->spin_nanoseconds == 0) return;
+  totals.memory_probes += (probe_memory() << 16) + 1;
 }
 
 static void record_entry(long kind) {
@@ -56,6 +68,7 @@ static void record_entry(long kind) {
     totals.call_count++;
     totals.call_ticks = now;
   }
+  if (now - totals.last_probe_ticks >= PROBE_INTERVAL_TICKS) record_probe(now);
 }
 
 static void record_exit(void) {
@@ -63,6 +76,7 @@ static void record_exit(void) {
   timing_page->inside_mpi = totals.inside_mpi = stop_stopwatch(totals.inside_mpi, totals.last_exit_ticks);
   timing_page->call_count = totals.call_count;
   timing_page->call_ticks = totals.call_ticks;
+  timing_page->memory_probes = totals.memory_probes;
   timing_page->pid = totals.pid;
 }
 

@@ -32,6 +32,8 @@ struct timing_page {
   uint64_t call_ticks;  // The start of the last call in call_count.
   // A histogram of the gaps between MPI calls. Element i counts gaps of 2^i to 2^(i+1)-1 ticks.
   uint64_t gap_counts[64];
+  // Each memory probe adds its ticks << 16, plus 1. One word holds both sums, so they agree.
+  uint64_t memory_probes;
 };
 
 struct thread_state {
@@ -53,6 +55,11 @@ extern _Atomic unsigned mpi_thread_count;
 static inline uint64_t read_ticks(void) { return __rdtsc() & ~1ull; }
 static inline stopwatch start_stopwatch(stopwatch stopped, uint64_t now) { return stopped - now + 1; }
 static inline stopwatch stop_stopwatch(stopwatch running, uint64_t now) { return running + now - 1; }
+
+// Returns false if the CPU cannot run probe_memory.
+bool prepare_memory_probe(void);
+// Returns the ticks that a read of 64 KiB from main memory takes now.
+uint64_t probe_memory(void);
 
 // Returns the definition of name that this library hides. Aborts if there is none.
 void *find_hidden_symbol(const char *name);

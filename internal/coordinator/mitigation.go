@@ -7,10 +7,16 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/straggler"
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 var errNothingToThrottle = errors.New("the commodity zone was idle")
+
+// TraceStragglers passes every further input of the straggler detector to record.
+func (c *Coordinator) TraceStragglers(record func(*stragglerpb.TraceRecord)) {
+	c.mitigator.SetTrace(record)
+}
 
 // mitigate carries out the remedies that the mitigator chooses.
 func (c *Coordinator) mitigate() {

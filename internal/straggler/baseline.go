@@ -31,7 +31,7 @@ func (j jobWindow) getBaselines() (baselines [1 + partCount]baseline) {
 			contention:   min(getRankQuantile(j.ranks, 0.25, getContention), j.getHostQuantile(0.25, getContention)),
 			workRatio:    j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part].getWorkRatio(r.quiet) }),
 			work:         j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part].getWork() }),
-			latency:      j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part][latencyIntegral] }),
+			latency:      j.getHostQuantile(0.5, func(r *rankWindow) float64 { return r.window[part].getProbeSeconds() }),
 			isSingleHost: len(j.byHost) == 1,
 		}
 		if b.isSingleHost {
@@ -106,8 +106,8 @@ func (r *rankWindow) estimateWorkLoss(rates usage, b baseline) loss {
 		ratio = 1
 	}
 	// A host whose memory was slow from the start has no quiet history, only quiet peers.
-	if b.latency > 0 && rates[latencyIntegral] >= minPeerLatencyRatio*b.latency && !rates.isOutputPhase(r.quiet) {
-		ratio, cause = max(ratio, min(rates.getWork()/b.work, rates[latencyIntegral]/b.latency)), CauseMemory
+	if b.latency > 0 && rates.getProbeSeconds() >= minPeerLatencyRatio*b.latency && !rates.isOutputPhase(r.quiet) {
+		ratio, cause = max(ratio, min(rates.getWork()/b.work, rates.getProbeSeconds()/b.latency)), CauseMemory
 	}
 	return loss{share: rates.getWork() * max(0, 1-1/ratio), cause: cause}
 }

@@ -29,14 +29,14 @@ func (f finding) describe() string {
 
 func (f finding) getEvidence() map[string]float64 {
 	return map[string]float64{
-		"slowdown_ratio":             1 + f.getSlowdown(),
-		"lost_time_ratio":            f.lostShare,
-		"mpi_time_ratio":             f.rates[insideMPI],
-		"run_delay_ratio":            f.rates[runDelay],
-		"steal_ratio":                f.rates[steal],
-		"io_stall_ratio":             f.rates[ioStall],
-		"commodity_cpus":             f.rates[commodityCPU],
-		"memory_latency_nanoseconds": f.rates[latencyIntegral],
+		"slowdown_ratio":       1 + f.getSlowdown(),
+		"lost_time_ratio":      f.lostShare,
+		"mpi_time_ratio":       f.rates[insideMPI],
+		"run_delay_ratio":      f.rates[runDelay],
+		"steal_ratio":          f.rates[steal],
+		"disk_queue_length":    f.rates[diskQueue],
+		"commodity_cpus":       f.rates[commodityCPU],
+		"memory_probe_seconds": f.rates.getProbeSeconds(),
 	}
 }
 

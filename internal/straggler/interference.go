@@ -82,6 +82,14 @@ func (u usage) getWorkRatio(quiet usage) float64 {
 	return u.getWork() / u.getPace() / (quiet.getWork() / quiet.getPace())
 }
 
+// getProbeSeconds returns the mean time of a memory probe, or 0 if there was none.
+func (u usage) getProbeSeconds() float64 {
+	if u[probeCount] <= 0 {
+		return 0
+	}
+	return u[probeTime] / u[probeCount]
+}
+
 // getPace returns the rank's progress, in MPI calls a second.
 func (u usage) getPace() float64 {
 	if u[callSpan] <= 0 {
@@ -106,9 +114,9 @@ func (u usage) explainSlowWork(quiet usage, peerLatency float64) Cause {
 	switch {
 	case u.isOutputPhase(quiet):
 		return ""
-	case quiet[latencyIntegral] > 0 && u[latencyIntegral] >= minLatencyRatio*max(quiet[latencyIntegral], peerLatency):
+	case quiet.getProbeSeconds() > 0 && u.getProbeSeconds() >= minLatencyRatio*max(quiet.getProbeSeconds(), peerLatency):
 		return CauseMemory
-	case u[ioStall]-quiet[ioStall] >= minIOStallRise && u.getSleep()-quiet.getSleep() >= minStallShare:
+	case u[diskQueue]-quiet[diskQueue] >= minIOStallRise && u.getSleep()-quiet.getSleep() >= minStallShare:
 		return CauseIO
 	case u[commodityCPU]-quiet[commodityCPU] >= minCommodityRise:
 		return CauseCommodity

@@ -49,6 +49,8 @@ type Mitigator struct {
 	credit  time.Duration
 	events  []*gangpb.Event // to be returned by the next Decide
 	summary string
+	// trace is nil unless the inputs are recorded.
+	trace func(*stragglerpb.TraceRecord)
 }
 
 // NewMitigator returns a Mitigator that ignores samples until SetPlacement is called.
@@ -62,16 +64,23 @@ func NewMitigator(config Config) *Mitigator {
 // SetPlacement sets the host of each rank. A rank whose host changes loses its history.
 func (m *Mitigator) SetPlacement(hosts []string) {
 	m.detector.setPlacement(hosts)
+	m.tracePlacement()
 	m.hostCount = len(slices.Compact(slices.Sorted(slices.Values(hosts))))
 }
 
 // Observe records one host's report. It keeps the messages, so the caller must not modify them.
 func (m *Mitigator) Observe(now time.Time, host string, samples []*stragglerpb.RankSample, signals *stragglerpb.HostSignals) {
+	if m.trace != nil {
+		m.trace(&stragglerpb.TraceRecord{UnixNanoseconds: now.UnixNano(), Host: host, Samples: samples, Signals: signals})
+	}
 	m.detector.observe(now, host, samples, signals)
 }
 
 // NotePause excludes a cut, a hold or a move from the evidence. Call it when the pause has ended.
 func (m *Mitigator) NotePause(start, end time.Time) {
+	if m.trace != nil {
+		m.trace(&stragglerpb.TraceRecord{UnixNanoseconds: end.UnixNano(), PauseNanoseconds: int64(end.Sub(start))})
+	}
 	m.detector.notePause(start, end)
 	if end.After(m.decideTime) {
 		m.decideTime = end // Noise costs a stopped job nothing.

@@ -24,13 +24,15 @@ const (
 	callSpan
 	stepCount
 	fileBytes
+	probeCount
+	probeTime
 	// The rest are of the rank's host.
 	steal
 	housekeeping
 	commodityCPU
-	ioStall
+	neighborCPU
+	diskQueue
 	commodityThrottled
-	latencyIntegral // memory latency in nanoseconds, times seconds
 	counterCount
 )
 
@@ -68,6 +70,8 @@ func subtractSamples(before, after *stragglerpb.RankSample) (u usage, ok bool) {
 	}
 	u[stepCount] = float64(after.StepCount - before.StepCount)
 	u[fileBytes] = float64(after.FileBytes - before.FileBytes)
+	u[probeCount] = float64(after.MemoryProbeCount - before.MemoryProbeCount)
+	u[probeTime] = toSeconds(after.MemoryProbeNanoseconds - before.MemoryProbeNanoseconds)
 	return u, u[elapsed] > 0 && slices.Min(u[:]) >= 0
 }
 
@@ -82,8 +86,9 @@ func getHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool)
 	rates[steal] = getRate(before.StealNanoseconds, after.StealNanoseconds)
 	rates[housekeeping] = getRate(before.HousekeepingNanoseconds, after.HousekeepingNanoseconds)
 	rates[commodityCPU] = getRate(before.CommodityNanoseconds, after.CommodityNanoseconds)
-	rates[ioStall] = getRate(before.IoStallNanoseconds, after.IoStallNanoseconds)
-	rates[latencyIntegral] = after.MemoryLatencyNanoseconds
+	// Its rounding errors cancel only if negative differences count too.
+	rates[neighborCPU] = float64(after.NeighborNanoseconds-before.NeighborNanoseconds) / span
+	rates[diskQueue] = getRate(before.DiskRequestNanoseconds, after.DiskRequestNanoseconds)
 	if after.CommodityThrottled {
 		rates[commodityThrottled] = 1
 	}

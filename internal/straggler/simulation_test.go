@@ -16,9 +16,8 @@ import (
 const (
 	tick = 2 * time.Millisecond
 	// spinTime is how long a waiting rank polls before it blocks.
-	spinTime = 2 * time.Millisecond
-	// quietLatency is in nanoseconds.
-	quietLatency = 100
+	spinTime       = 2 * time.Millisecond
+	quietProbeTime = 4 * time.Microsecond
 )
 
 // disturbance is what neighbors do to one simulated rank.
@@ -29,6 +28,14 @@ type disturbance struct {
 	commodityCPUs float64
 	// isFromCommodity: a throttle ends the slowdown.
 	isFromCommodity bool
+}
+
+// getProbedMemory leaves out noise of the commodity zone, which evicts the cache unseen by the probe.
+func (d disturbance) getProbedMemory() float64 {
+	if d.commodityCPUs > 0 {
+		return 0
+	}
+	return d.memory
 }
 
 type simulatedRank struct {
@@ -172,6 +179,8 @@ func (s *simulation) advanceRanks(disturbances []disturbance) {
 			rank.step++
 			rank.workLeft, rank.waitTime = s.getWork(index, rank.step)*(1+0.03*s.random.NormFloat64()), 0
 			rank.sample.StepCount++
+			rank.sample.MemoryProbeCount++
+			rank.sample.MemoryProbeNanoseconds += int64(float64(quietProbeTime) * (1 + 4*disturbances[index].getProbedMemory()) * (1 + 0.1*s.random.NormFloat64()))
 			rank.sample.CallCount += 100
 			rank.sample.CallTimeNanoseconds = rank.sample.ElapsedNanoseconds
 		}
@@ -220,12 +229,7 @@ func (s *simulation) report(disturbances []disturbance) {
 		signals.ElapsedNanoseconds += int64(span)
 		signals.StealNanoseconds += int64(span * d.steal / (1 + d.steal))
 		signals.CommodityNanoseconds += int64(span * d.commodityCPUs)
-		signals.IoStallNanoseconds += int64(span * min(1, 4*d.io))
-		signals.MemoryLatencyNanoseconds = quietLatency * (1 + 0.1*s.random.NormFloat64())
-		if d.commodityCPUs == 0 {
-			// Noise of the commodity zone evicts the cache, which the probe does not see.
-			signals.MemoryLatencyNanoseconds *= 1 + 4*d.memory
-		}
+		signals.DiskRequestNanoseconds += int64(span * 10 * d.io)
 		signals.CommodityThrottled = s.now <= s.throttleEnds[host]
 		s.mitigator.Observe(traceStart.Add(s.now), host, samples[host], proto.CloneOf(signals))
 	}

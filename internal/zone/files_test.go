@@ -123,9 +123,6 @@ func TestParseProcFiles(t *testing.T) {
 	if expected := (cpuTimes{idle: 1200 * time.Millisecond, steal: 50 * time.Millisecond}); len(cpus) != 1 || cpus[3] != expected {
 		t.Errorf("CPU times are %v, expected %v for CPU 3", cpus, expected)
 	}
-	if stall := parseStallTime("some avg10=0.00 total=2500\nfull avg10=0.00 total=1\n"); stall != 2500*time.Microsecond {
-		t.Errorf("stall time is %s, expected 2.5ms", stall)
-	}
 }
 
 func FuzzParseKernelFiles(f *testing.F) {
@@ -138,7 +135,6 @@ func FuzzParseKernelFiles(f *testing.F) {
 			}
 		}
 		parseCPUTimes(second)
-		parseStallTime(second)
 		buildCacheSchema(second, 1)
 	})
 }

@@ -40,6 +40,8 @@ type loadReading struct {
 // loadMonitor measures what disturbs the reserved zone. It reads counters only when asked.
 type loadMonitor struct {
 	zones *Zones
+	// diskPaths is the directories in /sys/block of the physical disks.
+	diskPaths []string
 
 	mu       sync.Mutex
 	previous loadReading
@@ -48,7 +50,8 @@ type loadMonitor struct {
 	noiseByCPU     map[int]float64
 	averageNoise   float64
 	elapsed, steal time.Duration
-	probe          memoryProbe
+	// neighborTime is that of stragglerpb.HostSignals.
+	neighborTime time.Duration
 }
 
 // GetLoad returns the host's load, without the fields about the store.
@@ -82,18 +85,18 @@ func computeHostNoise(reserved []int, isTaken []bool, noiseByCPU map[int]float64
 // GetSignals returns the counters with which the straggler detector explains a slow rank.
 func (z *Zones) GetSignals() *stragglerpb.HostSignals {
 	signals := &stragglerpb.HostSignals{
-		IoStallNanoseconds: int64(parseStallTime(readSetting("/proc/pressure/io"))),
-		CommodityThrottled: z.throttle.getShare() < 1,
-		CommodityConfined:  z.cgroups.cpusErr == nil && !z.layout.zonesOverlap && !z.config.SharedCPUs,
+		DiskRequestNanoseconds: int64(z.monitor.readDiskRequestTime()),
+		CommodityThrottled:     z.throttle.getShare() < 1,
+		CommodityConfined:      z.cgroups.cpusErr == nil && !z.layout.zonesOverlap && !z.config.SharedCPUs,
 	}
 	m := &z.monitor
 	m.update()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	signals.ElapsedNanoseconds = int64(m.elapsed)
+	signals.NeighborNanoseconds = int64(m.neighborTime)
 	signals.StealNanoseconds = int64(m.steal)
 	signals.CommodityNanoseconds = int64(m.previous.commodity)
-	signals.MemoryLatencyNanoseconds = m.probe.getLatency(m.previous.time)
 	if z.layout.zonesOverlap {
 		signals.HousekeepingNanoseconds = int64(m.previous.agent)
 	}
@@ -111,12 +114,6 @@ func (m *loadMonitor) getAverageNoise() float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return max(0, min(m.averageNoise, 1))
-}
-
-func (m *loadMonitor) close() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.probe.close()
 }
 
 func (m *loadMonitor) update() {
@@ -190,6 +187,12 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 	m.averageNoise += (1 - math.Exp(-float64(elapsed)/float64(averageTimeConstant))) * (meanNoise - m.averageNoise)
 	m.elapsed += elapsed
 	m.steal += steal
+	m.neighborTime -= current.agent - previous.agent
+	for cpu, times := range current.cpus {
+		if !slices.Contains(cpus, cpu) {
+			m.neighborTime += elapsed - (times.idle - previous.cpus[cpu].idle)
+		}
+	}
 }
 
 // parseCPUTimes parses /proc/stat. Idle time is exact on a tickless kernel, but busy time is sampled.
@@ -212,7 +215,13 @@ func parseCPUTimes(text string) map[int]cpuTimes {
 	return times
 }
 
-// parseStallTime returns the total of the first line of a file in /proc/pressure, or 0.
-func parseStallTime(text string) time.Duration {
-	return time.Duration(findNumber(strings.ReplaceAll(text, "=", " "), "total")) * time.Microsecond
+// readDiskRequestTime returns the sum of the durations of all completed requests to the disks.
+func (m *loadMonitor) readDiskRequestTime() (total time.Duration) {
+	const timeInQueueField = 10
+	for _, path := range m.diskPaths {
+		if numbers := parseNumbers(readSetting(path + "/stat")); len(numbers) > timeInQueueField {
+			total += time.Duration(numbers[timeInQueueField]) * time.Millisecond
+		}
+	}
+	return total
 }

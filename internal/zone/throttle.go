@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -154,13 +153,20 @@ func (t *throttle) stop() {
 	t.running.Wait()
 }
 
+// listDiskPaths returns the directories in /sys/block of the machine's physical disks.
+func listDiskPaths() []string {
+	paths, _ := filepath.Glob("/sys/block/*/device") // The pattern is valid.
+	for index, path := range paths {
+		paths[index] = filepath.Dir(path)
+	}
+	return paths
+}
+
 // listDisks returns the numbers, as "MAJOR:MINOR", of the machine's writable physical disks.
 func listDisks() []string {
 	var disks []string
-	paths, _ := filepath.Glob("/sys/block/*") // The pattern is valid.
-	for _, path := range paths {
-		_, err := os.Stat(filepath.Join(path, "device"))
-		if number := readSetting(filepath.Join(path, "dev")); err == nil && number != "" && readSetting(filepath.Join(path, "ro")) == "0" {
+	for _, path := range listDiskPaths() {
+		if number := readSetting(filepath.Join(path, "dev")); number != "" && readSetting(filepath.Join(path, "ro")) == "0" {
 			disks = append(disks, number)
 		}
 	}

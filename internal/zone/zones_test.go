@@ -353,7 +353,6 @@ func BenchmarkGetSignals(b *testing.B) {
 	z := mustOpen(b, newConfig(b), findHierarchies())
 	for b.Loop() {
 		z.monitor.previous.time = z.monitor.previous.time.Add(-time.Second)
-		z.monitor.probe.time = time.Time{}
 		z.GetSignals()
 	}
 }

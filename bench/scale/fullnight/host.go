@@ -143,13 +143,11 @@ func (h *host) takeSlot(now time.Duration) int {
 
 // advanceSignals returns the host's signals one tick after previous.
 func (h *host) advanceSignals(now time.Duration, previous *stragglerpb.HostSignals) *stragglerpb.HostSignals {
-	const quietLatencyNanoseconds = 100
 	hostWide := h.getSlowdowns(now, -1)
 	signals := &stragglerpb.HostSignals{
 		ElapsedNanoseconds: previous.GetElapsedNanoseconds() + int64(tick), CommodityNanoseconds: previous.GetCommodityNanoseconds(),
-		IoStallNanoseconds:       previous.GetIoStallNanoseconds() + int64(float64(tick)*min(1, 4*hostWide[noiseIO])),
-		MemoryLatencyNanoseconds: quietLatencyNanoseconds * (1 + 4*hostWide[noiseCache]),
-		CommodityThrottled:       now < h.throttleEnd+rampTime, CommodityConfined: true,
+		DiskRequestNanoseconds: previous.GetDiskRequestNanoseconds() + int64(float64(tick)*10*hostWide[noiseIO]),
+		CommodityThrottled:     now < h.throttleEnd+rampTime, CommodityConfined: true,
 	}
 	if h.hasCommodityWork() && !signals.CommodityThrottled {
 		signals.CommodityNanoseconds += int64(tick)

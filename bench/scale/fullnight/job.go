@@ -142,6 +142,7 @@ func (j *job) reportSamples(stretch float64) {
 
 // advanceSample replaces the sample with that of one tick later. A waiting rank polls.
 func (r *rank) advanceSample(s slowdowns, stretch float64) {
+	const quietProbeNanoseconds = 4000
 	previous, quietWork := r.sample, float64(tick)*computeShare/stretch
 	waiting := float64(tick) - quietWork*s.getFactor()
 	r.steps += float64(tick) / float64(stepTime) / stretch
@@ -151,6 +152,7 @@ func (r *rank) advanceSample(s slowdowns, stretch float64) {
 		MpiNanoseconds:      previous.MpiNanoseconds + int64(waiting),
 		CpuNanoseconds:      previous.CpuNanoseconds + int64(quietWork*(1+s[noiseCache])+waiting/(1+s[noiseCPU])),
 		RunDelayNanoseconds: previous.RunDelayNanoseconds + int64((quietWork+waiting/(1+s[noiseCPU]))*s[noiseCPU]),
+		MemoryProbeCount:    previous.MemoryProbeCount + 1, MemoryProbeNanoseconds: previous.MemoryProbeNanoseconds + int64(quietProbeNanoseconds*(1+s[noiseCache])),
 	}
 }
 

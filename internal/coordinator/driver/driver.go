@@ -128,6 +128,7 @@ func (d *Driver) post(event coordinator.Event) {
 
 func (d *Driver) run() {
 	core, effects := coordinator.New(time.Now(), d.config.Job)
+	defer d.startTrace(core)()
 	ticker, progressTicker := time.NewTicker(coordinator.TickInterval), time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	defer progressTicker.Stop()

@@ -48,8 +48,11 @@ type RankSample struct {
 	DedicatedCpus bool `protobuf:"varint,11,opt,name=dedicated_cpus,json=dedicatedCpus,proto3" json:"dedicated_cpus,omitempty"`
 	// The value of elapsed_nanoseconds at the last call in call_count, or zero if it is unknown.
 	CallTimeNanoseconds int64 `protobuf:"varint,12,opt,name=call_time_nanoseconds,json=callTimeNanoseconds,proto3" json:"call_time_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Reads of 64 KiB from main memory on the rank's own thread, and their total time.
+	MemoryProbeCount       int64 `protobuf:"varint,13,opt,name=memory_probe_count,json=memoryProbeCount,proto3" json:"memory_probe_count,omitempty"`
+	MemoryProbeNanoseconds int64 `protobuf:"varint,14,opt,name=memory_probe_nanoseconds,json=memoryProbeNanoseconds,proto3" json:"memory_probe_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RankSample) Reset() {
@@ -166,6 +169,20 @@ func (x *RankSample) GetCallTimeNanoseconds() int64 {
 	return 0
 }
 
+func (x *RankSample) GetMemoryProbeCount() int64 {
+	if x != nil {
+		return x.MemoryProbeCount
+	}
+	return 0
+}
+
+func (x *RankSample) GetMemoryProbeNanoseconds() int64 {
+	if x != nil {
+		return x.MemoryProbeNanoseconds
+	}
+	return 0
+}
+
 // HostSignals holds one host's counters. They are cumulative since its agent started.
 type HostSignals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -177,10 +194,10 @@ type HostSignals struct {
 	HousekeepingNanoseconds int64 `protobuf:"varint,3,opt,name=housekeeping_nanoseconds,json=housekeepingNanoseconds,proto3" json:"housekeeping_nanoseconds,omitempty"`
 	// CPU time of the commodity zone.
 	CommodityNanoseconds int64 `protobuf:"varint,4,opt,name=commodity_nanoseconds,json=commodityNanoseconds,proto3" json:"commodity_nanoseconds,omitempty"`
-	// Time in which at least one task of the machine waited for I/O.
-	IoStallNanoseconds int64 `protobuf:"varint,5,opt,name=io_stall_nanoseconds,json=ioStallNanoseconds,proto3" json:"io_stall_nanoseconds,omitempty"`
-	// Not cumulative: the recent latency of a load that misses every cache. Zero when unknown.
-	MemoryLatencyNanoseconds float64 `protobuf:"fixed64,6,opt,name=memory_latency_nanoseconds,json=memoryLatencyNanoseconds,proto3" json:"memory_latency_nanoseconds,omitempty"`
+	// The sum of the durations of all requests to the machine's disks. Its rate is the queue length.
+	DiskRequestNanoseconds int64 `protobuf:"varint,9,opt,name=disk_request_nanoseconds,json=diskRequestNanoseconds,proto3" json:"disk_request_nanoseconds,omitempty"`
+	// Busy time of the machine's CPUs outside the reserved zone, less the CPU time of the agent.
+	NeighborNanoseconds int64 `protobuf:"varint,10,opt,name=neighbor_nanoseconds,json=neighborNanoseconds,proto3" json:"neighbor_nanoseconds,omitempty"`
 	// Not cumulative: the commodity zone has less than its whole capacity.
 	CommodityThrottled bool `protobuf:"varint,7,opt,name=commodity_throttled,json=commodityThrottled,proto3" json:"commodity_throttled,omitempty"`
 	// Not cumulative: the kernel keeps the commodity zone off the reserved CPUs.
@@ -247,16 +264,16 @@ func (x *HostSignals) GetCommodityNanoseconds() int64 {
 	return 0
 }
 
-func (x *HostSignals) GetIoStallNanoseconds() int64 {
+func (x *HostSignals) GetDiskRequestNanoseconds() int64 {
 	if x != nil {
-		return x.IoStallNanoseconds
+		return x.DiskRequestNanoseconds
 	}
 	return 0
 }
 
-func (x *HostSignals) GetMemoryLatencyNanoseconds() float64 {
+func (x *HostSignals) GetNeighborNanoseconds() int64 {
 	if x != nil {
-		return x.MemoryLatencyNanoseconds
+		return x.NeighborNanoseconds
 	}
 	return 0
 }
@@ -275,11 +292,99 @@ func (x *HostSignals) GetCommodityConfined() bool {
 	return false
 }
 
+// TraceRecord is one input of a job's detector. A trace is a sequence of them, each after its size.
+type TraceRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UnixNanoseconds int64                  `protobuf:"varint,1,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	// A report of one host.
+	Host    string        `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Samples []*RankSample `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
+	Signals *HostSignals  `protobuf:"bytes,4,opt,name=signals,proto3" json:"signals,omitempty"`
+	// The host of each rank, if that has changed.
+	Placement []string `protobuf:"bytes,5,rep,name=placement,proto3" json:"placement,omitempty"`
+	// The length of a pause that ended at unix_nanoseconds.
+	PauseNanoseconds int64 `protobuf:"varint,6,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TraceRecord) Reset() {
+	*x = TraceRecord{}
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceRecord) ProtoMessage() {}
+
+func (x *TraceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceRecord.ProtoReflect.Descriptor instead.
+func (*TraceRecord) Descriptor() ([]byte, []int) {
+	return file_internal_straggler_stragglerpb_straggler_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TraceRecord) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *TraceRecord) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *TraceRecord) GetSamples() []*RankSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *TraceRecord) GetSignals() *HostSignals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+func (x *TraceRecord) GetPlacement() []string {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *TraceRecord) GetPauseNanoseconds() int64 {
+	if x != nil {
+		return x.PauseNanoseconds
+	}
+	return 0
+}
+
 var File_internal_straggler_stragglerpb_straggler_proto protoreflect.FileDescriptor
 
 const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xd6\x03\n" +
+	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xbe\x04\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -297,16 +402,26 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"file_bytes\x18\n" +
 	" \x01(\x03R\tfileBytes\x12%\n" +
 	"\x0ededicated_cpus\x18\v \x01(\bR\rdedicatedCpus\x122\n" +
-	"\x15call_time_nanoseconds\x18\f \x01(\x03R\x13callTimeNanoseconds\"\xab\x03\n" +
+	"\x15call_time_nanoseconds\x18\f \x01(\x03R\x13callTimeNanoseconds\x12,\n" +
+	"\x12memory_probe_count\x18\r \x01(\x03R\x10memoryProbeCount\x128\n" +
+	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\"\xb4\x03\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
 	"\x18housekeeping_nanoseconds\x18\x03 \x01(\x03R\x17housekeepingNanoseconds\x123\n" +
-	"\x15commodity_nanoseconds\x18\x04 \x01(\x03R\x14commodityNanoseconds\x120\n" +
-	"\x14io_stall_nanoseconds\x18\x05 \x01(\x03R\x12ioStallNanoseconds\x12<\n" +
-	"\x1amemory_latency_nanoseconds\x18\x06 \x01(\x01R\x18memoryLatencyNanoseconds\x12/\n" +
+	"\x15commodity_nanoseconds\x18\x04 \x01(\x03R\x14commodityNanoseconds\x128\n" +
+	"\x18disk_request_nanoseconds\x18\t \x01(\x03R\x16diskRequestNanoseconds\x121\n" +
+	"\x14neighbor_nanoseconds\x18\n" +
+	" \x01(\x03R\x13neighborNanoseconds\x12/\n" +
 	"\x13commodity_throttled\x18\a \x01(\bR\x12commodityThrottled\x12-\n" +
-	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfinedB=Z;github.com/gang-cluster/gang/internal/straggler/stragglerpbb\x06proto3"
+	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfinedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
+	"\vTraceRecord\x12)\n" +
+	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x127\n" +
+	"\asamples\x18\x03 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
+	"\asignals\x18\x04 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12\x1c\n" +
+	"\tplacement\x18\x05 \x03(\tR\tplacement\x12+\n" +
+	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanosecondsB=Z;github.com/gang-cluster/gang/internal/straggler/stragglerpbb\x06proto3"
 
 var (
 	file_internal_straggler_stragglerpb_straggler_proto_rawDescOnce sync.Once
@@ -320,17 +435,20 @@ func file_internal_straggler_stragglerpb_straggler_proto_rawDescGZIP() []byte {
 	return file_internal_straggler_stragglerpb_straggler_proto_rawDescData
 }
 
-var file_internal_straggler_stragglerpb_straggler_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_straggler_stragglerpb_straggler_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_straggler_stragglerpb_straggler_proto_goTypes = []any{
 	(*RankSample)(nil),  // 0: gang.straggler.v1.RankSample
 	(*HostSignals)(nil), // 1: gang.straggler.v1.HostSignals
+	(*TraceRecord)(nil), // 2: gang.straggler.v1.TraceRecord
 }
 var file_internal_straggler_stragglerpb_straggler_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: gang.straggler.v1.TraceRecord.samples:type_name -> gang.straggler.v1.RankSample
+	1, // 1: gang.straggler.v1.TraceRecord.signals:type_name -> gang.straggler.v1.HostSignals
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_straggler_stragglerpb_straggler_proto_init() }
@@ -344,7 +462,7 @@ func file_internal_straggler_stragglerpb_straggler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_straggler_stragglerpb_straggler_proto_rawDesc), len(file_internal_straggler_stragglerpb_straggler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

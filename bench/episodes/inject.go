@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/bench/internal/harness"
+)
+
+const (
+	// lookupTime is how long before the noise its rank's host is looked up.
+	lookupTime = 400 * time.Millisecond
+	// followInterval is how often noise that follows a rank looks for it.
+	followInterval = 500 * time.Millisecond
+)
+
+// injection is an episode as it ran.
+type injection struct {
+	episode
+	Start time.Time
+	// Ranks is those on the noisy hosts at Start.
+	Ranks []int
+}
+
+func (i injection) getEnd() time.Time { return i.Start.Add(i.Duration) }
+
+func (r *runner) injectEpisodes(ctx context.Context, record *recording) error {
+	job, err := r.getJob(ctx)
+	if err != nil {
+		return err
+	}
+	record.End = record.Start
+	for _, e := range drawEpisodes(r.options, record.Scenario, len(job.Ranks)) {
+		next := injection{episode: e, Start: record.End.Add(e.Gap)}
+		record.End = next.getEnd()
+		if e.Duration == 0 {
+			continue
+		}
+		if err := r.inject(ctx, &next); err != nil {
+			return err
+		}
+		record.Injections = append(record.Injections, next)
+	}
+	harness.SleepUntil(ctx, record.End.Add(time.Second))
+	return ctx.Err()
+}
+
+// inject generates the noise of i, sets its Ranks, and corrects its Start if the noise began late.
+func (r *runner) inject(ctx context.Context, i *injection) error {
+	sliceDuration := i.Duration
+	if i.Target == followingRank {
+		sliceDuration = followInterval
+	}
+	var loads loadGroup
+	for start := i.Start; start.Before(i.getEnd()) && harness.SleepUntil(ctx, start.Add(-lookupTime)); start = start.Add(sliceDuration) {
+		job, err := r.getJob(ctx)
+		if err != nil {
+			return errors.Join(err, loads.Wait())
+		}
+		names := []string{job.Ranks[i.Rank].Host}
+		if i.Target == onAllHosts {
+			names = slices.Collect(maps.Keys(r.hosts))
+		}
+		for rank, placement := range job.Ranks {
+			if start.Equal(i.Start) && slices.Contains(names, placement.Host) {
+				i.Ranks = append(i.Ranks, rank)
+			}
+		}
+		for _, name := range names {
+			// One instance submits all batch jobs, so that it learns when each began.
+			if i.IsCommodity && !r.isNoiseOnly || !i.IsCommodity && (r.host == "" || r.host == name) {
+				r.startLoads(ctx, &loads, r.hosts[name], i.episode, start, start.Add(sliceDuration))
+			}
+		}
+	}
+	err := loads.Wait()
+	if !loads.start.IsZero() {
+		i.Start, i.Duration = loads.start, i.getEnd().Sub(loads.start)
+	}
+	return err
+}
+
+// loadGroup is the loads of one episode.
+type loadGroup struct {
+	errgroup.Group
+	mu sync.Mutex
+	// start is that of the first load.
+	start time.Time
+}
+
+// add runs a load, which returns the time at which it began.
+func (g *loadGroup) add(run func() (time.Time, error)) {
+	g.Go(func() error {
+		start, err := run()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.start.IsZero() || start.Before(g.start) {
+			g.start = start
+		}
+		return err
+	})
+}
+
+func (r *runner) startLoads(ctx context.Context, loads *loadGroup, host harness.Host, e episode, start, end time.Time) {
+	reservedCount := min(r.ranksPerHost, len(host.CPUs))
+	if e.Kind != harness.KindCPU {
+		n := neighbor{Kind: e.Kind, Level: e.Level, CPUs: host.CPUs[reservedCount:], InputPath: r.getInputPath(), End: end}
+		loads.add(func() (time.Time, error) {
+			if len(n.CPUs) == 0 {
+				return start, fmt.Errorf("host %s has CPUs %v, expected more than the %d reserved ones", host.Name, host.CPUs, reservedCount)
+			}
+			if harness.SleepUntil(ctx, start); e.IsCommodity {
+				return n.runAsBatchJob(ctx, r.cluster, host.Name)
+			}
+			return n.run(ctx)
+		})
+		return
+	}
+	for _, cpu := range host.CPUs[:reservedCount] {
+		load := harness.Load{Kind: e.Kind, Slowdown: e.Level, CPU: cpu, Start: start, End: end}
+		loads.add(func() (time.Time, error) {
+			if e.IsCommodity {
+				result, err := r.cluster.RunBatch(ctx, host.Name, load)
+				return result.Start, err
+			}
+			result, err := load.Run(ctx)
+			return result.Start, err
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/bench/internal/harness"
+)
+
+const (
+	neighborArgument = "run-neighbor"
+	mebibyte         = 1 << 20
+	cacheLineBytes   = 64
+	// sweptBytes exceeds the last-level cache that one core can use.
+	sweptBytes    = 64 * mebibyte
+	inputBytes    = 256 * mebibyte
+	maxDiskQueue  = 8
+	minCacheShare = 0.4
+)
+
+// neighbor uses memory bandwidth or the disk from CPUs on which no rank runs, so that it slows a
+// rank by contention alone.
+type neighbor struct {
+	Kind  string
+	Level float64
+	CPUs  []int
+	// InputPath is the file that a neighbor of harness.KindIO reads.
+	InputPath string
+	End       time.Time
+}
+
+// run returns the time at which the load began.
+func (n neighbor) run(ctx context.Context) (start time.Time, err error) {
+	ctx, cancel := context.WithDeadline(ctx, n.End)
+	defer cancel()
+	work, threadCount := sweepMemory, math.Ceil((minCacheShare+(1-minCacheShare)*n.Level)*float64(len(n.CPUs)))
+	if n.Kind == harness.KindIO {
+		work, threadCount = n.readInput, math.Floor(n.Level*maxDiskQueue)
+	}
+	start = time.Now()
+	var threads errgroup.Group
+	for index := range int(threadCount) {
+		threads.Go(func() error {
+			runtime.LockOSThread() // The thread ends with the goroutine, and its affinity with it.
+			var cpus unix.CPUSet
+			cpus.Set(n.CPUs[len(n.CPUs)-1-index%len(n.CPUs)])
+			buffer, err := unix.Mmap(-1, 0, sweptBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+			if err = errors.Join(err, unix.SchedSetaffinity(0, &cpus)); err != nil {
+				return fmt.Errorf("prepare a thread of %s noise on CPUs %v: %w", n.Kind, n.CPUs, err)
+			}
+			return errors.Join(work(ctx, buffer), unix.Munmap(buffer))
+		})
+	}
+	return start, threads.Wait()
+}
+
+func sweepMemory(ctx context.Context, buffer []byte) error {
+	for offset := 0; ctx.Err() == nil; offset = (offset + mebibyte) % len(buffer) {
+		for index := offset; index < offset+mebibyte; index += cacheLineBytes {
+			buffer[index]++
+		}
+	}
+	return nil
+}
+
+func (n neighbor) readInput(ctx context.Context, buffer []byte) error {
+	file, err := os.OpenFile(n.InputPath, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for err == nil && ctx.Err() == nil {
+		_, err = file.ReadAt(buffer[:mebibyte], mathrand.Int64N(inputBytes/mebibyte)*mebibyte)
+	}
+	return err
+}
+
+// createInput writes the file that disk-bound ranks and their neighbors read, unless it exists.
+func createInput(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	contents := make([]byte, inputBytes)
+	rand.Read(contents)
+	err := os.WriteFile(path, contents, 0o644)
+	unix.Sync()
+	return err
+}
+
+// runAsBatchJob runs the neighbor in the commodity zone of host.
+func (n neighbor) runAsBatchJob(ctx context.Context, cluster harness.Cluster, host string) (start time.Time, err error) {
+	program, err := os.Executable()
+	if err != nil {
+		return start, err
+	}
+	description, err := json.Marshal(n)
+	if err != nil {
+		return start, err
+	}
+	arguments := []string{"batch", "--host", host}
+	if n.Kind == harness.KindIO {
+		arguments = append(arguments, "--mount", n.InputPath)
+	}
+	output, err := cluster.Run(ctx, append(arguments, "--", program, neighborArgument, string(description))...)
+	if err != nil {
+		return start, err
+	}
+	return start, json.Unmarshal(output, &start)
+}
+
+// runNeighborJob is the program of the batch job that runAsBatchJob submits.
+func runNeighborJob(ctx context.Context, description string) error {
+	var n neighbor
+	if err := json.Unmarshal([]byte(description), &n); err != nil {
+		return err
+	}
+	start, err := n.run(ctx)
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(start))
+}
