@@ -46,7 +46,7 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
 	if r.state.IsPrecopy {
 		// Loading the omitted pages, holes too, allocates them before the blackout.
-		return memory.Load(ctx, p.pid, region, image, uniteExtents(extents, subtractExtents(omitted, previouslyOmitted)))
+		return p.loadPrecopiedPages(ctx, image, uniteExtents(extents, subtractExtents(omitted, previouslyOmitted)))
 	}
 	if err := memory.Load(ctx, p.pid, region, image, subtractExtents(extents, omitted)); err != nil || len(omitted) == 0 {
 		return err
@@ -56,6 +56,20 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
 	}
 	return memory.LoadOverlay(ctx, p.pid, region, overlay, omitted)
+}
+
+// loadPrecopiedPages tolerates pages that do not fit their file mapping. A precopy reads the layout
+// before the pages, so a page may be from anonymous memory that has replaced the part beyond a file's end.
+func (p *restorer) loadPrecopiedPages(ctx context.Context, image sparse.Reader, pages []sparse.Extent) error {
+	region, private := int(p.saved.Region), decodeExtents(p.saved.PrivatePages)
+	if err := memory.Load(ctx, p.pid, region, image, subtractExtents(pages, private)); err != nil {
+		return err
+	}
+	if memory.Load(ctx, p.pid, region, image, intersectExtents(pages, private)) != nil {
+		// The next load then keeps no file mapping, and reports any other cause.
+		p.loaded.Executable = nil
+	}
+	return nil
 }
 
 // isFileReusable reports whether two loads refer to the same file. Each load creates the saved files anew.
