@@ -38,7 +38,7 @@ var unsupportedMappingFlags = map[string]string{
 const heapEndIndex = 5
 
 func isKernelMapping(mapping procfs.Mapping) bool {
-	return mapping.Path == "[vdso]" || strings.HasPrefix(mapping.Path, "[vvar")
+	return mapping.Path == vdsoName || strings.HasPrefix(mapping.Path, "[vvar")
 }
 
 // isAnonymous includes private mappings of /dev/zero, which have no file behind their pages.

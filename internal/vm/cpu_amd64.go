@@ -1,47 +1,81 @@
 package vm
 
 import (
-	"bufio"
+	"encoding/binary"
 	"fmt"
-	"os"
-	"strings"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/gang-cluster/gang/internal/vm/ptrace"
+	"golang.org/x/sys/unix"
 )
 
-// GetCPUClass returns a name that is equal on hosts between which a VM can move. Such hosts have
-// the same CPU vendor and features, by which libraries have selected their code, and the same
-// vDSO, into which the guest holds pointers. A host that cannot tell is in a class of its own.
+// Registers in the result of executeCPUID.
+const (
+	eax = iota
+	ebx
+	ecx
+	edx
+)
+
+const (
+	firstExtendedLeaf = 0x80000000
+	hasXGETBV         = 1 << 27 // in ECX of leaf 1
+	hardwareFeatures2 = 26      // AT_HWCAP2
+)
+
+// featureWord is a CPUID register that announces instructions.
+type featureWord struct {
+	leaf, subleaf uint32
+	register      int
+	// ignored holds the bits that no program's code depends on, and that vary with the microcode,
+	// the number of CPUs or the firmware's settings.
+	ignored uint32
+}
+
+var featureWords = []featureWord{
+	{leaf: 1, register: ecx, ignored: 1<<3 | 1<<5 | 1<<6 | 1<<7 | 1<<21 | 1<<31}, // MONITOR, VMX, SMX, EST, x2APIC, hypervisor
+	{leaf: 1, register: edx, ignored: 1 << 28},                                   // HTT
+	{leaf: 7, register: ebx},
+	{leaf: 7, register: ecx},
+	{leaf: 7, register: edx, ignored: 1<<9 | 1<<10 | 1<<13 | 0x3f<<26}, // controls of speculation
+	{leaf: 7, subleaf: 1, register: eax},
+	{leaf: 7, subleaf: 1, register: edx},
+	{leaf: 0xd, subleaf: 1, register: eax},
+	{leaf: firstExtendedLeaf + 1, register: ecx, ignored: 1<<1 | 1<<2}, // CmpLegacy, SVM
+	{leaf: firstExtendedLeaf + 1, register: edx},
+}
+
+func executeCPUID(leaf, subleaf uint32) (registers [4]uint32)
+
+// readEnabledRegisters returns the low half of XCR0.
+func readEnabledRegisters() uint32
+
+// GetCPUClass returns a name that is equal on hosts between which a VM can move. Such hosts have the
+// same CPU vendor and instructions, by which libraries have selected their code, and the same XSAVE
+// layout. It asks the CPU, because the flags of /proc/cpuinfo change with the kernel.
 func GetCPUClass() string { return computeCPUClassOnce() }
 
 var computeCPUClassOnce = sync.OnceValue(func() string {
-	vendor, features, cpuError := readCPUFeatures()
-	vdso, vdsoError := ptrace.ReadVDSOImage()
-	if cpuError != nil || vdsoError != nil {
-		hostname, _ := os.Hostname()
-		return "amd64-unknown-" + hostname
-	}
-	return fmt.Sprintf("amd64-%s-%08x-%08x", vendor, uint32(xxh3.HashString(features)), uint32(xxh3.Hash(vdso)))
+	identity := executeCPUID(0, 0)
+	vendor, _ := binary.Append(nil, binary.LittleEndian, []uint32{identity[ebx], identity[edx], identity[ecx]})
+	features, _ := binary.Append(nil, binary.LittleEndian, listCPUFeatures())
+	return fmt.Sprintf("amd64-%s-%08x", vendor, uint32(xxh3.Hash(features)))
 })
 
-// readCPUFeatures reads only the first CPU's entry, because the kernel queries each CPU that it lists.
-func readCPUFeatures() (vendor, features string, err error) {
-	file, err := os.Open("/proc/cpuinfo")
-	if err != nil {
-		return "", "", err
-	}
-	defer file.Close()
-	scanner := bufio.NewScanner(file)
-	for scanner.Scan() && features == "" {
-		switch key, value, _ := strings.Cut(scanner.Text(), ":"); strings.TrimSpace(key) {
-		case "vendor_id":
-			vendor = strings.TrimSpace(value)
-		case "flags":
-			features = value
+func listCPUFeatures() []uint32 {
+	words := make([]uint32, len(featureWords))
+	for index, word := range featureWords {
+		if maxLeaf := executeCPUID(word.leaf&firstExtendedLeaf, 0)[eax]; word.leaf <= maxLeaf {
+			words[index] = executeCPUID(word.leaf, word.subleaf)[word.register] &^ word.ignored
 		}
 	}
-	return vendor, features, scanner.Err()
+	if executeCPUID(1, 0)[ecx]&hasXGETBV != 0 {
+		words = append(words, readEnabledRegisters())
+	}
+	vector, _ := unix.Auxv() // It fails only outside a normal executable.
+	if index := slices.IndexFunc(vector, func(entry [2]uintptr) bool { return entry[0] == hardwareFeatures2 }); index >= 0 {
+		words = append(words, uint32(vector[index][1]))
+	}
+	return words
 }

@@ -49,6 +49,16 @@ func (p *process) mapWorkArea() error {
 	return err
 }
 
+// leaveVDSO changes the memory of the process, so it precedes a capture.
+func (p *process) leaveVDSO() error {
+	for _, thread := range p.threads {
+		if err := thread.LeaveVDSO(p.vdso); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // run runs batch in the leader.
 func (p *process) run(batch *ptrace.Batch) error {
 	if err := p.mapWorkArea(); err != nil {

@@ -40,6 +40,8 @@ type Restoration struct {
 	state     *vmpb.State // of the last Load
 	restorers []*restorer // in the order of state.Processes
 	files     *fileRestore
+	// forwarders is set, by guest PID, if state comes from another kernel.
+	forwarders map[int32]forwarder
 	// substitutes holds the saved copies that replace host files, by HostFile.Id.
 	substitutes map[uint64]*os.File
 
@@ -183,6 +185,9 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 			return err
 		}
 		if err := r.verifyHost(ctx, state, image); err != nil {
+			return err
+		}
+		if r.forwarders, err = adaptToHostVDSO(state); err != nil {
 			return err
 		}
 		if err := r.unloadFiles(); err != nil {

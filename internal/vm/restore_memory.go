@@ -150,7 +150,7 @@ func (p *restorer) addUnmapping(j *injector, kept []sparse.Extent) error {
 			move(name, target.Offset)
 		}
 	}
-	p.vdso = ptrace.VDSO{Start: p.kernelMappings["[vdso]"].Offset, End: p.kernelMappings["[vdso]"].End()}
+	p.vdso = ptrace.VDSO{Start: p.kernelMappings[vdsoName].Offset, End: p.kernelMappings[vdsoName].End()}
 	return nil
 }
 

@@ -135,7 +135,7 @@ func (r *Restoration) finishProcess(p *restorer) error {
 	if _, err := r.vm.replaceTracker(p.process, userfaultfd, p.saved.Region); err != nil {
 		return err
 	}
-	if err := errors.Join(p.threads[0].InstallTrampoline(p.vdso), p.restoreResourceLimits()); err != nil {
+	if err := errors.Join(p.threads[0].InstallTrampoline(p.vdso), r.forwarders[p.saved.Pid].install(p.pid), p.restoreResourceLimits()); err != nil {
 		return err
 	}
 	if !p.saved.IsDumpable {

@@ -12,6 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
+	"github.com/gang-cluster/gang/internal/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
@@ -135,12 +136,16 @@ type capture struct {
 }
 
 func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, error) {
+	vdso, err := ptrace.ReadVDSOImage()
+	if err != nil {
+		return nil, err
+	}
 	root, err := openGuestRoot(vm.pid)
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{
-		state: &vmpb.State{CpuClass: GetCPUClass(), IsPrecopy: isPrecopy}, hostFiles: hostFileSet{}, copySources: map[*hostFile]*os.File{},
+		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileSet{}, copySources: map[*hostFile]*os.File{},
 	}
 	return &capture{vm: vm, snapshot: snapshot, files: newFileCapture(vm, snapshot, root, writer)}, nil
 }
@@ -197,6 +202,9 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 
 func (c *capture) addFrozenProcesses(processes []*process) error {
 	for _, p := range processes {
+		if err := p.leaveVDSO(); err != nil {
+			return err
+		}
 		if err := c.addProcess(p); err != nil {
 			return err
 		}

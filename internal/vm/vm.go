@@ -31,7 +31,7 @@ import (
 var (
 	// ErrExited reports that the main process has exited or was killed.
 	ErrExited = errors.New("the VM has exited")
-	// ErrIncompatibleHost reports that an image needs another CPU, kernel or mapped file than this host has.
+	// ErrIncompatibleHost reports that an image needs another CPU or mapped file than this host has.
 	ErrIncompatibleHost = errors.New("incompatible host")
 )
 

@@ -18,6 +18,8 @@ type Status struct {
 	Umask              uint32
 	SeccompFilterCount int
 	HasShadowStack     bool
+	// PendingSignals includes those of the process.
+	PendingSignals, IgnoredSignals uint64
 }
 
 // ReadStatus returns the status of a thread.
@@ -47,6 +49,10 @@ func parseStatus(text string) (Status, error) {
 			status.Umask = uint32(parser.parseUnsigned(value, 8))
 		case "Seccomp_filters":
 			status.SeccompFilterCount = parseLastWord(value)
+		case "SigPnd", "ShdPnd":
+			status.PendingSignals |= parser.parseUnsigned(value, 16)
+		case "SigIgn":
+			status.IgnoredSignals = parser.parseUnsigned(value, 16)
 		case "x86_Thread_features":
 			status.HasShadowStack = strings.Contains(value, "shstk")
 		}

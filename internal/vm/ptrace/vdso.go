@@ -18,7 +18,6 @@ type VDSO struct{ Start, End uint64 }
 
 // FindVDSO returns the vDSO that the auxiliary vector of a stopped thread names.
 func FindVDSO(tid int) (VDSO, error) {
-	const vdsoAddressKey, entrySize = 33, 16 // AT_SYSINFO_EHDR
 	image, err := ReadVDSOImage()
 	if err != nil {
 		return VDSO{}, err
@@ -27,13 +26,30 @@ func FindVDSO(tid int) (VDSO, error) {
 	if err != nil {
 		return VDSO{}, err
 	}
-	for entries := []byte(vector); len(entries) >= entrySize; entries = entries[entrySize:] {
-		if binary.NativeEndian.Uint64(entries) == vdsoAddressKey {
-			start := binary.NativeEndian.Uint64(entries[8:])
-			return VDSO{Start: start, End: start + uint64(len(image))}, nil
+	field := findVDSOField([]byte(vector))
+	if field == nil {
+		return VDSO{}, fmt.Errorf("thread %d has no vDSO", tid)
+	}
+	start := binary.NativeEndian.Uint64(field)
+	return VDSO{Start: start, End: start + uint64(len(image))}, nil
+}
+
+// SetVDSOAddress changes the address of the vDSO in an auxiliary vector that has one.
+func SetVDSOAddress(vector []byte, address uint64) {
+	if field := findVDSOField(vector); field != nil {
+		binary.NativeEndian.PutUint64(field, address)
+	}
+}
+
+// findVDSOField returns the value of AT_SYSINFO_EHDR in an auxiliary vector, or nil.
+func findVDSOField(vector []byte) []byte {
+	const vdsoAddressKey, entrySize = 33, 16
+	for ; len(vector) >= entrySize; vector = vector[entrySize:] {
+		if binary.NativeEndian.Uint64(vector) == vdsoAddressKey {
+			return vector[entrySize/2 : entrySize]
 		}
 	}
-	return VDSO{}, fmt.Errorf("thread %d has no vDSO", tid)
+	return nil
 }
 
 // ReadVDSOImage returns the contents of the vDSO, which are the same in all processes of a host.
@@ -67,6 +83,10 @@ func (v VDSO) findSyscallInstruction() (uint64, error) {
 // getTrampolineAddress returns an address in the last bytes of the vDSO. They are padding or ELF
 // section headers, and a running program reads neither.
 func (v VDSO) getTrampolineAddress() uint64 { return v.End - uint64(len(trampolineCode)) }
+
+func (v VDSO) containsFunction(address uint64) bool {
+	return v.Start <= address && address < v.getTrampolineAddress()
+}
 
 // InstallTrampoline writes the code that continues interrupted system calls into the process's
 // copy of the vDSO. A restored process needs it in case a signal handler returns into it.

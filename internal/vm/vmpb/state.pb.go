@@ -146,8 +146,10 @@ type State struct {
 	Descriptions []*Description `protobuf:"bytes,6,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
 	Inodes       []*Inode       `protobuf:"bytes,7,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	// The entries of /tmp and /dev/shm. A directory precedes its entries.
-	Links         []*Link     `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
-	HostFiles     []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	Links     []*Link     `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
+	HostFiles []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	// The contents of the vDSO, as the kernel provides it.
+	Vdso          []byte `protobuf:"bytes,10,opt,name=vdso,proto3" json:"vdso,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *State) GetLinks() []*Link {
 func (x *State) GetHostFiles() []*HostFile {
 	if x != nil {
 		return x.HostFiles
+	}
+	return nil
+}
+
+func (x *State) GetVdso() []byte {
+	if x != nil {
+		return x.Vdso
 	}
 	return nil
 }
@@ -2012,7 +2021,7 @@ var File_internal_vm_vmpb_state_proto protoreflect.FileDescriptor
 const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/vm/vmpb/state.proto\x12\n" +
-	"gang.vm.v1\"\xa3\x03\n" +
+	"gang.vm.v1\"\xb7\x03\n" +
 	"\x05State\x12\x1b\n" +
 	"\tcpu_class\x18\x01 \x01(\tR\bcpuClass\x12\x1d\n" +
 	"\n" +
@@ -2024,7 +2033,9 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x06inodes\x18\a \x03(\v2\x11.gang.vm.v1.InodeR\x06inodes\x12&\n" +
 	"\x05links\x18\b \x03(\v2\x10.gang.vm.v1.LinkR\x05links\x123\n" +
 	"\n" +
-	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\"\x8d\t\n" +
+	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12\x12\n" +
+	"\x04vdso\x18\n" +
+	" \x01(\fR\x04vdso\"\x8d\t\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
