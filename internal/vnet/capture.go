@@ -156,11 +156,12 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 	if err != nil {
 		return nil, nil, err
 	}
-	events := pollDescriptor(descriptor, unix.POLLPRI, 0)
+	events := pollDescriptor(descriptor, unix.POLLIN|unix.POLLPRI, 0)
 	if events&unix.POLLPRI != 0 {
 		return nil, nil, fmt.Errorf("out-of-band data is unread: %w", ErrTransient)
 	}
 	saved.ResetPending = saved.Finished && events&unix.POLLERR != 0
+	saved.WasReadable = events&unix.POLLIN != 0
 	counters.CapturedBytes = uint64(len(saved.Inbound))
 	return saved, counters, nil
 }

@@ -11,6 +11,8 @@
 // Invariants:
 //   - When connect returns, the stream is in the backlog of the peer's listener. No stream is in
 //     set-up once all ranks are frozen.
+//   - A socket that was readable at the cut is readable when its guest resumes. UCX crashes if a read
+//     fails with EAGAIN after a poll (journal/staying-rank-crash.md).
 //   - A failure of the real network never makes a set-up call fail. The call waits, or the job is
 //     poisoned.
 //   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used

@@ -86,6 +86,9 @@ func (e *Endpoint) rewire(ctx context.Context, operation uint64) (*rewiring, err
 		err = e.replaceStreams(ctx, r)
 	}
 	if err == nil {
+		err = e.waitUntilReadable(ctx, r)
+	}
+	if err == nil {
 		err = e.replaceNativeSockets(r)
 	}
 	if err != nil {

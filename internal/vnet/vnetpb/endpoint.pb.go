@@ -363,7 +363,9 @@ type Stream struct {
 	// without its peer.
 	Finished bool `protobuf:"varint,10,opt,name=finished,proto3" json:"finished,omitempty"`
 	// True if a finished end reports ECONNRESET after inbound.
-	ResetPending  bool `protobuf:"varint,11,opt,name=reset_pending,json=resetPending,proto3" json:"reset_pending,omitempty"`
+	ResetPending bool `protobuf:"varint,11,opt,name=reset_pending,json=resetPending,proto3" json:"reset_pending,omitempty"`
+	// True if a read would not have blocked. The guest may already know that from a poll.
+	WasReadable   bool `protobuf:"varint,12,opt,name=was_readable,json=wasReadable,proto3" json:"was_readable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *Stream) GetFinished() bool {
 func (x *Stream) GetResetPending() bool {
 	if x != nil {
 		return x.ResetPending
+	}
+	return false
+}
+
+func (x *Stream) GetWasReadable() bool {
+	if x != nil {
+		return x.WasReadable
 	}
 	return false
 }
@@ -692,7 +701,7 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"isShutDown\"K\n" +
 	"\tStreamEnd\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
-	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xb6\x03\n" +
+	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xd9\x03\n" +
 	"\x06Stream\x12)\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -705,7 +714,8 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"\ainbound\x18\t \x01(\fR\ainbound\x12\x1a\n" +
 	"\bfinished\x18\n" +
 	" \x01(\bR\bfinished\x12#\n" +
-	"\rreset_pending\x18\v \x01(\bR\fresetPending\"\x9c\x02\n" +
+	"\rreset_pending\x18\v \x01(\bR\fresetPending\x12!\n" +
+	"\fwas_readable\x18\f \x01(\bR\vwasReadable\"\x9c\x02\n" +
 	"\fNativeSocket\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x05R\x06family\x12\x12\n" +
