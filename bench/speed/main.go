@@ -42,6 +42,11 @@ type benchmark struct {
 	dirtyPercents  []int
 	sweepStepCount int
 	phases         []string
+	// checkpointCount replaces repeatCount for gang's checkpoints, whose cost is near the method's error.
+	checkpointCount int
+	// clusterDirectory and linkMegabits describe a cluster of separate machines.
+	clusterDirectory string
+	linkMegabits     float64
 }
 
 func main() {
@@ -66,6 +71,9 @@ func newCommand() *cobra.Command {
 	flags.IntSliceVar(&b.dirtyPercents, "dirty-percent", []int{1, 40, 100}, "shares of its memory that change")
 	flags.IntVar(&b.sweepStepCount, "sweep-steps", maxSweepStepCount, "steps of about 4 ms in which the guest rewrites its changing memory")
 	flags.StringSliceVar(&b.phases, "phases", []string{"checkpoint", "migration", "crash"}, "what the memory command measures")
+	flags.IntVar(&b.checkpointCount, "checkpoints", 7, "checkpoints that the memory command measures")
+	flags.StringVar(&b.clusterDirectory, "cluster", "", "a directory with the client.yaml of 3 running hosts, for the checkpoint and migration phases")
+	flags.Float64Var(&b.linkMegabits, "link-megabits", 0, "the rate between hosts in Mbit/s (default: measured on the loopback interface)")
 	addCommand := func(name, summary string, run func(context.Context) error) {
 		root.AddCommand(&cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 			return b.runInDirectory(command.Context(), run)
@@ -81,6 +89,9 @@ func newCommand() *cobra.Command {
 func (b *benchmark) runInDirectory(ctx context.Context, run func(context.Context) error) (err error) {
 	if b.repeatCount < 1 {
 		return fmt.Errorf("--repeats is %d, expected at least 1", b.repeatCount)
+	}
+	if b.binary, err = filepath.Abs(b.binary); err != nil {
+		return err
 	}
 	if b.cpus, err = machine.ListCPUs(); err != nil {
 		return err

@@ -28,7 +28,7 @@ type memoryRun struct {
 	cluster *testcluster.Cluster
 	job     *testcluster.Process
 
-	quiet, warmUps, checkpoints, migrations []window
+	quiet, warmUps, checkpoints, migrations []trial
 	saved                                   []*testcluster.Checkpoint
 	moves                                   []testcluster.Event
 	crashTimes                              []time.Time
@@ -44,12 +44,15 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if b.linkMegabits > 0 {
+			limits.linkRate = b.linkMegabits * 1e6 / 8
+		}
 		size := fmt.Sprintf("%dMiB", c.mebibytes+overheadMebibytes)
 		options := testcluster.Options{
 			HostCount: 3, HostCPUCount: 2, ReservedCPUCount: 1, ReservedMemory: size,
 			ExtraArguments: []string{"--staging-memory", size},
 		}
-		return b.runOnCluster(ctx, options, func(cluster *testcluster.Cluster) (err error) {
+		run := func(cluster *testcluster.Cluster) (err error) {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			r := &memoryRun{benchmark: b, memoryCase: c, limits: limits, cluster: cluster}
@@ -58,7 +61,11 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 				return err
 			}
 			return r.measure(ctx)
-		})
+		}
+		if b.clusterDirectory != "" {
+			return run(&testcluster.Cluster{Options: testcluster.Options{Binary: b.binary, Directory: b.clusterDirectory}})
+		}
+		return b.runOnCluster(ctx, options, run)
 	})
 }
 
@@ -106,15 +113,15 @@ func (r *memoryRun) warmUp(ctx context.Context) (err error) {
 	if _, err := r.cluster.WaitForStatus(ctx, jobName, func(status testcluster.Status) bool { return status.Checkpoint != nil }); err != nil {
 		return err
 	}
-	if r.warmUps, err = r.repeatWindow(ctx, warmUpCount, func() error { return r.takeCheckpoint(ctx) }); err != nil {
-		return err
-	}
-	r.quiet, err = r.runQuietWindows(ctx)
+	r.warmUps, err = r.runTrials(ctx, warmUpCount, nil, func() error { return r.takeCheckpoint(ctx) })
 	return err
 }
 
 func (r *memoryRun) runCheckpoints(ctx context.Context) (err error) {
-	r.checkpoints, err = r.repeatWindow(ctx, r.repeatCount, func() error {
+	if r.quiet, err = r.runTrials(ctx, 1, nil, doNothing); err != nil {
+		return err
+	}
+	r.checkpoints, err = r.runTrials(ctx, r.checkpointCount, nil, func() error {
 		if err := r.takeCheckpoint(ctx); err != nil {
 			return err
 		}
@@ -125,48 +132,45 @@ func (r *memoryRun) runCheckpoints(ctx context.Context) (err error) {
 	return err
 }
 
-// runMigrations moves rank 0 to the free host and back, with a checkpoint after each move.
-func (r *memoryRun) runMigrations(ctx context.Context) error {
-	for range r.repeatCount {
-		move, err := r.runWindow(ctx, func() error {
-			_, err := r.cluster.Run(ctx, "migrate", jobName, "0")
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		r.migrations = append(r.migrations, move)
-		if _, err := r.runWindow(ctx, func() error { return r.takeCheckpoint(ctx) }); err != nil {
-			return err
-		}
+// runMigrations moves rank 0 to the free host and back, with a checkpoint before each move.
+func (r *memoryRun) runMigrations(ctx context.Context) (err error) {
+	r.migrations, err = r.runTrials(ctx, r.repeatCount, func() error { return r.takeCheckpoint(ctx) }, func() error {
+		_, err := r.cluster.Run(ctx, "migrate", jobName, "0")
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	events, err := r.cluster.ListEvents(ctx, jobName)
 	r.moves = testcluster.FilterEvents(events, gangpb.EventMigrationCompleted)
 	return err
 }
 
-// runCrashes kills the host of rank 0 after a checkpoint, and starts it again after the restart.
-func (r *memoryRun) runCrashes(ctx context.Context) error {
-	_, err := r.repeatWindow(ctx, r.repeatCount, func() error {
-		if err := r.takeCheckpoint(ctx); err != nil {
-			return err
+func (r *memoryRun) runCrashes(ctx context.Context) (err error) {
+	for index := 0; index < r.repeatCount && err == nil; index++ {
+		if _, err = r.runWindow(ctx, func() error { return r.takeCheckpoint(ctx) }); err == nil {
+			_, err = r.runWindow(ctx, func() error { return r.crashHost(ctx) })
 		}
-		status, err := r.cluster.GetStatus(ctx, jobName)
-		if err != nil {
-			return err
-		}
-		r.crashTimes = append(r.crashTimes, time.Now())
-		if err := r.cluster.KillNode(ctx, status.Ranks[0].Host); err != nil {
-			return err
-		}
-		if _, err := r.cluster.WaitForRestart(ctx, jobName, status.Incarnation); err != nil {
-			return err
-		}
-		nodes := *r.cluster
-		nodes.CPUs = r.cpus
-		return nodes.Revive(ctx)
-	})
+	}
 	return err
+}
+
+// crashHost kills the host of rank 0, and starts it again after the restart.
+func (r *memoryRun) crashHost(ctx context.Context) error {
+	status, err := r.cluster.GetStatus(ctx, jobName)
+	if err != nil {
+		return err
+	}
+	r.crashTimes = append(r.crashTimes, time.Now())
+	if err := r.cluster.KillNode(ctx, status.Ranks[0].Host); err != nil {
+		return err
+	}
+	if _, err := r.cluster.WaitForRestart(ctx, jobName, status.Incarnation); err != nil {
+		return err
+	}
+	nodes := *r.cluster
+	nodes.CPUs = r.cpus
+	return nodes.Revive(ctx)
 }
 
 func (r *memoryRun) printFigure(name, unit string, values []float64, format string, arguments ...any) {
@@ -176,24 +180,32 @@ func (r *memoryRun) printFigure(name, unit string, values []float64, format stri
 }
 
 func (r *memoryRun) printCheckpoints(steps timeline) {
-	_, quietLoss := steps.measureLoss(r.quiet[1], r.quiet[0])
-	_, warmUpLosses := steps.measureLosses(r.warmUps, r.quiet[0])
-	pauses, losses := steps.measureLosses(r.checkpoints, r.quiet[0])
+	_, quietLosses := steps.measureLosses(r.quiet)
+	warmUpPauses, warmUpLosses := steps.measureLosses(r.warmUps)
+	pauses, losses := steps.measureLosses(r.checkpoints)
 	var storedRatios, rates []float64
 	for _, saved := range r.saved {
 		storedRatios = append(storedRatios, float64(saved.StoredBytes)/r.getDirtyBytes())
 		seconds := saved.CommitTime.Sub(saved.CutTime).Seconds() - saved.PauseSeconds
 		rates = append(rates, math.Round(float64(saved.StoredBytes)/seconds/1e6))
 	}
-	r.printFigure("warm-up time lost", "ms", warmUpLosses, "")
+	r.printFigure("warm-up time lost", "ms", warmUpLosses, "pause %.1f", warmUpPauses)
 	r.printFigure("checkpoint pause", "ms", pauses, "copy of the changed bytes %.1f", 1e3*r.getDirtyBytes()/r.limits.copyRate)
-	r.printFigure("checkpoint time lost", "ms", losses, "without a checkpoint %.1f", quietLoss)
+	r.printFigure("checkpoint time lost", "ms", losses, "without a checkpoint %.1f", quietLosses)
 	r.printFigure("stored / changed bytes", "", storedRatios, "changed %.1f MiB", r.getDirtyBytes()/mebibyte)
-	r.printFigure("replication", "MB/s", rates, "link, or disk for two copies %.0f", min(r.limits.linkRate, r.limits.diskRate/2)/1e6)
+	r.printFigure("replication", "MB/s", rates, "roofline %.0f", r.getReplicationRoofline()/1e6)
+}
+
+// getReplicationRoofline returns the rate of the link or of the disk, which the hosts of a local cluster share.
+func (r *memoryRun) getReplicationRoofline() float64 {
+	if r.clusterDirectory != "" {
+		return min(r.limits.linkRate, r.limits.diskRate)
+	}
+	return min(r.limits.linkRate, r.limits.diskRate/2)
 }
 
 func (r *memoryRun) printMigrations(steps timeline) {
-	blackouts, losses := steps.measureLosses(r.migrations, r.quiet[0])
+	blackouts, losses := steps.measureLosses(r.migrations)
 	var durations, sizes []float64
 	for _, move := range r.moves {
 		durations = append(durations, math.Round(1e3*move.Numbers["duration_seconds"]))
@@ -212,5 +224,6 @@ func (r *memoryRun) printCrashes(steps timeline) {
 		recoveryTimes = append(recoveryTimes, toMilliseconds(steps[steps.findStep(crashTime)].Sub(crashTime)))
 	}
 	transferTime := 1e3 * r.getBytes() / r.limits.linkRate
-	r.printFigure("crash to next step", "ms", recoveryTimes, "T %.0f, target %.0f", transferTime, 3000+transferTime)
+	r.printFigure("crash to next step", "ms", recoveryTimes, "T %.0f, target %.0f; the image on the disk %.0f",
+		transferTime, 3000+transferTime, 1e3*r.getBytes()/r.limits.diskRate)
 }

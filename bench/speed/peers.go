@@ -68,12 +68,8 @@ func (b *benchmark) measurePeerCase(ctx context.Context, p peer, c memoryCase, g
 	if err := guest.WaitForStdout(ctx, "ready"); err != nil {
 		return err
 	}
-	quiet, err := c.runQuietWindows(ctx)
-	if err != nil {
-		return err
-	}
 	var storedRatios []float64
-	checkpoints, err := c.repeatWindow(ctx, b.repeatCount, func() error {
+	checkpoints, err := c.runTrials(ctx, b.repeatCount, nil, func() error {
 		arguments, err := p.listCheckpointCommand(guest.GetPID())
 		if err = errors.Join(err, b.clearImages()); err != nil {
 			return err
@@ -96,7 +92,7 @@ func (b *benchmark) measurePeerCase(ctx context.Context, p peer, c memoryCase, g
 	if err != nil {
 		return err
 	}
-	pauses, losses := steps.measureLosses(checkpoints, quiet[0])
+	pauses, losses := steps.measureLosses(checkpoints)
 	printFigure(c.String(), "checkpoint pause", "ms", pauses, "")
 	printFigure(c.String(), "checkpoint time lost", "ms", losses, "")
 	printFigure(c.String(), "stored / changed bytes", "", storedRatios, "")

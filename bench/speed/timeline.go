@@ -15,6 +15,13 @@ const maxSweepStepCount = 200
 // window is the wall time of an operation and of the sweep that follows it.
 type window struct{ start, end time.Time }
 
+// trial is a window between two controls, which are windows without an operation. The speed of a
+// shared machine drifts within seconds, so only adjacent controls can serve as its baseline.
+type trial struct {
+	window
+	before, after window
+}
+
 // timeline holds the times at which the memory guest's steps ended.
 type timeline []time.Time
 
@@ -51,12 +58,25 @@ func (t timeline) listStepTimes(w window) []time.Duration {
 	return durations
 }
 
-// measureLoss returns by how much the longest step of w, and all of its steps together, exceeded
-// the mean step of quiet, in milliseconds.
-func (t timeline) measureLoss(w, quiet window) (pause, total float64) {
-	quietSteps, steps := t.listStepTimes(quiet), t.listStepTimes(w)
-	baseline := sumDurations(quietSteps) / time.Duration(len(quietSteps))
+// measureLoss returns by how much the longest step of a trial, and all of its steps together, exceeded
+// the mean step of its controls, in milliseconds.
+func (t timeline) measureLoss(measured trial) (pause, total float64) {
+	baseline := (t.getMeanStepTime(measured.before) + t.getMeanStepTime(measured.after)) / 2
+	steps := t.listStepTimes(measured.window)
 	return toMilliseconds(steps[len(steps)-1] - baseline), toMilliseconds(sumDurations(steps) - baseline*time.Duration(len(steps)))
+}
+
+func (t timeline) measureLosses(trials []trial) (pauses, totals []float64) {
+	for _, measured := range trials {
+		pause, total := t.measureLoss(measured)
+		pauses, totals = append(pauses, pause), append(totals, total)
+	}
+	return pauses, totals
+}
+
+func (t timeline) getMeanStepTime(w window) time.Duration {
+	steps := t.listStepTimes(w)
+	return sumDurations(steps) / time.Duration(len(steps))
 }
 
 func sumDurations(durations []time.Duration) (sum time.Duration) {
@@ -102,28 +122,38 @@ func (c memoryCase) runWindow(ctx context.Context, operation func() error) (wind
 	}
 }
 
-// repeatWindow calls runWindow count times.
-func (c memoryCase) repeatWindow(ctx context.Context, count int, operation func() error) (windows []window, err error) {
-	windows = make([]window, count)
-	for index := 0; index < count && err == nil; index++ {
-		windows[index], err = c.runWindow(ctx, operation)
+// runTrials alternates count windows of operation with controls. prepare, unless it is nil,
+// precedes each trial and lies outside of it.
+func (c memoryCase) runTrials(ctx context.Context, count int, prepare, operation func() error) (trials []trial, err error) {
+	trials = make([]trial, count)
+	for index := range trials {
+		current := &trials[index]
+		if prepare == nil && index > 0 {
+			current.before = trials[index-1].after
+		} else if current.before, err = c.runControl(ctx, prepare); err != nil {
+			return nil, err
+		}
+		if current.window, err = c.runWindow(ctx, operation); err != nil {
+			return nil, err
+		}
+		if current.after, err = c.runControl(ctx, nil); err != nil {
+			return nil, err
+		}
 	}
-	return windows, err
+	return trials, nil
 }
 
-// runQuietWindows returns two windows without an operation. The first is the baseline of all losses,
-// and the loss of the second shows the error of the method.
-func (c memoryCase) runQuietWindows(ctx context.Context) ([]window, error) {
-	return c.repeatWindow(ctx, 2, func() error { return nil })
+// runControl returns a window without an operation, which follows a window of prepare unless that is nil.
+func (c memoryCase) runControl(ctx context.Context, prepare func() error) (window, error) {
+	if prepare != nil {
+		if _, err := c.runWindow(ctx, prepare); err != nil {
+			return window{}, err
+		}
+	}
+	return c.runWindow(ctx, doNothing)
 }
 
-func (t timeline) measureLosses(windows []window, quiet window) (pauses, totals []float64) {
-	for _, w := range windows {
-		pause, total := t.measureLoss(w, quiet)
-		pauses, totals = append(pauses, pause), append(totals, total)
-	}
-	return pauses, totals
-}
+func doNothing() error { return nil }
 
 func (b *benchmark) forEachMemoryCase(measure func(memoryCase) error) error {
 	if b.sweepStepCount < 1 || b.sweepStepCount > maxSweepStepCount {
