@@ -86,7 +86,8 @@ func (m *migration) precopy(reply proto.Message) {
 // a round is slow, but takes at most half of previousDuration.
 func (m *migration) runPrecopyRound(previousDuration time.Duration) {
 	startTime := m.now
-	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: m.ranks}}}
+	step := &workerpb.Precopy{Ranks: m.ranks, DestinationAddress: m.job.Addresses[m.destination].GetControl()}
+	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}}
 	m.runStep([]string{m.source}, transferTimeout, command, func(copied results) {
 		m.receive(copied, false, func(results) {
 			if duration := m.now.Sub(startTime); duration >= minRepeatedRoundTime && duration <= previousDuration/2 {

@@ -95,9 +95,10 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 	tasks.Go(func() error { return r.endpoint.CaptureSendQueues(sockets, scope) })
 	tasks.Go(func() error { return r.channels.capture(ctx, r.ctx, files, saved.state) })
 	tasks.Go(func() (err error) {
-		takeSnapshot := r.frozen.Snapshot
-		if len(scope.MovingRanks) > 0 {
-			takeSnapshot = r.frozen.SnapshotForMigration
+		takeSnapshot := r.frozen.SnapshotForMigration
+		if len(scope.MovingRanks) == 0 {
+			takeSnapshot = r.frozen.Snapshot
+			r.checkpointCount.Add(1)
 		}
 		if saved.machine, err = takeSnapshot(ctx, writer); err != nil {
 			return err

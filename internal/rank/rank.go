@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,8 @@ type Rank struct {
 	timing    *guest.TimingPage
 	vmConfig  vm.Config
 	freezes   freezeCounter
+	// checkpointCount counts the captures for a checkpoint.
+	checkpointCount atomic.Uint64
 
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint

@@ -176,5 +176,5 @@ func (r *Rank) adoptMachine(machine *vm.VM) {
 	r.mu.Unlock()
 	r.channels.startForwarding(r)
 	r.tasks.Go(func() { r.waitForExit(machine) })
-	r.tasks.Go(func() { r.populateStaging(machine.GetPID()) })
+	r.tasks.Go(func() { r.prepareForCaptures(machine.GetPID()) })
 }

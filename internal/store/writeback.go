@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// maxDirtyBytes bounds the data that the store has written and the disk has not. Up to this
-	// much, such as the last round of a migration, is written without waiting for the disk.
+	// maxDirtyBytes bounds the data that the store has written and the disk may not have.
 	maxDirtyBytes = 128 << 20
-	// minWritebackBytes exempts small batches, which the next sync writes more efficiently.
+	// minWritebackBytes exempts small batches, which the next sync writes more efficiently. They
+	// may exceed maxDirtyBytes by as much again, so the last image of a migration waits for no disk.
 	minWritebackBytes = 256 << 10
 )
 
@@ -50,21 +50,23 @@ func (q *writebackQueue) add(l *lineage, runs []pageRun) {
 		bySegment[run.segmentID] = r
 	}
 	for _, r := range bySegment {
+		limitBytes := int64(2 * maxDirtyBytes)
 		if r.dirtyBytes >= minWritebackBytes {
+			limitBytes = maxDirtyBytes
 			r.apply(vfs.File.StartWriteback)
 		}
-		for _, oldest := range q.push(r) {
+		for _, oldest := range q.push(r, limitBytes) {
 			oldest.apply(vfs.File.WaitForWriteback)
 		}
 	}
 }
 
-func (q *writebackQueue) push(r dirtyRange) (excess []dirtyRange) {
+func (q *writebackQueue) push(r dirtyRange, limitBytes int64) (excess []dirtyRange) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.ranges = append(q.ranges, r)
 	q.dirtyBytes += r.dirtyBytes
-	for q.dirtyBytes > maxDirtyBytes {
+	for q.dirtyBytes > limitBytes {
 		excess = append(excess, q.ranges[0])
 		q.dirtyBytes -= q.ranges[0].dirtyBytes
 		q.ranges = q.ranges[1:]

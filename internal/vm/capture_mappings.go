@@ -18,10 +18,11 @@ import (
 
 // VmFlags that mmap or mlock reproduces.
 const (
-	flagGrowsDown = "gd"
-	flagNoReserve = "nr"
-	flagMayWrite  = "mw"
-	flagLocked    = "lo"
+	flagGrowsDown   = "gd"
+	flagNoHugePages = "nh"
+	flagNoReserve   = "nr"
+	flagMayWrite    = "mw"
+	flagLocked      = "lo"
 )
 
 // adviceByFlag holds the VmFlags that madvise reproduces.

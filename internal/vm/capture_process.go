@@ -72,7 +72,7 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 func (p *capturedProcess) captureAttributes() error {
 	var batch ptrace.Batch
 	for _, mapping := range p.saved.Mappings {
-		if mapping.IsShared && mapping.File.GetKind() != vmpb.File_KIND_SAVED {
+		if mapping.IsShared && mapping.File.GetKind() == vmpb.File_KIND_JOB {
 			batch.Add("write back a mapping of "+string(mapping.File.Path), unix.SYS_MSYNC, mapping.Start, mapping.End-mapping.Start, unix.MS_SYNC)
 		}
 	}

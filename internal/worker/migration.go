@@ -15,6 +15,7 @@ import (
 
 func (j *job) precopyRanks(current *operation, step *workerpb.Precopy, result *workerpb.Result) error {
 	j.deferCollection(current)
+	current.destinationAddress = step.DestinationAddress
 	var members []*member
 	for _, rank := range step.Ranks {
 		m := j.members[int(rank)]
@@ -24,6 +25,7 @@ func (j *job) precopyRanks(current *operation, step *workerpb.Precopy, result *w
 		members = append(members, m)
 	}
 	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) (err error) {
+		m.images.streamTo = current.destinationAddress // A pre-copy writes while it captures.
 		if m.images.snapshot, err = m.Precopy(ctx, m.images); err != nil {
 			return err
 		}
@@ -36,9 +38,9 @@ func (j *job) deferCollection(current *operation) {
 	current.update(func() { current.cleanups = append(current.cleanups, j.config.Store.DeferCollection()) })
 }
 
-// exportImage writes a rank's pending snapshot to the local store, where its destination reads it.
+// exportImage writes a rank's pending snapshot to the local store and to the destination's.
 func exportImage(ctx context.Context, current *operation, m *member, result *workerpb.Result) error {
-	storedBytes, err := m.images.writeSnapshot(ctx, "")
+	storedBytes, err := m.images.writeSnapshot(ctx, current.destinationAddress)
 	if err != nil {
 		return err
 	}

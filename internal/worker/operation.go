@@ -22,6 +22,8 @@ type operation struct {
 
 	// The remaining fields are guarded by job.stepMu.
 	movingRanks []int
+	// destinationAddress is that of the store to which the images of moving ranks are streamed.
+	destinationAddress string
 	// captureFailed is set when the frozen ranks could not be captured.
 	captureFailed bool
 	// departing are ranks that a committed placement has moved away.

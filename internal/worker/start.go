@@ -112,10 +112,11 @@ func (m *member) loadImage(ctx context.Context, image *store.Image, final bool) 
 	defer previous.close()
 	m.images.base = nil
 	m.images.adopt(image)
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return m.images.fetchBase(ctx) })
-	tasks.Go(func() error { return m.Load(ctx, image, changed, final) })
-	return tasks.Wait()
+	// The load keeps what it downloads. Beside a fetch, it would read those blocks from the disk again.
+	if err := m.Load(ctx, image, changed, final); err != nil {
+		return err
+	}
+	return m.images.fetchBase(ctx)
 }
 
 func (j *job) startRanks(current *operation, result *workerpb.Result) error {

@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 )
+
+// loadBatchSize keeps a batch in a core's cache from its arrival until it is in the process.
+const loadBatchSize = sparse.MaxOverlayBytes
+
+var loadBuffers = sync.Pool{New: func() any { return new([loadBatchSize]byte) }}
 
 // Load copies the pages at the addresses in extents from a region of image into the private
 // mappings of a stopped process, whatever their protection. Holes are written as zeros. extents are
 // page-aligned and disjoint.
 func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent) error {
-	batches := pageSet(extents).splitIntoBatches(blockSize)
-	return loadBatches(ctx, pid, batches, imageWorkerCount, func(ctx context.Context, pages pageSet, buffer []byte) error {
+	return loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
 		for extent, contents := range pages.layOut(buffer) {
 			if err := image.ReadAt(ctx, contents, sparse.GetRegion(region).Offset+extent.Offset); err != nil {
 				return fmt.Errorf("read pages %#x-%#x: %w", extent.Offset, extent.End(), err)
@@ -26,8 +31,7 @@ func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents
 
 // LoadOverlay is Load for the pages that a snapshot omitted.
 func LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overlay, extents []sparse.Extent) error {
-	batches := pageSet(extents).splitIntoBatches(sparse.MaxOverlayBytes)
-	return loadBatches(ctx, pid, batches, overlayWorkerCount, func(ctx context.Context, pages pageSet, buffer []byte) error {
+	return loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
 		imageExtents := slices.Clone(pages)
 		for index := range imageExtents {
 			imageExtents[index].Offset += sparse.GetRegion(region).Offset
@@ -36,15 +40,16 @@ func LoadOverlay(ctx context.Context, pid int, region int, overlay sparse.Overla
 	})
 }
 
-func loadBatches(ctx context.Context, pid int, batches []pageSet, workerCount int, read func(context.Context, pageSet, []byte) error) error {
+func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Context, pageSet, []byte) error) error {
 	space, err := openAddressSpace(pid, os.O_RDWR)
 	if err != nil {
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}
 	defer space.close()
-	err = runInParallel(ctx, workerCount, len(batches), func(ctx context.Context, index int) error {
-		data := overflowBlocks.Get().(*block)
-		defer overflowBlocks.Put(data)
+	batches := pages.splitIntoBatches(loadBatchSize)
+	err = runInParallel(ctx, loadWorkerCount, len(batches), func(ctx context.Context, index int) error {
+		data := loadBuffers.Get().(*[loadBatchSize]byte)
+		defer loadBuffers.Put(data)
 		buffer := data[:batches[index].countBytes()]
 		if err := read(ctx, batches[index], buffer); err != nil {
 			return err

@@ -11,10 +11,11 @@ import (
 const (
 	pagemapEntrySize = 8
 
-	entryIsGuard   = 1 << 58
-	entryIsFile    = 1 << 61
-	entryIsSwapped = 1 << 62
-	entryIsPresent = 1 << 63
+	entryIsExclusive = 1 << 56
+	entryIsGuard     = 1 << 58
+	entryIsFile      = 1 << 61
+	entryIsSwapped   = 1 << 62
+	entryIsPresent   = 1 << 63
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// imageWorkerCount calls of an image's reader or writer overlap their waits for disk and network.
+	// imageWorkerCount calls of an image's writer overlap their waits for disk and network.
 	imageWorkerCount = 4
-	// overlayWorkerCount requests in flight fill a link of 10 Gbit/s with a round trip of 3 ms.
-	overlayWorkerCount = 16
+	// loadWorkerCount requests in flight fill a link of 10 Gbit/s with a round trip of 3 ms.
+	loadWorkerCount    = 16
 	maxCopyWorkerCount = 8
 )
 

@@ -699,10 +699,13 @@ func (*Settle) Descriptor() ([]byte, []int) {
 
 // Precopy writes images of running ranks.
 type Precopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranks         []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	// The destination's store, which receives the new blocks of this operation's images while they are
+	// written. It reads from the source whatever did not arrive.
+	DestinationAddress string `protobuf:"bytes,2,opt,name=destination_address,json=destinationAddress,proto3" json:"destination_address,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Precopy) Reset() {
@@ -740,6 +743,13 @@ func (x *Precopy) GetRanks() []uint32 {
 		return x.Ranks
 	}
 	return nil
+}
+
+func (x *Precopy) GetDestinationAddress() string {
+	if x != nil {
+		return x.DestinationAddress
+	}
+	return ""
 }
 
 // Receive loads images of moving ranks on their destination. They do not run before Place.
@@ -1633,9 +1643,10 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\vkeep_frozen\x18\x02 \x01(\bR\n" +
 	"keepFrozen\x12B\n" +
 	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\b\n" +
-	"\x06Settle\"\x1f\n" +
+	"\x06Settle\"P\n" +
 	"\aPrecopy\x12\x14\n" +
-	"\x05ranks\x18\x01 \x03(\rR\x05ranks\"\xc7\x01\n" +
+	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x12/\n" +
+	"\x13destination_address\x18\x02 \x01(\tR\x12destinationAddress\"\xc7\x01\n" +
 	"\aReceive\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x121\n" +
 	"\x06images\x18\x02 \x03(\v2\x19.gang.worker.v1.RankImageR\x06images\x12\x16\n" +
