@@ -26,6 +26,7 @@ const (
 
 	EventHostJoined    = "host_joined"
 	EventHostFailed    = "host_failed"
+	EventHostStopped   = "host_stopped"
 	EventHostDrained   = "host_drained"
 	EventLeaderElected = "leader_elected"
 

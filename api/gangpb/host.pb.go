@@ -394,8 +394,10 @@ type Host struct {
 	ReservedCpusUsed        uint32 `protobuf:"varint,4,opt,name=reserved_cpus_used,json=reservedCpusUsed,proto3" json:"reserved_cpus_used,omitempty"`
 	ReservedMemoryBytesUsed uint64 `protobuf:"varint,5,opt,name=reserved_memory_bytes_used,json=reservedMemoryBytesUsed,proto3" json:"reserved_memory_bytes_used,omitempty"`
 	BatchJobCount           uint32 `protobuf:"varint,6,opt,name=batch_job_count,json=batchJobCount,proto3" json:"batch_job_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The MPI jobs whose coordinator and job directory are here. They restart if this host fails.
+	CoordinatedJobs []string `protobuf:"bytes,7,rep,name=coordinated_jobs,json=coordinatedJobs,proto3" json:"coordinated_jobs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -470,6 +472,13 @@ func (x *Host) GetBatchJobCount() uint32 {
 	return 0
 }
 
+func (x *Host) GetCoordinatedJobs() []string {
+	if x != nil {
+		return x.CoordinatedJobs
+	}
+	return nil
+}
+
 var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
@@ -503,14 +512,15 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x0fcommodity_share\x18\x04 \x01(\x01R\x0ecommodityShare\x12(\n" +
 	"\x10store_free_bytes\x18\x05 \x01(\x04R\x0estoreFreeBytes\x12(\n" +
 	"\x10store_used_bytes\x18\x06 \x01(\x04R\x0estoreUsedBytes\x12#\n" +
-	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\"\xa6\x02\n" +
+	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\"\xd1\x02\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +
 	"\x04load\x18\x03 \x01(\v2\x11.gang.v1.HostLoadR\x04load\x12,\n" +
 	"\x12reserved_cpus_used\x18\x04 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x05 \x01(\x04R\x17reservedMemoryBytesUsed\x12&\n" +
-	"\x0fbatch_job_count\x18\x06 \x01(\rR\rbatchJobCount*g\n" +
+	"\x0fbatch_job_count\x18\x06 \x01(\rR\rbatchJobCount\x12)\n" +
+	"\x10coordinated_jobs\x18\a \x03(\tR\x0fcoordinatedJobs*g\n" +
 	"\tHostState\x12\x13\n" +
 	"\x0fHOST_STATE_DOWN\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +

@@ -38,3 +38,13 @@ func TestDrainWaitsUntilMigrationReturns(t *testing.T) {
 	h.advance(time.Second)
 	h.expectEventCount(gangpb.EventHostDrained, 1)
 }
+
+func TestStopOfDrainedHostIsNoFailure(t *testing.T) {
+	h := newHarness(t, 3)
+	h.check(h.core.SetDraining("host-1", true))
+	h.flush()
+	h.crash("host-1")
+	h.advance(time.Second)
+	h.expectEventCount(gangpb.EventHostStopped, 1)
+	h.expectEventCount(gangpb.EventHostFailed, 0)
+}

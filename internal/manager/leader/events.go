@@ -21,8 +21,8 @@ const (
 var leaderEventTypes = []string{
 	gangpb.EventJobSubmitted, gangpb.EventJobStarted, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
 	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventCheckpointCommitted,
-	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostDrained,
-	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished,
+	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostStopped, gangpb.EventHostDrained,
+	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,
 }
 
 // PublishEvents implements gangpb.ControlServer.PublishEvents for the agent on host caller. It skips

@@ -80,9 +80,13 @@ func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*
 	c.requestReconcile()
 }
 
+// failHost marks the host as down. That is no failure if the host is drained.
 func (c *Core) failHost(h *host, cause string) {
-	reason := fmt.Sprintf("host %s failed: %s", h.name, cause)
-	c.markHostDown(h, reason, &gangpb.Event{Type: gangpb.EventHostFailed, Host: h.name, Message: reason})
+	eventType, reason := gangpb.EventHostFailed, fmt.Sprintf("host %s failed: %s", h.name, cause)
+	if h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE {
+		eventType, reason = gangpb.EventHostStopped, fmt.Sprintf("the drained host %s stopped: %s", h.name, cause)
+	}
+	c.markHostDown(h, reason, &gangpb.Event{Type: eventType, Host: h.name, Message: reason})
 }
 
 // noteNewInstance records that the host's agent process was replaced, and its VMs are gone. That is

@@ -163,7 +163,7 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 	event := &gangpb.Event{
 		Type:    gangpb.EventReplicaRepaired,
 		Host:    destination.name,
-		Message: fmt.Sprintf("%s of checkpoint %d has a new copy on host %s", pending.image, j.GetCheckpoint().GetId(), destination.name),
+		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image, j.GetCheckpoint().GetId()),
 		Numbers: map[string]float64{"checkpoint": float64(j.GetCheckpoint().GetId()), "size_bytes": float64(image.GetSizeBytes())},
 	}
 	if pending.image >= 0 {

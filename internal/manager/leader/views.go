@@ -120,6 +120,11 @@ func (h *host) buildView() *gangpb.Host {
 		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes),
 		BatchJobCount:           uint32(h.batchJobCount),
 	}
+	for _, j := range h.listJobs() {
+		if j.GetCoordinator() == h.name && j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+			view.CoordinatedJobs = append(view.CoordinatedJobs, j.GetId())
+		}
+	}
 	switch {
 	case h.isDown() || !h.liveness.isConfirmed:
 		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
