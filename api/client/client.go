@@ -78,6 +78,11 @@ func (c *Client) GetUserName() string {
 	return c.credentials.GetIdentity().Name
 }
 
+// GetExpiryTime returns when the client's certificate expires.
+func (c *Client) GetExpiryTime() time.Time {
+	return c.credentials.GetExpiryTime()
+}
+
 // GetAuthorityFingerprint returns the SHA-256 digest of the cluster's authority, in hexadecimal.
 func (c *Client) GetAuthorityFingerprint() string {
 	return c.credentials.GetAuthorityFingerprint()

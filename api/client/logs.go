@@ -19,6 +19,8 @@ const drainTimeout = 2 * time.Second
 // LogOptions say where the ranks' output goes.
 type LogOptions struct {
 	Stdout, Stderr io.Writer
+	// OnOutput, if set, receives the output instead of Stdout and Stderr.
+	OnOutput func(rank int, isStderr bool, data []byte) error
 	// Label prefixes each line with its rank.
 	Label bool
 	// OnDivergence, if set, is called when output that a rank replays after a restart differs from

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -142,6 +143,9 @@ func describeJob(job *gangpb.Job) string {
 	case gangpb.JobState_JOB_STATE_FAILED:
 		message += fmt.Sprintf(" failed with exit code %d", getExitCode(job))
 	case gangpb.JobState_JOB_STATE_CANCELED:
+		if strings.HasPrefix(job.GetReason(), "canceled") {
+			return replaceControlCharacters(message + " was " + job.GetReason())
+		}
 		message += " was canceled"
 	default:
 		message += " is " + formatState(job)

@@ -20,13 +20,15 @@ import (
 func TestMpirunFlagIsReplacedOnlyBeforeTheProgram(t *testing.T) {
 	flags := (&application{}).newRunCommand().Flags()
 	for actual, expected := range map[string]string{
-		"run -np 4 ./model -np 2":          "run -n 4 ./model -np 2",
-		"run --name -np -l -np 4 ./model":  "run --name -np -l -n 4 ./model",
-		"run -lx A --input=d --np 4 model": "run -lx A --input=d -n 4 model",
-		"run -c2 -- -np":                   "run -c2 -- -np",
+		"run -np 4 ./model -np 2":                       "run --ranks 4 ./model -np 2",
+		"run --name -np -l -np 4 ./model":               "run --name -np -l --ranks 4 ./model",
+		"run -lx A --input=d --np 4 model":              "run -lx A --input=d --ranks 4 model",
+		"run --ntasks=4 --time 1h -tag-output model -N": "run --ranks=4 --time-limit 1h --label model -N",
+		"run -c2 -- -np":                                "run -c2 -- -np",
 	} {
-		if diff := cmp.Diff(strings.Fields(expected), replaceMpirunFlags(flags, strings.Fields(actual), 1)); diff != "" {
-			t.Errorf("%s:\n%s", actual, diff)
+		translated, err := translateLauncherFlags(flags, strings.Fields(actual), 1)
+		if diff := cmp.Diff(strings.Fields(expected), translated); err != nil || diff != "" {
+			t.Errorf("%s: error %v, difference:\n%s", actual, err, diff)
 		}
 	}
 }

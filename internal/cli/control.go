@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -55,8 +57,8 @@ func (a *application) newHostControlCommands() []*cobra.Command {
 	}
 }
 
-// newOperationCommand returns a command that performs operate on each argument in turn, and
-// prints its result. use is the command's name and the name of its arguments.
+// newOperationCommand returns a command that performs operate on each argument in turn, also after
+// one has failed, and prints its result. use is the command's name and the name of its arguments.
 func (a *application) newOperationCommand(use, summary, exampleArgument string, complete cobra.CompletionFunc,
 	operate func(ctx context.Context, cluster *client.Client, argument string) (result string, err error)) *cobra.Command {
 	name, argumentName, _ := strings.Cut(use, " ")
@@ -67,14 +69,20 @@ func (a *application) newOperationCommand(use, summary, exampleArgument string, 
 		Args:              expectSomeArguments(argumentName),
 		ValidArgsFunction: complete,
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			var failure error
 			for _, argument := range arguments {
 				result, err := operate(ctx, cluster, argument)
-				if err != nil {
+				switch {
+				case err == nil:
+					fmt.Fprintln(a.stdout, result)
+				case len(arguments) == 1 || ctx.Err() != nil || status.Code(err) == codes.Unavailable:
 					return err
+				default:
+					a.printMessage("%s", formatError(err))
+					failure = exitCode(exitError)
 				}
-				fmt.Fprintln(a.stdout, result)
 			}
-			return nil
+			return failure
 		}),
 	}
 	a.addTimeoutFlag(command)

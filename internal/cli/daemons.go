@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -16,59 +13,6 @@ import (
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pki"
 )
-
-// daemonFlags are the flags that `gang manager` and `gang agent` share.
-type daemonFlags struct {
-	configPath          string
-	logLevel, logFormat string
-}
-
-// completeDaemonCommand adds the shared flags to command, and makes it fill process and call run.
-func (a *application) completeDaemonCommand(command *cobra.Command, process *daemon.Process, run func(ctx context.Context, configPath string) error) *cobra.Command {
-	options := daemonFlags{logLevel: "info", logFormat: "text"}
-	flags := command.Flags()
-	flags.StringVar(&process.Name, "name", "", "unique name in the cluster (default: the machine's name)")
-	flags.StringVar(&process.DataDirectory, "data-dir", "/var/lib/gang/"+command.Name(), "`directory` for state and credentials")
-	flags.StringVar(&process.MetricsAddress, "metrics-listen", "", "`address` that serves Prometheus metrics at /metrics, without authentication (default: none)")
-	flags.Var(config.Choice{Value: &options.logLevel, Allowed: []string{"debug", "info", "warn", "error"}}, "log-level", "least severe level to log")
-	flags.Var(config.Choice{Value: &options.logFormat, Allowed: []string{"text", "json"}}, "log-format", "format of the log on standard error")
-	flags.StringVar(&options.configPath, "config", "", "YAML `file` whose keys are these flags; the command line takes precedence")
-	command.Args = expectArguments()
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if options.configPath != "" {
-			if err := config.ApplyFile(options.configPath, command.Flags()); err != nil {
-				return err
-			}
-		}
-		if err := a.completeProcess(process, options); err != nil {
-			return err
-		}
-		return run(command.Context(), options.configPath)
-	}
-	return command
-}
-
-func (a *application) completeProcess(process *daemon.Process, options daemonFlags) error {
-	hostname, err := os.Hostname()
-	if err != nil {
-		return err
-	}
-	process.Name, process.Version = cmp.Or(process.Name, hostname), getVersion()
-	if process.DataDirectory, err = filepath.Abs(process.DataDirectory); err != nil {
-		return err
-	}
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(options.logLevel)); err != nil {
-		return err
-	}
-	var handler slog.Handler = slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level})
-	if options.logFormat == "json" {
-		handler = slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: level})
-	}
-	process.Logger = slog.New(handler).With("node", process.Name)
-	slog.SetDefault(process.Logger)
-	return nil
-}
 
 func (a *application) newManagerCommand() *cobra.Command {
 	manager := daemon.Manager{CertificateLifetime: config.Duration(pki.DefaultNodeLifetime)}

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/machine"
 )
@@ -21,7 +25,11 @@ const (
 	findingError   = "error"
 )
 
-const maxListedHosts = 4
+const (
+	maxListedHosts      = 4
+	expiryWarningPeriod = 30 * day
+	managerDialTimeout  = 2 * time.Second
+)
 
 type finding struct {
 	Check  string `json:"check"`
@@ -36,12 +44,13 @@ func (a *application) newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check this machine and the cluster",
-		Long: "Check that this machine can run an agent and, if a cluster is configured, that its hosts are up\n" +
-			"and which isolation is in force on them. Exit with 1 if a check finds an error.",
+		Long: "Check that this machine can run an agent, unless you only use a cluster elsewhere. If a cluster is\n" +
+			"configured, check your credentials, its managers and hosts, and which isolation is in force.\n" +
+			"Exit with 1 if a check finds an error.",
 		Example: "  gang doctor",
 		Args:    expectArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			findings := slices.Concat(checkMachine(), a.checkCluster(command.Context()))
+			findings := a.runChecks(command.Context())
 			if err := a.printView(findings, options); err != nil {
 				return err
 			}
@@ -73,20 +82,74 @@ func checkMachine() findingListView {
 	return findings
 }
 
-func (a *application) checkCluster(ctx context.Context) findingListView {
+func (a *application) runChecks(ctx context.Context) findingListView {
 	if _, err := config.FindClientPath(); err != nil && a.configPath == "" {
-		return findingListView{{"cluster", findingWarning, err.Error()}}
+		return append(checkMachine(), finding{"cluster", findingWarning, err.Error()})
 	}
 	cluster, err := a.openClient()
 	if err != nil {
-		return findingListView{{"cluster", findingError, formatError(err)}}
+		return append(checkMachine(), finding{"cluster", findingError, formatError(err)})
 	}
 	defer cluster.Close()
+	var findings findingListView
+	if isRemoteUser := cluster.GetDataDirectory() == "" && !machine.IsPrivileged(); !isRemoteUser {
+		findings = checkMachine()
+	}
+	findings = append(findings, checkCredentials(cluster), checkManagers(ctx, cluster.GetManagers()))
 	hosts, err := fetchHosts(ctx, cluster)
 	if err != nil {
-		return findingListView{{"cluster", findingError, formatError(err)}}
+		return append(findings, finding{"cluster", findingError, formatError(err)})
 	}
-	return slices.Concat(findingListView{{"cluster", findingOK, "a leader answers"}, checkHosts(hosts)}, checkIsolation(hosts))
+	findings = append(findings, finding{"cluster", findingOK, "a leader answers"}, checkHosts(hosts),
+		checkUniformity("host classes", hosts, func(host hostView) string { return host.CPUClass }, "a job runs, moves and restarts within one class of CPU and kernel"),
+		checkUniformity("host versions", hosts, func(host hostView) string { return host.Version }, "an upgrade is unfinished"))
+	return append(findings, checkIsolation(hosts)...)
+}
+
+func checkCredentials(cluster *client.Client) finding {
+	path, expiryTime := cluster.GetConfigPath(), cluster.GetExpiryTime()
+	result := finding{"credentials", findingOK, fmt.Sprintf("%s, until %s, in %s", cluster.GetUserName(), expiryTime.Format(time.DateOnly), path)}
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		result.Status, result.Detail = findingWarning, fmt.Sprintf("%s holds a private key and has mode %o; run `chmod 600` on it", path, info.Mode().Perm())
+	} else if time.Until(expiryTime) < expiryWarningPeriod {
+		result.Status = findingWarning
+	}
+	return result
+}
+
+// checkManagers finds a lost manager, which the leader's answers do not reveal.
+func checkManagers(ctx context.Context, addresses []string) finding {
+	var failures []string
+	for _, address := range addresses {
+		if conn, err := (&net.Dialer{Timeout: managerDialTimeout}).DialContext(ctx, "tcp", address); err != nil {
+			failures = append(failures, address)
+		} else {
+			conn.Close()
+		}
+	}
+	if len(failures) > 0 {
+		return finding{"managers", findingWarning, "unreachable: " + strings.Join(failures, ", ")}
+	}
+	return finding{"managers", findingOK, fmt.Sprintf("%d reachable", len(addresses))}
+}
+
+// checkUniformity warns if the hosts that are up differ in a property.
+func checkUniformity(check string, hosts hostListView, getProperty func(hostView) string, consequence string) finding {
+	namesByValue := map[string][]string{}
+	for _, host := range hosts {
+		if host.State != hostStateDown {
+			namesByValue[getProperty(host)] = append(namesByValue[getProperty(host)], host.Name)
+		}
+	}
+	values := slices.Sorted(maps.Keys(namesByValue))
+	if len(values) < 2 {
+		return finding{check, findingOK, strings.Join(values, "")}
+	}
+	var groups []string
+	for _, value := range values {
+		groups = append(groups, fmt.Sprintf("%s on %s", value, summarizeHosts(namesByValue[value])))
+	}
+	return finding{check, findingWarning, consequence + ": " + strings.Join(groups, "; ")}
 }
 
 func checkHosts(hosts hostListView) finding {

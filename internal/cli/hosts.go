@@ -21,8 +21,12 @@ const hostStateDown = "down"
 
 func (a *application) newHostsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "hosts",
-		Short:   "List hosts, their reserved zones and the isolation in force",
+		Use:   "hosts",
+		Short: "List hosts and their reserved zones",
+		Long: "List hosts. CPUS and MEMORY are the used and total reserved zone. NOISE is the share of it that other work\n" +
+			"takes. COMMODITY is the share of its capacity that the commodity zone may use. ISOLATION counts the\n" +
+			"mechanisms in force, which --json and `gang doctor` name. COORDINATES lists the jobs whose\n" +
+			"coordinator and job directory are on the host.",
 		Example: "  gang hosts\n  gang hosts --json",
 		Args:    expectArguments(),
 	}
@@ -44,6 +48,7 @@ type hostView struct {
 	Noise              float64         `json:"noise"`
 	CommodityShare     float64         `json:"commodity_share"`
 	BatchJobCount      uint32          `json:"batch_job_count"`
+	CoordinatedJobs    []string        `json:"coordinated_jobs"`
 	StagingMemoryBytes uint64          `json:"staging_memory_bytes"`
 	StoreUsedBytes     uint64          `json:"store_used_bytes"`
 	StoreFreeBytes     uint64          `json:"store_free_bytes"`
@@ -83,6 +88,7 @@ func newHostView(host *gangpb.Host) hostView {
 		Noise:              load.GetNoise(),
 		CommodityShare:     load.GetCommodityShare(),
 		BatchJobCount:      host.GetBatchJobCount(),
+		CoordinatedJobs:    append([]string{}, host.GetCoordinatedJobs()...),
 		StagingMemoryBytes: description.GetStagingMemoryBytes(),
 		StoreUsedBytes:     load.GetStoreUsedBytes(),
 		StoreFreeBytes:     load.GetStoreFreeBytes(),
@@ -115,19 +121,19 @@ func fetchHosts(ctx context.Context, cluster *client.Client) (hostListView, erro
 func (hosts hostListView) writeText(output io.Writer, hasHeader bool) error {
 	rows := newTable(output)
 	if hasHeader {
-		rows.addRow("NAME", "STATE", "PID", "CPUS", "MEMORY", "NOISE", "BATCH", "COMMODITY", "STORED", "ISOLATION")
+		rows.addRow("NAME", "STATE", "PID", "CPUS", "MEMORY", "NOISE", "BATCH", "COMMODITY", "STORED", "ISOLATION", "COORDINATES")
 	}
 	for _, v := range hosts {
-		var inForce []string
-		for _, isolation := range v.Isolation {
-			if isolation.InForce {
-				inForce = append(inForce, isolation.Name)
-			}
-		}
 		rows.addRow(v.Name, v.State, strconv.Itoa(int(v.AgentPID)), v.Reserved.formatCPUs(), v.Reserved.formatMemory(), formatPercent(v.Noise),
-			strconv.Itoa(int(v.BatchJobCount)), formatPercent(v.CommodityShare), formatCompactSize(v.StoreUsedBytes), strings.Join(inForce, ","))
+			strconv.Itoa(int(v.BatchJobCount)), formatPercent(v.CommodityShare), formatCompactSize(v.StoreUsedBytes), v.formatIsolation(), strings.Join(v.CoordinatedJobs, ","))
 	}
 	return rows.flush()
+}
+
+// formatIsolation counts the mechanisms in force. `gang doctor` names them.
+func (v hostView) formatIsolation() string {
+	inForce := slices.DeleteFunc(slices.Clone(v.Isolation), func(isolation isolationView) bool { return !isolation.InForce })
+	return fmt.Sprintf("%d/%d", len(inForce), len(v.Isolation))
 }
 
 func (v reservedView) formatCPUs() string {

@@ -187,6 +187,7 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))
 	fields.addField("Elapsed", v.formatElapsed())
 	fields.addField("Incarnation", strconv.FormatUint(v.Incarnation, 10))
+	fields.addField("Coordinator", v.Coordinator)
 	if checkpoint := v.job.GetCheckpoint(); v.Checkpoint != nil {
 		fields.addField("Checkpoint", fmt.Sprintf("%d, saved %s, %s stored, paused for %s", checkpoint.GetId(),
 			humanize.Time(checkpoint.GetCommitTime().AsTime()), humanize.IBytes(checkpoint.GetStoredBytes()), formatDuration(checkpoint.GetPause().AsDuration())))

@@ -51,27 +51,6 @@ func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, i
 	return highest
 }
 
-func (a *application) newLogsCommand() *cobra.Command {
-	var follow, label bool
-	command := &cobra.Command{
-		Use:               "logs JOB",
-		Short:             "Print a job's standard output and error",
-		Example:           "  gang logs atlantic\n  gang logs -f --label atlantic",
-		Args:              expectArguments("JOB"),
-		ValidArgsFunction: completeInOrder(a.completeJob),
-		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			if !follow {
-				return cluster.ReadLogs(ctx, arguments[0], a.getLogOptions(label))
-			}
-			_, err := cluster.FollowLogs(ctx, arguments[0], a.getLogOptions(label))
-			return err
-		}),
-	}
-	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue until the job ends")
-	command.Flags().BoolVarP(&label, "label", "l", false, "prefix each line with its rank")
-	return command
-}
-
 func (a *application) newFetchCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:               "fetch JOB DIRECTORY",

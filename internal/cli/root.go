@@ -72,7 +72,9 @@ func Main(arguments []string) int {
 	root := a.newRootCommand()
 	if command, _, err := root.Find(arguments); err == nil && command.Name() == "run" {
 		command.Flags().AddFlagSet(root.PersistentFlags())
-		arguments = replaceMpirunFlags(command.Flags(), arguments, 1)
+		if arguments, err = translateLauncherFlags(command.Flags(), arguments, 1); err != nil {
+			return a.reportError(ctx, command, err)
+		}
 	}
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
@@ -96,7 +98,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, command := range commands {
-			command.GroupID = title
+			command.GroupID, command.SuggestFor = title, slurmCommands[command.Name()]
 			command.Flags().SortFlags = false
 			root.AddCommand(command)
 		}
@@ -119,12 +121,21 @@ func getVersion() string {
 }
 
 func (a *application) newVersionCommand() *cobra.Command {
-	return &cobra.Command{
+	var isJSON bool
+	command := &cobra.Command{
 		Use:   "version",
 		Short: "Print the version",
 		Args:  expectArguments(),
-		Run:   func(*cobra.Command, []string) { fmt.Fprintln(a.stdout, "gang version", getVersion()) },
+		RunE: func(*cobra.Command, []string) error {
+			if isJSON {
+				return writeJSON(a.stdout, map[string]string{"version": getVersion()}, "")
+			}
+			_, err := fmt.Fprintln(a.stdout, "gang version", getVersion())
+			return err
+		},
 	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
 }
 
 func (a *application) reportError(ctx context.Context, command *cobra.Command, err error) int {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -69,38 +68,6 @@ func (a *application) newRunCommand() *cobra.Command {
 	return command
 }
 
-// replaceMpirunFlags rewrites mpirun's -np, which pflag would read as -n with the value "p". It
-// stops at the program name, which follows skipCount other positional arguments.
-func replaceMpirunFlags(flags *pflag.FlagSet, arguments []string, skipCount int) []string {
-	arguments = slices.Clone(arguments)
-	for index := 0; index < len(arguments) && arguments[index] != "--"; index++ {
-		if arguments[index] == "-np" || arguments[index] == "--np" {
-			arguments[index] = "-n"
-		}
-		if !strings.HasPrefix(arguments[index], "-") {
-			if skipCount--; skipCount < 0 {
-				break
-			}
-		} else if needsSeparateValue(flags, arguments[index]) {
-			index++
-		}
-	}
-	return arguments
-}
-
-func needsSeparateValue(flags *pflag.FlagSet, argument string) bool {
-	takesValue := func(flag *pflag.Flag) bool { return flag != nil && flag.NoOptDefVal == "" }
-	if name, isLong := strings.CutPrefix(argument, "--"); isLong {
-		return takesValue(flags.Lookup(name))
-	}
-	for index := 1; index < len(argument); index++ {
-		if takesValue(flags.ShorthandLookup(argument[index : index+1])) {
-			return index == len(argument)-1
-		}
-	}
-	return false
-}
-
 // splitPrograms parses the positional arguments of `gang run`. The first program's flags have
 // already been consumed; each later one has its own -n.
 func splitPrograms(arguments []string) ([]config.Program, error) {
@@ -116,7 +83,11 @@ func splitPrograms(arguments []string) ([]config.Program, error) {
 			flags.SetInterspersed(false)
 			flags.SetOutput(io.Discard)
 			flags.VarP(&program.RankCount, "ranks", "n", "")
-			if err := flags.Parse(replaceMpirunFlags(flags, program.Command, 0)); err != nil {
+			words, err := translateLauncherFlags(flags, program.Command, 0)
+			if err == nil {
+				err = flags.Parse(words)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("program %d: %w (only -n may follow ':')", len(programs)+1, err)
 			}
 			if program.Command = flags.Args(); program.RankCount == 0 {

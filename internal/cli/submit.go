@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,8 @@ func (a *application) newSubmitCommand() *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Submit the jobs in a YAML file",
 		Long: "Submit one job or many, and print their IDs. The keys are the long flags of `gang run`, and\n" +
-			"command. No job is submitted unless all are valid. `gang wait` writes their output.",
+			"command. No job is submitted unless all are valid. `gang wait` writes their output.\n" +
+			"FILE may be - for standard input.",
 		Example: `  gang submit night.yaml
 
   # night.yaml
@@ -53,6 +55,9 @@ func (a *application) newSubmitCommand() *cobra.Command {
 
 // validateJobFile returns the file's jobs once the cluster has accepted each in a dry run.
 func (a *application) validateJobFile(ctx context.Context, cluster *client.Client, path string) ([]*gangpb.JobSpec, error) {
+	if path == "-" {
+		path = os.Stdin.Name()
+	}
 	jobs, err := config.ReadJobFile(path)
 	if err != nil {
 		return nil, err

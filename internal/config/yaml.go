@@ -24,6 +24,25 @@ const maxValueCount = 4096
 // ApplyFile sets the flags that the YAML file at path names, except those already set on the
 // command line.
 func ApplyFile(path string, flags *pflag.FlagSet) error {
+	return visitEntries(path, func(e entry) error {
+		if flags.Changed(e.getFlagName()) {
+			return nil
+		}
+		return e.apply(flags)
+	})
+}
+
+// ReadSettings returns the values in the YAML file at path as written, by the name of their flag.
+// It rejects keys that flags lacks, and sets no flag.
+func ReadSettings(path string, flags *pflag.FlagSet) (map[string][]string, error) {
+	settings := map[string][]string{}
+	return settings, visitEntries(path, func(e entry) (err error) {
+		settings[e.getFlagName()], err = e.listTexts(flags)
+		return err
+	})
+}
+
+func visitEntries(path string, visit func(entry) error) error {
 	return parseFile(path, func(contents []byte) error {
 		document, err := parseDocument(contents)
 		if err != nil {
@@ -34,10 +53,7 @@ func ApplyFile(path string, flags *pflag.FlagSet) error {
 			return err
 		}
 		for _, entry := range entries {
-			if flags.Changed(entry.getFlagName()) {
-				continue
-			}
-			if err := entry.apply(flags); err != nil {
+			if err := visit(entry); err != nil {
 				return err
 			}
 		}
@@ -146,17 +162,11 @@ func (e entry) wrapError(err error) error {
 
 // apply sets the entry's flag. A list or a mapping sets a repeatable flag once for each element.
 func (e entry) apply(flags *pflag.FlagSet) error {
-	flag := flags.Lookup(e.getFlagName())
-	if flag == nil {
-		return fmt.Errorf("line %d: unknown key %q", e.line, e.key)
-	}
-	texts, err := listTexts(e.value)
+	texts, err := e.listTexts(flags)
 	if err != nil {
-		return e.wrapError(err)
+		return err
 	}
-	if e.value.Kind != yaml.ScalarNode && !isRepeatable(flag) {
-		return e.wrapError(errors.New("expected a single value"))
-	}
+	flag := flags.Lookup(e.getFlagName())
 	var boolean bool
 	if flag.Value.Type() == "bool" && e.value.Decode(&boolean) == nil {
 		texts = []string{strconv.FormatBool(boolean)}
@@ -167,6 +177,19 @@ func (e entry) apply(flags *pflag.FlagSet) error {
 		}
 	}
 	return nil
+}
+
+// listTexts returns the entry's values, if flags has a flag that takes as many.
+func (e entry) listTexts(flags *pflag.FlagSet) ([]string, error) {
+	flag := flags.Lookup(e.getFlagName())
+	if flag == nil {
+		return nil, fmt.Errorf("line %d: unknown key %q", e.line, e.key)
+	}
+	texts, err := listTexts(e.value)
+	if err == nil && e.value.Kind != yaml.ScalarNode && !isRepeatable(flag) {
+		err = errors.New("expected a single value")
+	}
+	return texts, e.wrapError(err)
 }
 
 func isRepeatable(flag *pflag.Flag) bool {

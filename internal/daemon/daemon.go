@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/signal"
 	"path/filepath"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
@@ -42,10 +41,6 @@ func (p Process) run(ctx context.Context, serve func(onReady func()) error) erro
 	if err := raiseDescriptorLimit(); err != nil {
 		return err
 	}
-	// A handler, unlike SIG_IGN, is not inherited by guests.
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, unix.SIGHUP)
-	defer signal.Stop(hangups)
 	defer context.AfterFunc(ctx, func() { p.notifySystemd(systemd.SdNotifyStopping) })()
 
 	p.Logger.Info("starting", "version", p.Version, "pid", os.Getpid(), "data_directory", p.DataDirectory)

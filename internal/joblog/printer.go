@@ -13,6 +13,8 @@ import (
 type PrinterConfig struct {
 	Stdout io.Writer
 	Stderr io.Writer
+	// OnOutput, if set, receives the output instead of Stdout and Stderr.
+	OnOutput func(rank int, isStderr bool, data []byte) error
 	// Label prefixes each line with its rank.
 	Label bool
 	// OnDivergence, if set, is called when a rank's replayed output differs from what was printed.
@@ -80,8 +82,12 @@ func (p *Printer) Print(record *gangpb.LogRecord) error {
 	if len(output) == 0 {
 		return nil
 	}
+	isStderr := record.Stream == gangpb.LogStream_LOG_STREAM_STDERR
+	if p.config.OnOutput != nil {
+		return p.config.OnOutput(int(record.Rank), isStderr, output)
+	}
 	writer := p.config.Stdout
-	if record.Stream == gangpb.LogStream_LOG_STREAM_STDERR {
+	if isStderr {
 		writer = p.config.Stderr
 	}
 	_, err := writer.Write(output)

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gang-cluster/gang/api/client"
+)
+
+func (a *application) newLogsCommand() *cobra.Command {
+	var follow, label, isJSON bool
+	command := &cobra.Command{
+		Use:               "logs JOB",
+		Short:             "Print a job's standard output and error",
+		Example:           "  gang logs atlantic\n  gang logs -f --label atlantic\n  gang logs --json atlantic | jq -j 'select(.rank == 3) | .text'",
+		Args:              expectArguments("JOB"),
+		ValidArgsFunction: completeInOrder(a.completeJob),
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			options := a.getLogOptions(label)
+			if isJSON {
+				options.OnOutput = a.printOutputAsJSON
+			}
+			if !follow {
+				return cluster.ReadLogs(ctx, arguments[0], options)
+			}
+			_, err := cluster.FollowLogs(ctx, arguments[0], options)
+			return err
+		}),
+	}
+	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue until the job ends")
+	command.Flags().BoolVarP(&label, "label", "l", false, "prefix each line with its rank")
+	command.Flags().BoolVar(&isJSON, "json", false, "print each line as a JSON object with its rank and stream")
+	command.MarkFlagsMutuallyExclusive("label", "json")
+	return command
+}
+
+type logLineView struct {
+	Rank   int    `json:"rank"`
+	Stream string `json:"stream"`
+	Text   string `json:"text"`
+}
+
+func (a *application) printOutputAsJSON(rank int, isStderr bool, data []byte) error {
+	view := logLineView{Rank: rank, Stream: "stdout"}
+	if isStderr {
+		view.Stream = "stderr"
+	}
+	var objects bytes.Buffer
+	for line := range bytes.Lines(data) {
+		view.Text = string(line)
+		if err := writeJSON(&objects, view, ""); err != nil {
+			return err
+		}
+	}
+	_, err := objects.WriteTo(a.stdout)
+	return err
+}
