@@ -1,4 +1,5 @@
-# The keys are the flags of `gang agent`; see `gang agent --help`. A change needs a restart.
+# The keys are the flags of `gang agent`; see `gang agent --help`. A change of log_level needs a reload,
+# and any other a restart.
 
 # Required: all managers.
 #managers: [manager-a:7400, manager-b:7400, manager-c:7400]

@@ -1,4 +1,5 @@
-# The keys are the flags of `gang manager`; see `gang manager --help`. A change needs a restart.
+# The keys are the flags of `gang manager`; see `gang manager --help`. A change of log_level needs a reload,
+# and any other a restart.
 # As it stands, this file runs a single manager.
 listen: ":7400"
 
