@@ -22,8 +22,7 @@ const (
 	neighborArgument = "run-neighbor"
 	mebibyte         = 1 << 20
 	cacheLineBytes   = 64
-	// sweptBytes exceeds the last-level cache that one core can use.
-	sweptBytes    = 64 * mebibyte
+	// inputBytes exceeds the last-level cache.
 	inputBytes    = 256 * mebibyte
 	maxDiskQueue  = 8
 	minCacheShare = 0.4
@@ -35,7 +34,7 @@ type neighbor struct {
 	Kind  string
 	Level float64
 	CPUs  []int
-	// InputPath is the file that a neighbor of harness.KindIO reads.
+	// InputPath is the file that the neighbor reads.
 	InputPath string
 	End       time.Time
 }
@@ -44,7 +43,7 @@ type neighbor struct {
 func (n neighbor) run(ctx context.Context) (start time.Time, err error) {
 	ctx, cancel := context.WithDeadline(ctx, n.End)
 	defer cancel()
-	work, threadCount := sweepMemory, math.Ceil((minCacheShare+(1-minCacheShare)*n.Level)*float64(len(n.CPUs)))
+	work, threadCount := n.sweepInput, math.Ceil((minCacheShare+(1-minCacheShare)*n.Level)*float64(len(n.CPUs)))
 	if n.Kind == harness.KindIO {
 		work, threadCount = n.readInput, math.Floor(n.Level*maxDiskQueue)
 	}
@@ -55,40 +54,55 @@ func (n neighbor) run(ctx context.Context) (start time.Time, err error) {
 			runtime.LockOSThread() // The thread ends with the goroutine, and its affinity with it.
 			var cpus unix.CPUSet
 			cpus.Set(n.CPUs[len(n.CPUs)-1-index%len(n.CPUs)])
-			buffer, err := unix.Mmap(-1, 0, sweptBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-			if err = errors.Join(err, unix.SchedSetaffinity(0, &cpus)); err != nil {
-				return fmt.Errorf("prepare a thread of %s noise on CPUs %v: %w", n.Kind, n.CPUs, err)
+			if err := unix.SchedSetaffinity(0, &cpus); err != nil {
+				return fmt.Errorf("pin %s noise to one of CPUs %v: %w", n.Kind, n.CPUs, err)
 			}
-			return errors.Join(work(ctx, buffer), unix.Munmap(buffer))
+			return work(ctx)
 		})
 	}
 	return start, threads.Wait()
 }
 
-func sweepMemory(ctx context.Context, buffer []byte) error {
-	for offset := 0; ctx.Err() == nil; offset = (offset + mebibyte) % len(buffer) {
+// sweepInput reads the input from the page cache. New memory would delay the load by its page faults.
+func (n neighbor) sweepInput(ctx context.Context) error {
+	file, err := os.Open(n.InputPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents, err := unix.Mmap(int(file.Fd()), 0, inputBytes, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("map %s: %w", n.InputPath, err)
+	}
+	var sum byte
+	for offset := drawOffset(); ctx.Err() == nil; offset = (offset + mebibyte) % inputBytes {
 		for index := offset; index < offset+mebibyte; index += cacheLineBytes {
-			buffer[index]++
+			sum += contents[index]
 		}
 	}
-	return nil
+	runtime.KeepAlive(sum)
+	return unix.Munmap(contents)
 }
 
-func (n neighbor) readInput(ctx context.Context, buffer []byte) error {
+func (n neighbor) readInput(ctx context.Context) error {
 	file, err := os.OpenFile(n.InputPath, os.O_RDONLY|unix.O_DIRECT, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	buffer := make([]byte, mebibyte) // Go aligns an object of this size to a page.
 	for err == nil && ctx.Err() == nil {
-		_, err = file.ReadAt(buffer[:mebibyte], mathrand.Int64N(inputBytes/mebibyte)*mebibyte)
+		_, err = file.ReadAt(buffer, drawOffset())
 	}
 	return err
 }
 
+func drawOffset() int64 { return mathrand.Int64N(inputBytes/mebibyte) * mebibyte }
+
 // createInput writes the file that disk-bound ranks and their neighbors read, unless it exists.
+// Either way, it is in the page cache afterwards.
 func createInput(path string) error {
-	if _, err := os.Stat(path); err == nil {
+	if contents, _ := os.ReadFile(path); len(contents) == inputBytes {
 		return nil
 	}
 	contents := make([]byte, inputBytes)
@@ -108,11 +122,7 @@ func (n neighbor) runAsBatchJob(ctx context.Context, cluster harness.Cluster, ho
 	if err != nil {
 		return start, err
 	}
-	arguments := []string{"batch", "--host", host}
-	if n.Kind == harness.KindIO {
-		arguments = append(arguments, "--mount", n.InputPath)
-	}
-	output, err := cluster.Run(ctx, append(arguments, "--", program, neighborArgument, string(description))...)
+	output, err := cluster.Run(ctx, "batch", "--host", host, "--mount", n.InputPath, "--", program, neighborArgument, string(description))
 	if err != nil {
 		return start, err
 	}

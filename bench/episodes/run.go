@@ -46,7 +46,7 @@ func recordScenario(ctx context.Context, o options, name, mitigation string) (re
 	record = recording{Scenario: name, Mitigation: mitigation, Seed: o.seed}
 	r := &runner{options: o, cluster: harness.Cluster{Binary: o.gang}, jobName: fmt.Sprint("episodes-", o.startSecond)}
 	r.scenario, _ = findScenario(name)
-	if r.scenario.kind == harness.KindIO {
+	if r.scenario.kind != harness.KindCPU {
 		if err := createInput(o.getInputPath()); err != nil {
 			return record, err
 		}

@@ -70,6 +70,10 @@ var scenarios = map[string]scenario{
 	"bursts": {2, 1, 1, cpuBound, harness.KindCPU, func(e *episode, random *rand.Rand) {
 		e.Duration = time.Duration(100+random.IntN(2900)) * time.Millisecond
 	}},
+	// The source is too slow to move from. It needs a --checkpoint-interval of a few seconds.
+	"starved": {2, 1, 1, cpuBound + " --sweep-mib 400", harness.KindCPU, func(e *episode, _ *rand.Rand) {
+		e.Gap, e.Level, e.Duration = e.Gap+10*time.Second, 14, 40*time.Second
+	}},
 	"following": {2, 1, 2, cpuBound, harness.KindCPU, func(e *episode, _ *rand.Rand) {
 		e.Target, e.Rank, e.Duration = followingRank, 0, 30*time.Second
 	}},

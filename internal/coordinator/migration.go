@@ -122,6 +122,10 @@ func (m *migration) describeJob() *gangpb.Job {
 }
 
 func (m *migration) switchOver() {
+	if m.task.remedy != nil && m.mitigator.HasNoiseEnded() {
+		m.endOperation(straggler.ErrNoiseEnded)
+		return
+	}
 	m.freezeTime = m.now
 	m.freezeAndCapture(m.ranks, func(captured results) {
 		if m.verifyStreams(captured) {

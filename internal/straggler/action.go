@@ -9,6 +9,9 @@ import (
 // never leads to a restart. A gRPC status of RESOURCE_EXHAUSTED has the same meaning.
 var ErrNoDestination = errors.New("no quiet host has a spare slot")
 
+// ErrNoiseEnded marks a migration that was aborted because Mitigator.HasNoiseEnded.
+var ErrNoiseEnded = errors.New("the noise has ended")
+
 // ActionKind is a remedy. The kinds are in order of cost.
 type ActionKind int
 

@@ -1,29 +1,22 @@
 package straggler
 
 import (
-	"math"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
 const (
-	// The window is windowSteps steps long, within these limits.
-	minWindowSeconds = 0.6
-	maxWindowSeconds = 10
-	windowSteps      = 8
-	historySeconds   = 12
+	// The nominal span, which is the detector's unit of time, is spanSteps steps, within these limits.
+	minSpanSeconds = 0.1
+	maxSpanSeconds = 2
+	spanSteps      = 1.5
 
 	// A rank is named when it costs the job this share of its time. A 20% slowdown costs 0.167.
 	minStallShare = 0.08
-	// It must also lose this share in every third of the window, which excludes short bursts.
-	minPartShare = 0.04
 
-	// Batch work can take this long to reach its full effect. The baseline must not learn it meanwhile.
-	commodityOnsetTime = 2 * time.Second
-
-	// pauseMargin covers the delivery of a sample, and the page faults after a pause.
-	pauseMargin = 100 * time.Millisecond
+	// pauseMargin covers the delivery of a sample.
+	pauseMargin = 20 * time.Millisecond
 	// A rank without a sample for this long is left out. Its host may have failed.
 	maxSampleAge = time.Second
 )
@@ -37,29 +30,14 @@ type finding struct {
 	// loses because of it. The difference is time that the rank would have spent waiting.
 	lostShare, stallShare float64
 	rates                 usage
-	// isConfirmed: every evaluation for a third of a window has had this finding.
-	isConfirmed bool
+	// probeRatio is the time of a memory probe relative to the rank's history.
+	probeRatio float64
+	// isOngoing: the noise has not ended as of the newest sample.
+	isOngoing   bool
 	isDedicated bool
 }
 
-func (f finding) isStraggler() bool { return f.isConfirmed && f.stallShare >= minStallShare }
-
-// rankHistory is what the detector knows about one rank since it came to its host.
-type rankHistory struct {
-	host       string
-	sample     *stragglerpb.RankSample
-	sampleTime time.Time
-	series     series
-	// quiet is the moving average of the rank's rates while nothing disturbs it. It is valid once
-	// quietTime is set.
-	quiet     usage
-	quietTime time.Time
-	// riseTime is the last time at which the commodity zone was no busier than in quiet.
-	riseTime time.Time
-	// cause is that of the previous evaluation's finding, if any. They began with the sample at findingTime.
-	cause       Cause
-	findingTime time.Time
-}
+func (f finding) isStraggler() bool { return f.stallShare >= minStallShare }
 
 type hostHistory struct {
 	signals *stragglerpb.HostSignals
@@ -71,15 +49,15 @@ type hostHistory struct {
 // Timing alone cannot tell noise from a rank that has more work. So a rank loses time only by
 // evidence from its host: run-queue delay, steal, or slower work together with a host signal.
 type detector struct {
-	ranks    []rankHistory
-	hosts    map[string]*hostHistory
-	pauseEnd time.Time
-	// windows is indexed by rank, and overwritten by each evaluation.
-	windows []rankWindow
+	ranks       []rankHistory
+	hosts       map[string]*hostHistory
+	pauseEnd    time.Time
+	spanSeconds float64
+	sensitivity memorySensitivity
 }
 
 func newDetector(rankCount int) *detector {
-	return &detector{ranks: make([]rankHistory, rankCount), windows: make([]rankWindow, rankCount), hosts: map[string]*hostHistory{}}
+	return &detector{ranks: make([]rankHistory, rankCount), hosts: map[string]*hostHistory{}, spanSeconds: minSpanSeconds}
 }
 
 func (d *detector) setPlacement(hosts []string) {
@@ -107,25 +85,27 @@ func (d *detector) observe(now time.Time, hostName string, samples []*stragglerp
 		}
 		rank := &d.ranks[sample.GetRank()]
 		if u, ok := subtractSamples(rank.sample, sample); ok && rank.sampleTime.After(d.pauseEnd) {
-			rank.series.add(now, u.addScaled(host.rates, u[elapsed]))
+			rank.openSpan = rank.openSpan.addScaled(u, 1).addScaled(host.rates, u[elapsed])
 		}
 		rank.sample, rank.sampleTime = sample, now
 	}
 }
 
-func (d *detector) notePause(start, end time.Time) {
+// notePause drops the usage that may overlap a pause. The tests continue after it, so frequent
+// checkpoints do not hide a straggler.
+func (d *detector) notePause(end time.Time) {
 	if end = end.Add(pauseMargin); end.After(d.pauseEnd) {
 		d.pauseEnd = end
 	}
 	for index := range d.ranks {
-		d.ranks[index].series.dropAfter(start)
+		d.ranks[index].openSpan = usage{}
 	}
 }
 
-// acceptAsQuiet makes the current behavior of the host's ranks their baseline.
+// acceptAsQuiet makes the current behavior of the host's ranks their history.
 func (d *detector) acceptAsQuiet(host string) {
 	for _, rank := range d.listRanks(host) {
-		d.ranks[rank].quietTime, d.ranks[rank].cause = time.Time{}, ""
+		d.ranks[rank].acceptAsQuiet()
 	}
 }
 
@@ -138,11 +118,11 @@ func (d *detector) listRanks(host string) (ranks []int) {
 	return ranks
 }
 
-// getStepSeconds returns the median rank's step time over the last seconds, or 0 if it is unknown.
-func (d *detector) getStepSeconds(seconds float64) float64 {
-	var stepTimes []float64
+// getStepSeconds returns the median rank's recent step time, or 0 if it is unknown.
+func (d *detector) getStepSeconds() float64 {
+	stepTimes := make([]float64, 0, len(d.ranks))
 	for index := range d.ranks {
-		if u := d.ranks[index].series.getRecent(seconds); u[stepCount] > 0 {
+		if u := &d.ranks[index].progress; u[stepCount] > 0 {
 			stepTimes = append(stepTimes, u[elapsed]/u[stepCount])
 		}
 	}
@@ -152,92 +132,51 @@ func (d *detector) getStepSeconds(seconds float64) float64 {
 	return getQuantile(stepTimes, 0.5)
 }
 
-func (d *detector) getWindowSeconds() float64 {
-	return max(minWindowSeconds, min(windowSteps*d.getStepSeconds(historySeconds), maxWindowSeconds))
-}
+func (d *detector) getWindowSeconds() float64 { return windowSpanCount * d.spanSeconds }
 
-// evaluate returns the ranks that lose time to a neighbor, in rank order, and updates baselines.
-func (d *detector) evaluate(now time.Time) []finding {
-	seconds := d.getWindowSeconds()
-	job := d.getJobWindow(now, seconds)
-	if len(job.ranks) == 0 {
-		return nil
+// evaluate tests the spans that are complete, and returns the ranks that lose time to a neighbor, in
+// rank order.
+func (d *detector) evaluate(now time.Time) (findings []finding) {
+	var current, updated []*rankHistory
+	var indexes []int
+	for index := range d.ranks {
+		rank := &d.ranks[index]
+		if rank.isSpanComplete(d.spanSeconds) {
+			rank.closeSpan(d.spanSeconds, &d.sensitivity)
+			updated = append(updated, rank)
+		}
+		if rank.spanCount > 0 && rank.sample.GetEpoch() != 0 && now.Sub(rank.sampleTime) <= maxSampleAge {
+			current, indexes = append(current, rank), append(indexes, index)
+		}
 	}
-	baselines := job.getBaselines()
-
-	var findings []finding
-	var quietPace float64 // the busy share of the rank that would set the pace without noise
-	for _, rank := range job.ranks {
-		losses := rank.estimateLosses(baselines)
-		rates := rank.window[whole]
-		// A rank that sleeps outside MPI, such as an idle writer, does not set the pace.
-		quietPace = max(quietPace, min(rates.getBusy(), rates[onCPU]+rates[runDelay]+rates[steal])-losses[whole].share)
-
-		rank.updateHistory(now, losses, seconds)
-		if rank.cause != "" {
+	if len(updated) > 0 && len(current) > 0 {
+		b := getBaseline(current, d.sensitivity)
+		for _, rank := range updated {
+			rank.testSpan(d.spanSeconds, b)
+		}
+	}
+	quietPace := getQuietPace(current)
+	for position, rank := range current {
+		if rank.loss.cause != "" {
 			findings = append(findings, finding{
-				rank: rank.rank, host: rank.host, cause: rank.cause, lostShare: losses[whole].share, rates: rates,
-				isDedicated: rank.sample.GetDedicatedCpus(),
-				isConfirmed: rank.sampleTime.Sub(rank.findingTime).Seconds() >= 0.9*seconds/partCount,
+				rank: indexes[position], host: rank.host, cause: rank.loss.cause, rates: rank.window, probeRatio: rank.window.getProbeRatio(rank.quiet),
+				lostShare: rank.loss.share, stallShare: max(0, min(rank.loss.share, rank.window.getBusy()-quietPace)),
+				isOngoing: rank.isOngoing, isDedicated: rank.sample.GetDedicatedCpus(),
 			})
 		}
 	}
-	for index := range findings {
-		f := &findings[index]
-		f.stallShare = max(0, min(f.lostShare, f.rates.getBusy()-quietPace))
+	if len(findings) == 0 {
+		d.spanSeconds = max(minSpanSeconds, min(spanSteps*d.getStepSeconds(), maxSpanSeconds))
 	}
 	return findings
 }
 
-func (r *rankWindow) updateHistory(now time.Time, losses [1 + partCount]loss, windowSeconds float64) {
-	if r.cause == "" {
-		r.findingTime = r.sampleTime
+// getQuietPace returns the busy share of the rank that would set the job's pace without noise.
+func getQuietPace(ranks []*rankHistory) (pace float64) {
+	for _, rank := range ranks {
+		// A rank that mostly sleeps outside MPI, such as an idle writer, does not set the pace.
+		rates := &rank.window
+		pace = max(pace, min(rates.getBusy(), rates[onCPU]+rates[runDelay]+rates[steal])-rank.loss.share)
 	}
-	r.cause = ""
-	if isPersistent(losses) {
-		r.cause = losses[newestPart].cause
-	}
-	if r.window[newestPart][commodityCPU]-r.quiet[commodityCPU] < minCommodityRise {
-		r.riseTime = now
-	}
-	isAtOnset := r.riseTime.Before(now) && now.Sub(r.riseTime) < commodityOnsetTime
-	// A rank without progress may be in a pause that is not reported yet.
-	if max(losses[whole].share, losses[newestPart].share) < minPartShare && !isAtOnset && r.window[newestPart][callCount] > 0 {
-		weight := 1 - math.Exp(-now.Sub(r.quietTime).Seconds()/(2*windowSeconds))
-		r.quiet = r.quiet.addScaled(r.window[whole].addScaled(r.quiet, -1), weight)
-		// Commodity work that did no harm at its onset cannot explain a later slowdown.
-		r.quiet[commodityCPU] = max(r.quiet[commodityCPU], min(r.window[oldestPart][commodityCPU], r.window[newestPart][commodityCPU]))
-	}
-	r.quietTime = now
-}
-
-func isPersistent(losses [1 + partCount]loss) bool {
-	for _, part := range losses {
-		if part.share < minPartShare {
-			return false
-		}
-	}
-	return losses[whole].share >= minStallShare
-}
-
-func (d *detector) getJobWindow(now time.Time, seconds float64) jobWindow {
-	job := jobWindow{byHost: map[string][]*rankWindow{}}
-	for index := range d.ranks {
-		history := &d.ranks[index]
-		if history.sample.GetEpoch() == 0 || now.Sub(history.sampleTime) > maxSampleAge {
-			continue
-		}
-		w, ok := history.series.getWindow(seconds)
-		if !ok {
-			continue
-		}
-		if history.quietTime.IsZero() {
-			history.quiet, history.quietTime = w[whole], now
-		}
-		rank := &d.windows[index]
-		*rank = rankWindow{rankHistory: history, rank: index, window: w}
-		job.ranks = append(job.ranks, rank)
-		job.byHost[history.host] = append(job.byHost[history.host], rank)
-	}
-	return job
+	return pace
 }

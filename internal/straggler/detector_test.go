@@ -102,8 +102,10 @@ func TestNoRankIsNamedWithoutNoise(t *testing.T) {
 				return disturbance{}
 			}
 		},
-		"idle writers":        func(s *simulation) { s.idleWriterCount = 2 },
-		"oversubscription":    everywhere(disturbance{cpu: 1}),
+		"idle writers": func(s *simulation) { s.idleWriterCount = 2 },
+		"oversubscription from the start": func(s *simulation) {
+			s.getDisturbance = func(time.Duration, int, string) disturbance { return disturbance{cpu: 1} }
+		},
 		"slow memory for all": everywhere(disturbance{memory: 0.3}),
 		"noise on a rank with slack": func(s *simulation) {
 			s.getWork = func(rank, _ int) float64 { return 0.05 - 0.02*float64(min(rank, 1)) }
@@ -183,11 +185,13 @@ func TestGradualCommodityNoiseIsNamed(t *testing.T) {
 }
 
 func TestHostSlowFromTheStartIsFound(t *testing.T) {
-	for name, noise := range map[string]disturbance{"cpu": {cpu: 0.2}, "memory": {memory: 0.3}} {
+	for name, noise := range map[string]disturbance{"cpu": {cpu: 0.2}, "steal": {steal: 0.2}, "memory": {memory: 0.3}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(4, 4, 1, false)
 			s.disturbHost("host-2", 0, noise)
-			s.run(time.Second)
+			if s.run(time.Second); noise.memory > 0 {
+				s.run(minPeerComparisonSeconds * time.Second)
+			}
 			if detections := s.listDetections(); len(detections) != 1 || detections[0].rank != 2 {
 				t.Errorf("detections are %v, expected rank 2", detections)
 			}

@@ -1,18 +1,26 @@
 package straggler
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
 
 const (
 	// An episode ends after this long without a straggler, so that flickering noise is one episode.
-	episodeTimeout = 1500 * time.Millisecond
+	episodeTimeout = time.Second
 	// What was learned about a host is forgotten after this long without a straggler.
 	hostMemory = 5 * time.Minute
 	// Noise that returns this soon after a throttle has returned with the commodity zone.
 	recurrenceTime = 6 * time.Second
 	maxBackoff     = 10 * time.Minute
+
+	// A job names a burst of ranks at once, and then one in each interval. Ranks that share CPUs
+	// disturb each other all the time. A rank that gets a remedy is always named.
+	dedicatedNamingBurst    = 64
+	dedicatedNamingInterval = time.Second
+	sharedNamingBurst       = 8
+	sharedNamingInterval    = time.Minute
 )
 
 // episode is one period in which a host's ranks stall the job.
@@ -25,6 +33,8 @@ type episode struct {
 	namedRanks []int
 	// stall is the job time lost so far.
 	stall time.Duration
+	// proofStall is the stall that moveBudget waits for, or 0.
+	proofStall time.Duration
 	// lacksDestination: no spare host was quiet enough.
 	lacksDestination bool
 	// refusal is the reason for not moving that was last reported.
@@ -95,6 +105,9 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 			continue
 		}
 		m.stallShare = max(m.stallShare, f.stallShare)
+		if !f.isOngoing {
+			continue
+		}
 		host := m.hosts[f.host]
 		if host == nil {
 			host = &hostState{name: f.host}
@@ -103,25 +116,43 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 		if !host.hasStraggler(now) {
 			m.extendEpisode(now, interval, host, byHost[f.host])
 		}
-		if !slices.Contains(host.episode.namedRanks, f.rank) {
-			host.episode.namedRanks = append(host.episode.namedRanks, f.rank)
-			m.reportStraggler(now, f)
+		limiter := m.sharedNaming
+		if f.isDedicated {
+			limiter = m.dedicatedNaming
+		}
+		if !slices.Contains(host.episode.namedRanks, f.rank) && limiter.AllowN(now, 1) {
+			m.nameRank(now, host.episode, f)
 		}
 	}
-	for name, host := range m.hosts {
+	for _, name := range slices.Sorted(maps.Keys(m.hosts)) {
+		host := m.hosts[name]
 		switch quietTime := now.Sub(host.stragglerTime); {
 		case quietTime > hostMemory:
 			delete(m.hosts, name)
-		case quietTime > episodeTimeout:
-			host.episode = nil
+		case quietTime > max(episodeTimeout, toDuration(m.detector.getWindowSeconds())):
+			m.endEpisode(now, host)
 		}
+	}
+}
+
+// nameRank reports f, unless its rank was named in this episode.
+func (m *Mitigator) nameRank(now time.Time, e *episode, f finding) {
+	if !slices.Contains(e.namedRanks, f.rank) {
+		e.namedRanks = append(e.namedRanks, f.rank)
+		m.reportStraggler(now, f)
+	}
+}
+
+func (m *Mitigator) endEpisode(now time.Time, host *hostState) {
+	if host.episode != nil {
+		m.reportEnd(now, host)
+		host.episode = nil
 	}
 }
 
 func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *hostState, findings []finding) {
 	if host.episode == nil {
-		// The evidence covers a whole window.
-		interval = toDuration(m.detector.getWindowSeconds())
+		interval = toDuration(alarmSpanCount * m.detector.spanSeconds) // The least time before an alarm.
 		host.episode = &episode{start: now}
 		if now.Sub(host.curedEnd) > recurrenceTime {
 			host.curedCount, host.curedTime = 0, 0

@@ -2,6 +2,7 @@ package straggler
 
 import (
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ const (
 	resultEffective   = "effective"
 	resultIneffective = "ineffective"
 	resultFailed      = "failed"
+	resultStarted     = "started"
 	resultSkipped     = "skipped"
 )
 
@@ -29,14 +31,15 @@ func (f finding) describe() string {
 
 func (f finding) getEvidence() map[string]float64 {
 	return map[string]float64{
-		"slowdown_ratio":       1 + f.getSlowdown(),
-		"lost_time_ratio":      f.lostShare,
-		"mpi_time_ratio":       f.rates[insideMPI],
-		"run_delay_ratio":      f.rates[runDelay],
-		"steal_ratio":          f.rates[steal],
-		"disk_queue_length":    f.rates[diskQueue],
-		"commodity_cpus":       f.rates[commodityCPU],
-		"memory_probe_seconds": f.rates.getProbeSeconds(),
+		"slowdown_ratio":     1 + f.getSlowdown(),
+		"lost_time_ratio":    f.lostShare,
+		"mpi_time_ratio":     f.rates[insideMPI],
+		"run_delay_ratio":    f.rates[runDelay],
+		"steal_ratio":        f.rates[steal],
+		"disk_queue_length":  f.rates[diskQueue],
+		"commodity_cpus":     f.rates[commodityCPU],
+		"neighbor_cpus":      max(0, f.rates[neighborCPU]),
+		"memory_probe_ratio": f.probeRatio,
 	}
 }
 
@@ -64,6 +67,17 @@ func (m *Mitigator) reportStraggler(now time.Time, f finding) {
 	})
 }
 
+func (m *Mitigator) reportEnd(now time.Time, host *hostState) {
+	e := host.episode
+	for _, rank := range e.namedRanks {
+		m.emit(now, rank, &gangpb.Event{
+			Type: gangpb.EventStragglerEnded, Host: host.name,
+			Message: fmt.Sprintf("rank %d on %s no longer slows the job; the noise cost %.2f s", rank, host.name, e.stall.Seconds()),
+			Numbers: map[string]float64{"stall_seconds": e.stall.Seconds(), "duration_seconds": host.stragglerTime.Sub(e.start).Seconds()},
+		})
+	}
+}
+
 func (m *Mitigator) reportThrottle(now time.Time, action Action, f finding) {
 	numbers := f.getEvidence()
 	numbers["duration_seconds"] = action.Duration.Seconds()
@@ -74,7 +88,7 @@ func (m *Mitigator) reportThrottle(now time.Time, action Action, f finding) {
 	})
 }
 
-// reportAssessment reports the result of action. attempt is nil unless ranks moved or tried to.
+// reportAssessment reports the result of action. attempt is nil for a throttle.
 func (m *Mitigator) reportAssessment(now time.Time, action Action, result, message string, attempt *move) {
 	numbers := map[string]float64{
 		"predicted_cost_seconds": action.PredictedCost.Seconds(),
@@ -84,7 +98,8 @@ func (m *Mitigator) reportAssessment(now time.Time, action Action, result, messa
 	if attempt != nil {
 		numbers["actual_cost_seconds"] = attempt.actualCost.Seconds()
 		numbers["stall_seconds"] = attempt.stall.Seconds()
-		numbers["stall_ratio_before"] = attempt.stallShare
+		numbers["stall_ratio_before"] = attempt.worst.stallShare
+		maps.Copy(numbers, attempt.worst.getEvidence())
 	}
 	m.emit(now, action.Ranks[0], &gangpb.Event{
 		Type: gangpb.EventMitigationAssessed, Host: action.Host, Message: message,
@@ -92,10 +107,14 @@ func (m *Mitigator) reportAssessment(now time.Time, action Action, result, messa
 	})
 }
 
-// reportRefusal reports why the ranks of an episode stay, once for each reason.
+// reportRefusal reports why the named ranks of an episode stay, once for each reason.
 func (m *Mitigator) reportRefusal(now time.Time, e *episode, action Action, reason string) {
-	if e.refusal != reason {
+	if e.refusal != reason && len(e.namedRanks) > 0 {
 		e.refusal = reason
-		m.reportAssessment(now, action, resultSkipped, fmt.Sprintf("not moving %s from %s: %s", formatRanks(action.Ranks), action.Host, reason), nil)
+		m.reportAssessment(now, action, resultSkipped, describeRefusal(action, reason), &move{stall: e.stall, worst: e.worst})
 	}
+}
+
+func describeRefusal(action Action, reason string) string {
+	return fmt.Sprintf("not moving %s from %s: %s", formatRanks(action.Ranks), action.Host, reason)
 }

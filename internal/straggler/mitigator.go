@@ -15,14 +15,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
-
-// progressSeconds is the least span over which the displayed step time is averaged.
-const progressSeconds = 2
 
 // Config describes one job.
 type Config struct {
@@ -45,10 +43,11 @@ type Mitigator struct {
 	move         *move // the migration or restart that is not yet assessed, if any
 	decideTime   time.Time
 	stallShare   float64
-	// credit is the job time that may be spent on migrations that the stall has not yet paid for.
-	credit  time.Duration
-	events  []*gangpb.Event // to be returned by the next Decide
-	summary string
+	budget       moveBudget
+	// These limit how often ranks are named, on dedicated and on shared CPUs.
+	dedicatedNaming, sharedNaming *rate.Limiter
+	events                        []*gangpb.Event // to be returned by the next Decide
+	summary                       string
 	// trace is nil unless the inputs are recorded.
 	trace func(*stragglerpb.TraceRecord)
 }
@@ -57,7 +56,9 @@ type Mitigator struct {
 func NewMitigator(config Config) *Mitigator {
 	return &Mitigator{
 		config: config, detector: newDetector(config.RankCount), costs: newCostModel(config.MemoryBytesPerRank),
-		hosts: map[string]*hostState{}, rankBackoffs: make([]backoff, config.RankCount), credit: initialCredit,
+		hosts: map[string]*hostState{}, rankBackoffs: make([]backoff, config.RankCount), budget: moveBudget{credit: initialCredit},
+		dedicatedNaming: rate.NewLimiter(rate.Every(dedicatedNamingInterval), dedicatedNamingBurst),
+		sharedNaming:    rate.NewLimiter(rate.Every(sharedNamingInterval), sharedNamingBurst),
 	}
 }
 
@@ -81,7 +82,7 @@ func (m *Mitigator) NotePause(start, end time.Time) {
 	if m.trace != nil {
 		m.trace(&stragglerpb.TraceRecord{UnixNanoseconds: end.UnixNano(), PauseNanoseconds: int64(end.Sub(start))})
 	}
-	m.detector.notePause(start, end)
+	m.detector.notePause(end)
 	if end.After(m.decideTime) {
 		m.decideTime = end // Noise costs a stopped job nothing.
 	}
@@ -98,7 +99,7 @@ func (m *Mitigator) NoteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64,
 func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, []*gangpb.Event) {
 	interval := max(0, min(now.Sub(m.decideTime), maxSampleAge))
 	m.decideTime = now
-	m.credit = min(m.credit+toDuration(creditRate*interval.Seconds()), maxCredit)
+	m.budget.advance(interval)
 	findings := m.detector.evaluate(now)
 	m.updateEpisodes(now, interval, findings)
 	m.assessMove(now, findings)
@@ -122,7 +123,7 @@ func (m *Mitigator) GetStallShare() float64 { return m.stallShare }
 // GetProgress returns the step times and the latest decision. The other fields are the caller's.
 func (m *Mitigator) GetProgress() *gangpb.JobProgress {
 	progress := &gangpb.JobProgress{Mitigation: m.summary}
-	if seconds := m.detector.getStepSeconds(max(progressSeconds, m.detector.getWindowSeconds())); seconds > 0 {
+	if seconds := m.detector.getStepSeconds(); seconds > 0 {
 		progress.StepTime = durationpb.New(toDuration(seconds))
 		progress.QuietStepTime = durationpb.New(toDuration(seconds * (1 - m.stallShare)))
 	}

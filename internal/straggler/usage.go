@@ -1,8 +1,8 @@
 package straggler
 
 import (
+	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
@@ -28,6 +28,8 @@ const (
 	probeTime
 	// The rest are of the rank's host.
 	steal
+	agentCPU
+	// housekeeping is the part of agentCPU that can have delayed the rank.
 	housekeeping
 	commodityCPU
 	neighborCPU
@@ -45,6 +47,12 @@ func (u usage) addScaled(other usage, factor float64) usage {
 		u[c] += factor * other[c]
 	}
 	return u
+}
+
+// accumulate returns the sum u after next is added to it, and older usage has decayed with the time
+// constant memorySeconds.
+func (u usage) accumulate(next usage, memorySeconds float64) usage {
+	return next.addScaled(u, math.Exp(-next[elapsed]/memorySeconds))
 }
 
 // getRates returns the usage of one second.
@@ -84,7 +92,7 @@ func getHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool)
 	}
 	getRate := func(from, to int64) float64 { return max(0, float64(to-from)) / span }
 	rates[steal] = getRate(before.StealNanoseconds, after.StealNanoseconds)
-	rates[housekeeping] = getRate(before.HousekeepingNanoseconds, after.HousekeepingNanoseconds)
+	rates[agentCPU] = getRate(before.HousekeepingNanoseconds, after.HousekeepingNanoseconds)
 	rates[commodityCPU] = getRate(before.CommodityNanoseconds, after.CommodityNanoseconds)
 	// Its rounding errors cancel only if negative differences count too.
 	rates[neighborCPU] = float64(after.NeighborNanoseconds-before.NeighborNanoseconds) / span
@@ -93,75 +101,4 @@ func getHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool)
 		rates[commodityThrottled] = 1
 	}
 	return rates, true
-}
-
-// series is one rank's recent usage. Spans that are not evidence are left out, so a window reaches
-// across a pause, and frequent checkpoints do not hide a straggler.
-type series struct {
-	// totals are cumulative, in order of arrival. The first is the origin.
-	totals []timedUsage
-}
-
-type timedUsage struct {
-	arrival time.Time
-	usage
-}
-
-func (s *series) add(now time.Time, u usage) {
-	if len(s.totals) == 0 {
-		s.totals = append(s.totals, timedUsage{})
-	}
-	s.totals = append(s.totals, timedUsage{now, s.totals[len(s.totals)-1].addScaled(u, 1)})
-	s.totals = s.totals[s.findIndex(historySeconds):]
-}
-
-// dropAfter removes the spans that arrived after start.
-func (s *series) dropAfter(start time.Time) {
-	for len(s.totals) > 0 && s.totals[len(s.totals)-1].arrival.After(start) {
-		s.totals = s.totals[:len(s.totals)-1]
-	}
-}
-
-// findIndex returns the newest total that is at least age seconds before the last, or else 0.
-func (s *series) findIndex(age float64) int {
-	// The tolerance keeps jitter in the sampling times from adding a whole span.
-	limit := s.totals[len(s.totals)-1].usage[elapsed] - 0.95*age
-	return max(0, sort.Search(len(s.totals), func(index int) bool { return s.totals[index].usage[elapsed] > limit })-1)
-}
-
-// getRecent returns the usage of the last seconds, or of as much of them as is known.
-func (s *series) getRecent(seconds float64) usage {
-	if len(s.totals) == 0 {
-		return usage{}
-	}
-	return s.totals[len(s.totals)-1].addScaled(s.totals[s.findIndex(seconds)].usage, -1)
-}
-
-// window is the rates of a whole window, then of its oldest, middle and newest third.
-type window [1 + partCount]usage
-
-const (
-	whole      = 0
-	partCount  = 3
-	oldestPart = 1
-	newestPart = partCount
-)
-
-// getWindow returns the last seconds. ok is false if the series is too short.
-func (s *series) getWindow(seconds float64) (w window, ok bool) {
-	last := len(s.totals) - 1
-	if last < partCount {
-		return w, false
-	}
-	first := min(s.findIndex(seconds), last-partCount)
-	getSpan := func(from, to int) usage { return s.totals[to].addScaled(s.totals[from].usage, -1) }
-	total := getSpan(first, last)
-	if total[elapsed] < 0.9*seconds {
-		return w, false
-	}
-	w[whole] = total.getRates()
-	for part := range partCount {
-		w[1+part] = getSpan(first+(last-first)*part/partCount, first+(last-first)*(part+1)/partCount).getRates()
-	}
-	return w, true
 }

@@ -1,0 +1,127 @@
+package straggler
+
+import "math"
+
+// The rises in a host's signals that can explain slower work.
+const (
+	// A group of neighbors has become busy if it uses minCPURise CPUs more, and minCPURiseShare of
+	// its use is new.
+	minCPURise      = 0.3
+	minCPURiseShare = 0.3
+	minStealRise    = 0.08
+	minQueueRise    = 0.3
+	// minNeighborProbeRatio is the least slowdown of the memory probe that blames a busy neighbor.
+	minNeighborProbeRatio = 1.08
+	// Without a neighbor in sight, the memory probe must slow by these factors more than other hosts'.
+	minProbeRatio     = 1.25 // against the rank's history
+	minPeerProbeRatio = 1.6  // absolutely, because other hosts' memory may be faster by nature
+	// A slower probe explains up to probeMargin times the slowdown that the sensitivity predicts.
+	probeMargin = 2
+	// Probes are compared absolutely only after this long, in which the sensitivity can be learned.
+	minPeerComparisonSeconds = 5
+)
+
+// loss is the share of time that a rank loses to neighbors, and its main cause.
+type loss struct {
+	share float64
+	cause Cause
+}
+
+// getLostShare returns the share of time that work would save if it were ratio times as fast.
+func getLostShare(work, ratio float64) float64 { return work * (1 - 1/ratio) }
+
+func hasBecomeBusy(rates, quiet usage, cpus counter) bool {
+	return rates[cpus]-quiet[cpus] >= max(minCPURise, minCPURiseShare*rates[cpus])
+}
+
+// explainSlowWork returns the part of the slowdown of a rank's own work, in rates, that a signal of
+// its host explains.
+func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
+	quiet := r.quiet.getRates()
+	if rates.isOutputPhase(quiet) {
+		return result
+	}
+	consider := func(cause Cause, ratio float64) {
+		// A later cause has weaker evidence, so it counts only if the earlier ones make no straggler.
+		if share := getLostShare(rates.getWork(), ratio); share > result.share && result.share < minStallShare {
+			result = loss{share, cause}
+		}
+	}
+	workRatio, probeRatio := rates.getWorkRatio(quiet), rates.getProbeRatio(quiet)
+	if rates[diskQueue]-quiet[diskQueue] >= minQueueRise && rates.getSleep()-quiet.getSleep()/workRatio >= driftShare {
+		consider(CauseIO, workRatio)
+	}
+	if rise := rates[steal] - quiet[steal]; rise >= minStealRise {
+		consider(CauseCPU, limitToSteal(workRatio, rise))
+	}
+	// A phase of the program that needs more bandwidth slows the probes of all hosts.
+	if probeRatio >= minProbeRatio*b.probeRatio {
+		consider(CauseMemory, b.limitToProbe(workRatio/b.workRatio, probeRatio/b.probeRatio))
+	}
+	consider(r.compareWithFasterHosts(rates, b))
+	switch {
+	case hasBecomeBusy(rates, quiet, commodityCPU):
+		consider(CauseCommodity, max(workRatio/b.workRatio, b.limitToProbe(workRatio, probeRatio)))
+	case rates[commodityThrottled] > 0 && r.loss.cause != "":
+		// A throttle removes the signals. Whether it also removes the slowdown is the test.
+		consider(CauseCommodity, workRatio/b.workRatio)
+	case hasBecomeBusy(rates, quiet, neighborCPU) && probeRatio >= minNeighborProbeRatio:
+		consider(CauseMemory, b.limitToProbe(workRatio, probeRatio))
+	}
+	return result
+}
+
+// compareWithFasterHosts returns the slowdown by a host that was slow from the start, which leaves a
+// rank no quiet history, only quiet peers.
+func (r *rankHistory) compareWithFasterHosts(rates usage, b baseline) (cause Cause, ratio float64) {
+	switch {
+	case b.work <= 0:
+	case r.recent[steal]-b.steal >= minStealRise:
+		return CauseCPU, limitToSteal(rates.getWork()/b.work, r.recent[steal]-b.steal)
+	case b.probeSeconds > 0 && r.measures.probeSeconds >= minPeerProbeRatio*b.probeSeconds && r.ageSeconds >= minPeerComparisonSeconds:
+		return CauseMemory, b.limitToProbe(rates.getWork()/b.work, r.measures.probeSeconds/b.probeSeconds)
+	}
+	return "", 1
+}
+
+// limitToSteal returns as much of workRatio as that share of steal time can explain.
+func limitToSteal(workRatio, stealShare float64) float64 {
+	return max(1, min(workRatio, 1/max(1-stealShare, minCPUShare)))
+}
+
+// limitToProbe returns as much of workRatio as probeRatio can explain.
+func (b baseline) limitToProbe(workRatio, probeRatio float64) float64 {
+	if b.memorySensitivity < minSensitivity {
+		return 1
+	}
+	return max(1, min(workRatio, 1+probeMargin*b.memorySensitivity*(probeRatio-1)))
+}
+
+const (
+	// A change of the probe by less than this, as a logarithm, may be its own jitter.
+	minProbeChange = 0.25
+	// priorWeight is that of the assumption that the job is bound by memory: about one change.
+	priorWeight      = 0.1
+	sensitivityDecay = 0.98
+	// minSensitivity is above what chance gives a job that does not depend on memory.
+	minSensitivity = 0.25
+)
+
+// memorySensitivity regresses changes in a job's work on changes in its memory probes. On a shared
+// server the probes change all the time. That must not turn the natural imbalance of a job that is
+// bound by its CPUs into noise.
+type memorySensitivity struct{ products, squares float64 }
+
+// add takes the rates of two consecutive windows of one rank.
+func (s *memorySensitivity) add(before, after usage) {
+	probeChange := math.Log(after.getProbeRatio(before))
+	if limit := math.Abs(probeChange); limit >= minProbeChange {
+		workChange := max(-limit, min(math.Log(after.getWorkRatio(before)), limit))
+		s.products = sensitivityDecay*s.products + probeChange*workChange
+		s.squares = sensitivityDecay*s.squares + probeChange*probeChange
+	}
+}
+
+func (s memorySensitivity) getSlope() float64 {
+	return (priorWeight + s.products) / (priorWeight + s.squares)
+}

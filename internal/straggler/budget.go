@@ -1,0 +1,59 @@
+package straggler
+
+import "time"
+
+const (
+	// Noise that has lasted minEpisodeAge usually lasts much longer, so a job may move before the
+	// stall has paid for it, for creditRate of its time.
+	creditRate    = 0.005
+	initialCredit = time.Second
+	maxCredit     = 15 * time.Second
+
+	// Moves may cost riskRate of the running time without proof that the noise would have lasted.
+	riskRate = 0.005
+	// Beyond that, and once they have cost proofRatio moves and minProofCost, a move waits until the
+	// noise has cost proofRatio times its price since it could first have started.
+	proofRatio   = 2
+	minProofCost = time.Second
+)
+
+// moveBudget decides when a stall justifies the cost of a migration.
+//
+// A rank that has left cannot tell whether its move paid, or whether the noise ended right after it.
+// So when moves cost much, one of them waits to find out. If bursts keep ending during that wait,
+// moves remain limited to riskRate.
+type moveBudget struct {
+	// credit is the job time that may be spent on moves that the stall has not yet paid for.
+	credit time.Duration
+	// unprovenCost is what moves have cost, beyond riskRate, since noise last proved to be lasting.
+	unprovenCost time.Duration
+}
+
+func (b *moveBudget) advance(interval time.Duration) {
+	b.credit = min(b.credit+toDuration(creditRate*interval.Seconds()), maxCredit)
+	b.unprovenCost = max(0, b.unprovenCost-toDuration(riskRate*interval.Seconds()))
+}
+
+// approve reports whether a move of that cost may start, in an episode that has cost stall so far.
+func (b *moveBudget) approve(e *episode, stall, cost time.Duration) bool {
+	if cost > stall+max(b.credit, 0) {
+		return false
+	}
+	if b.unprovenCost < max(minProofCost, proofRatio*cost*9/10) {
+		return true
+	}
+	if e.proofStall == 0 {
+		e.proofStall = stall + proofRatio*cost
+	}
+	if stall < e.proofStall {
+		return false
+	}
+	b.unprovenCost = 0
+	return true
+}
+
+// charge records a move that cost actualCost, of which the stall before it had paid for paidCost.
+func (b *moveBudget) charge(actualCost, paidCost time.Duration) {
+	b.credit -= max(0, actualCost-paidCost)
+	b.unprovenCost += actualCost
+}
