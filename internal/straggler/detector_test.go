@@ -120,9 +120,7 @@ func TestNoRankIsNamedWithoutNoise(t *testing.T) {
 			}
 		},
 		"uneven shared CPUs": func(s *simulation) {
-			for _, rank := range s.ranks {
-				rank.sample.DedicatedCpus = false
-			}
+			s.setDedicated(false)
 			s.disturbHost("host-1", 0, disturbance{cpu: 1})
 		},
 	} {
@@ -170,6 +168,23 @@ func TestSlowerWorkOnOneHostIsNamedAtAnyStepTime(t *testing.T) {
 	}
 }
 
+// Other tenants of a server change the speed of its memory all the time.
+func TestChangingMemorySpeedDoesNotMakeImbalanceNoise(t *testing.T) {
+	s := newSimulation(7, 4, 1, true)
+	probeSlowdowns := make([]float64, len(s.ranks))
+	s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
+		if s.random.IntN(20) == 0 {
+			probeSlowdowns[rank] = s.random.Float64()
+		}
+		return disturbance{probe: probeSlowdowns[rank]}
+	}
+	s.run(10 * time.Second)
+	s.moveImbalance(60)
+	if s.run(10 * time.Minute); len(s.events) > 0 {
+		t.Errorf("%d events, expected none; the first is %v", len(s.events), s.events[0])
+	}
+}
+
 func TestGradualCommodityNoiseIsNamed(t *testing.T) {
 	s := newSimulation(1, 4, 1, false)
 	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
@@ -201,9 +216,7 @@ func TestHostSlowFromTheStartIsFound(t *testing.T) {
 
 func TestNoiseOnSharedCPUsIsFound(t *testing.T) {
 	s := newSimulation(5, 4, 1, false)
-	for _, rank := range s.ranks {
-		rank.sample.DedicatedCpus = false
-	}
+	s.setDedicated(false)
 	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
 		if rank == 1 && now >= 5*time.Second {
 			return disturbance{cpu: 2}

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// An episode ends after this long without a straggler, so that flickering noise is one episode.
+	// An episode ends after this long without any loss, so that noise which flickers, or which lies
+	// near minStallShare, is one episode.
 	episodeTimeout = time.Second
 	// What was learned about a host is forgotten after this long without a straggler.
 	hostMemory = 5 * time.Minute
@@ -25,7 +26,8 @@ const (
 
 // episode is one period in which a host's ranks stall the job.
 type episode struct {
-	start time.Time
+	// lossTime is the last time at which a rank of the host lost time, even if the job did not.
+	start, lossTime time.Time
 	// findings is the host's disturbed ranks when it last had a straggler, and worst is the one
 	// that stalled the job most.
 	findings   []finding
@@ -126,10 +128,13 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.hosts)) {
 		host := m.hosts[name]
-		switch quietTime := now.Sub(host.stragglerTime); {
-		case quietTime > hostMemory:
+		switch {
+		case host.episode == nil && now.Sub(host.stragglerTime) > hostMemory:
 			delete(m.hosts, name)
-		case quietTime > max(episodeTimeout, toDuration(m.detector.getWindowSeconds())):
+		case host.episode == nil:
+		case slices.ContainsFunc(byHost[name], func(f finding) bool { return f.isOngoing }):
+			host.episode.lossTime = now
+		case now.Sub(host.episode.lossTime) > max(episodeTimeout, toDuration(m.detector.getWindowSeconds())):
 			m.endEpisode(now, host)
 		}
 	}

@@ -270,3 +270,81 @@ func TestOneStalledMigrationDoesNotPreventTheNext(t *testing.T) {
 		t.Errorf("migrations are %v, expected 2", moves)
 	}
 }
+
+func TestNoiseNearTheThresholdIsOneEpisode(t *testing.T) {
+	s := newSimulation(17, 4, 1, false)
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		if rank != 1 {
+			return disturbance{}
+		}
+		return disturbance{cpu: 0.075 + 0.06*float64(now/onset%2)}
+	}
+	s.run(2 * time.Minute)
+	if detections := s.listDetections(); len(detections) != 1 {
+		t.Errorf("detections are %v, expected 1", detections)
+	}
+}
+
+func TestNoiseThatBeginsEverywhereIsNamedButMovesNothing(t *testing.T) {
+	for name, isDedicated := range map[string]bool{"dedicated": true, "shared": false} {
+		s := newSimulation(18, 4, 1, true)
+		s.setDedicated(isDedicated)
+		s.getDisturbance = func(now time.Duration, _ int, _ string) disturbance {
+			return disturbance{cpu: float64(min(now/onset, 1))}
+		}
+		s.run(time.Minute)
+		if len(s.listDetections()) != 4 || len(s.actions) > 0 {
+			t.Errorf("%s CPUs: detections are %v and actions %v, expected 4 and none", name, s.listDetections(), s.actions)
+		}
+	}
+}
+
+func TestCrowdedSharedCPUsCauseFewEvents(t *testing.T) {
+	s := newSimulation(19, 8, 4, false)
+	s.setDedicated(false)
+	levels := make([]float64, len(s.ranks))
+	s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
+		if s.random.IntN(20) == 0 {
+			levels[rank] = 4 * s.random.ExpFloat64()
+		}
+		return disturbance{cpu: 1 + levels[rank]}
+	}
+	s.run(10 * time.Minute)
+	if count, limit := len(s.events), 2*(sharedNamingBurst+10); count > limit {
+		t.Errorf("%d events in 10 minutes, expected at most %d", count, limit)
+	}
+}
+
+// The ski-rental rule alone would move in every burst, and lose a sixth of the job's time.
+func TestBurstsThatEndRightAfterEachMoveCostLittle(t *testing.T) {
+	const duration = 20 * time.Minute
+	s := newSimulation(20, 4, 1, true)
+	s.moveCost = time.Second
+	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e8}, 4), 16e8, 800*time.Millisecond, 0)
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		if rank == 1 && now%(6*time.Second) >= 3400*time.Millisecond {
+			return disturbance{cpu: 1}
+		}
+		return disturbance{}
+	}
+	s.run(duration)
+	if cost := time.Duration(len(s.actions)) * s.moveCost; cost == 0 || cost > duration/100 {
+		t.Errorf("migrations cost %s in %s, expected above 0 and at most 1%%", cost, duration)
+	}
+}
+
+func TestMigrationLosesItsReasonWhenTheNoiseEnds(t *testing.T) {
+	s := newSimulation(21, 4, 1, true)
+	s.isMoveSlow = true
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	if s.run(2 * onset); len(s.actions) != 1 || s.mitigator.HasNoiseEnded() {
+		t.Fatalf("actions are %v, expected one migration that is still needed", s.actions)
+	}
+	s.disturbHost("host-1", onset, disturbance{})
+	if s.run(2 * time.Second); !s.mitigator.HasNoiseEnded() {
+		t.Fatal("HasNoiseEnded is false 2 s after the noise, expected true")
+	}
+	s.mitigator.ReportOutcome(traceStart.Add(s.now), s.actions[0].Action, Outcome{Err: ErrNoiseEnded})
+	s.run(time.Second)
+	checkResults(t, s, "migrate skipped")
+}

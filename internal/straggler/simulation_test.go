@@ -24,18 +24,20 @@ const (
 type disturbance struct {
 	cpu, memory, io float64 // each is the slowdown that it causes: 0.2 is 20%
 	steal           float64
+	// probe slows the memory probe, but not the rank.
+	probe float64
 	// commodityCPUs is the activity of the host's commodity zone.
 	commodityCPUs float64
 	// isFromCommodity: a throttle ends the slowdown.
 	isFromCommodity bool
 }
 
-// getProbedMemory leaves out noise of the commodity zone, which evicts the cache unseen by the probe.
-func (d disturbance) getProbedMemory() float64 {
+// getProbeSlowdown leaves out noise of the commodity zone, which evicts the cache unseen by the probe.
+func (d disturbance) getProbeSlowdown() float64 {
 	if d.commodityCPUs > 0 {
 		return 0
 	}
-	return d.memory
+	return d.probe + 4*d.memory
 }
 
 type simulatedRank struct {
@@ -59,6 +61,8 @@ type simulation struct {
 	idleWriterCount int
 	moveErr         error
 	moveCost        time.Duration
+	// isMoveSlow: a migration stays in its pre-copy.
+	isMoveSlow bool
 	// spareNoise is the noise that the spare hosts report.
 	spareNoise float64
 
@@ -104,6 +108,12 @@ func (s *simulation) publishPlacement() {
 		}
 	}
 	s.mitigator.SetPlacement(hosts)
+}
+
+func (s *simulation) setDedicated(isDedicated bool) {
+	for _, rank := range s.ranks {
+		rank.sample.DedicatedCpus = isDedicated
+	}
 }
 
 func (s *simulation) run(duration time.Duration) {
@@ -180,7 +190,7 @@ func (s *simulation) advanceRanks(disturbances []disturbance) {
 			rank.workLeft, rank.waitTime = s.getWork(index, rank.step)*(1+0.03*s.random.NormFloat64()), 0
 			rank.sample.StepCount++
 			rank.sample.MemoryProbeCount++
-			rank.sample.MemoryProbeNanoseconds += int64(float64(quietProbeTime) * (1 + 4*disturbances[index].getProbedMemory()) * (1 + 0.1*s.random.NormFloat64()))
+			rank.sample.MemoryProbeNanoseconds += int64(float64(quietProbeTime) * (1 + disturbances[index].getProbeSlowdown()) * (1 + 0.1*s.random.NormFloat64()))
 			rank.sample.CallCount += 100
 			rank.sample.CallTimeNanoseconds = rank.sample.ElapsedNanoseconds
 		}
@@ -245,6 +255,7 @@ func (s *simulation) decide() {
 		case action.Kind == Throttle:
 			s.throttleEnds[action.Host] = s.now + action.Duration
 			s.mitigator.ReportOutcome(now, action, Outcome{})
+		case s.isMoveSlow:
 		case action.Kind == Migrate && s.moveErr != nil:
 			s.mitigator.ReportOutcome(now, action, Outcome{Err: s.moveErr})
 		case action.MaxNoise > 0 && s.spareNoise > action.MaxNoise:
