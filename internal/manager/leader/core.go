@@ -164,6 +164,7 @@ func (c *Core) reconcile() {
 	c.enforceDeadlines()
 	c.scheduleJobs()
 	c.repairImages()
+	c.verifyIdleCopies()
 	c.drainHosts()
 	c.expireRecords()
 }

@@ -52,6 +52,8 @@ type job struct {
 	replicas []string
 	cut      *scheduler.Cut
 	repairAt time.Duration
+	// verificationTimes holds the uptime at which each copy is due, while the job is not placed.
+	verificationTimes map[heldCopy]time.Duration
 	// drainCall is the outstanding move or handover for a drain.
 	drainCall CallID
 	// drainSource is the source of drainCall, if that is a move.

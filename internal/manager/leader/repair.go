@@ -27,7 +27,7 @@ const (
 	minCopyBytesPerSecond = 5 << 20
 )
 
-// imageCopy is an outstanding repair.
+// imageCopy is an outstanding repair or verification.
 type imageCopy struct {
 	call       CallID
 	job        *job
@@ -56,7 +56,7 @@ func (c *Core) repairImages() {
 				return
 			}
 			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.isCopying(j, name) {
-				c.startCopy(cluster, j, name, image)
+				c.startRepair(cluster, j, name, image)
 			}
 		}
 	}
@@ -102,9 +102,12 @@ func (c *Core) listBusyHosts() []string {
 	return busy
 }
 
-func (c *Core) startCopy(cluster *scheduler.Cluster, j *job, name imageName, image *gangpb.SavedImage) {
-	holders := listHolderHosts(image)
-	sources := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !c.isHostLive(name) })
+func (c *Core) listLiveHolders(image *gangpb.SavedImage) []string {
+	return slices.DeleteFunc(listHolderHosts(image), func(name string) bool { return !c.isHostLive(name) })
+}
+
+func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, name imageName, image *gangpb.SavedImage) {
+	holders, sources := listHolderHosts(image), c.listLiveHolders(image)
 	if len(sources) == 0 {
 		return
 	}
@@ -124,11 +127,12 @@ func (c *Core) startCopy(cluster *scheduler.Cluster, j *job, name imageName, ima
 	} else if j.isPlaced() {
 		request.PreferredHosts = []string{j.GetCoordinator()}
 	}
-	selected := cluster.SelectReplica(request)
-	if selected == nil {
-		return
+	if selected := cluster.SelectReplica(request); selected != nil {
+		c.startCopy(j, name, image, c.hostsByName[selected.Name], sources)
 	}
-	destination := c.hostsByName[selected.Name]
+}
+
+func (c *Core) startCopy(j *job, name imageName, image *gangpb.SavedImage, destination *host, sources []string) {
 	pending := &imageCopy{
 		job:        j,
 		image:      name,
@@ -136,7 +140,7 @@ func (c *Core) startCopy(cluster *scheduler.Cluster, j *job, name imageName, ima
 		hosts:      append([]string{destination.name}, sources...),
 	}
 	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
-	available.Holders = slices.DeleteFunc(slices.Clone(image.GetHolders()), func(holder *gangpb.Holder) bool { return !c.isHostLive(holder.GetHost()) })
+	available.Holders = slices.DeleteFunc(slices.Clone(image.GetHolders()), func(holder *gangpb.Holder) bool { return !slices.Contains(sources, holder.GetHost()) })
 	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: pending.generation, Image: available, Addresses: c.collectAddresses(sources)}
 	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second
 	pending.call = c.startCall(destination, message, timeout, func(result CallResult) { c.completeCopy(pending, destination, result) })
@@ -152,6 +156,10 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 	}
 	if result.Err != nil || result.Holder.GetHost() != destination.name || !c.isCurrentStore(result.Holder) {
 		j.repairAt, destination.avoidCopiesUntil = c.uptime+repairRetryDelay, c.uptime+failedCopyAvoidance
+		return
+	}
+	j.scheduleVerification(heldCopy{pending.image, destination.name}, c.uptime+verificationInterval)
+	if slices.Contains(listHolderHosts(image), destination.name) {
 		return
 	}
 	if len(image.GetHolders()) >= maxHolderCount {

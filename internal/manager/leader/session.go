@@ -56,6 +56,7 @@ func (c *Core) adoptDescription(h *host, description *gangpb.HostDescription) {
 		if !h.isDown() {
 			c.noteNewInstance(h)
 		}
+		c.expediteVerifications(h.name)
 		// The silence before a new process is no sign of overload.
 		h.liveness.reportedAt = c.uptime
 	}
