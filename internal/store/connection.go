@@ -24,6 +24,9 @@ const (
 	// writeChunkSize is the progress that a write must make within the connection's timeout.
 	writeChunkSize = 256 << 10
 
+	// A read may time out early by this fraction of the timeout.
+	deadlineSlackDivisor = 64
+
 	maxIdleConnectionCount = 4 * sharedSlotCount
 	idleConnectionTimeout  = 90 * time.Second
 )
@@ -34,7 +37,8 @@ type connection struct {
 	reader *bufio.Reader
 	sendMu sync.Mutex
 	// timeout bounds the time without progress. Zero means no bound.
-	timeout time.Duration
+	timeout      time.Duration
+	readDeadline time.Time
 }
 
 func newConnection(conn net.Conn) *connection {
@@ -52,8 +56,12 @@ func (c *connection) getDeadline() time.Time {
 
 // Read implements io.Reader for the connection's own buffered reader.
 func (c *connection) Read(data []byte) (int, error) {
-	if err := c.conn.SetReadDeadline(c.getDeadline()); err != nil {
-		return 0, err
+	// TLS returns one record for each call, and moving the deadline each time took 5% of a transfer.
+	if deadline := c.getDeadline(); deadline.Sub(c.readDeadline).Abs() > c.timeout/deadlineSlackDivisor {
+		if err := c.conn.SetReadDeadline(deadline); err != nil {
+			return 0, err
+		}
+		c.readDeadline = deadline
 	}
 	return c.conn.Read(data)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -242,4 +243,33 @@ func TestMigrationPathDoesNotSync(t *testing.T) {
 	checkChanges(t, version{Image: destination.open(t, newer.GetReference()), model: newer.model},
 		version{Image: destination.open(t, older.GetReference()), model: older.model})
 	destination.checkHeld(t, newer)
+}
+
+func TestPinOfAnIdleImageVerifiesAllOfIt(t *testing.T) {
+	const length = 3 * minScrubPageCount * pageSize
+	primary, replica, v := startPair(t, length)
+	replica.corrupt(t, v.Image, span{0, 0})
+	image := replica.open(t, v.GetReference(), primary.address)
+	image.lineage.mu.Lock()
+	image.lineage.scrubTime = time.Now().Add(-scrubPeriod)
+	image.lineage.mu.Unlock()
+	checkNoError(t, image.Pin(t.Context(), Generation{1, 1}))
+	replica.cutPower(t).checkHeld(t, v)
+}
+
+func TestCachedPagesOfAPredecessorAreNotTrusted(t *testing.T) {
+	primary, replica := startHost(t), startHost(t)
+	v := primary.write(t, version{}, replica.address, change{data: generateData(newRandom(1), mebibyte)})
+	replica.Close()
+	// The process receives a writeback error, and dies before it acts on it.
+	replica.disk.SetHook(func(operation vfstest.Operation, _ string) error {
+		return map[vfstest.Operation]error{vfstest.Sync: syscall.EIO}[operation]
+	})
+	file, err := replica.disk.Open(v.lineage.getSegmentPath(v.root.top.address.segmentID))
+	checkNoError(t, err)
+	checkError(t, errors.Join(file.Sync(), file.Close()), syscall.EIO)
+	replica.disk.SetHook(nil)
+	replica = startHostOn(t, replica.disk, testDirectory)
+	_, err = replica.OpenImage(t.Context(), testJob, v.GetReference(), nil)
+	checkError(t, err, ErrLost)
 }

@@ -112,6 +112,10 @@ func (j *job) loadSegments() error {
 		l.segments[segmentID] = &segment{pageCount: uint64(info.Size) / pageSize, isDirty: true}
 		l.hasNewSegment, l.hasGarbage = true, true
 	}
+	// A predecessor may have consumed a writeback error, whose pages stay in the page cache as clean.
+	for _, l := range j.lineages {
+		l.dropCache()
+	}
 	return nil
 }
 

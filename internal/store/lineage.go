@@ -39,6 +39,7 @@ type lineage struct {
 
 	sweepMu sync.Mutex // Serializes sweeps.
 	syncMu  sync.Mutex // Serializes syncs.
+	writeMu sync.Mutex // Serializes writes, which would each occupy a thread to wait for the inode lock.
 	// gate is held shared to access segments and update present, and exclusively to free pages.
 	gate sync.RWMutex
 	// writeCount counts the writes in progress.

@@ -108,28 +108,28 @@ func (s addressSet) contains(a address) bool {
 	return bits != nil && bits[word]&mask != 0
 }
 
-func (s addressSet) add(a address) {
-	chunk, word, mask := locateBit(a)
-	bits := s[chunk]
-	if bits == nil {
-		bits = new([chunkPageCount / 64]uint64)
-		s[chunk] = bits
-	}
-	bits[word] |= mask
-}
-
 func (s addressSet) addRun(run pageRun) {
-	for page := run.page; page < run.getEndPage(); page++ {
-		s.add(address{run.segmentID, page})
+	for page := run.page; page < run.getEndPage(); page += 64 - page%64 {
+		chunk, word, mask := locateWord(run, page)
+		if s[chunk] == nil {
+			s[chunk] = new([chunkPageCount / 64]uint64)
+		}
+		s[chunk][word] |= mask
 	}
 }
 
 func (s addressSet) removeRun(run pageRun) {
-	for page := run.page; page < run.getEndPage(); page++ {
-		if chunk, word, mask := locateBit(address{run.segmentID, page}); s[chunk] != nil {
+	for page := run.page; page < run.getEndPage(); page += 64 - page%64 {
+		if chunk, word, mask := locateWord(run, page); s[chunk] != nil {
 			s[chunk][word] &^= mask
 		}
 	}
+}
+
+// locateWord is locateBit for the pages of run from page to the end of its word.
+func locateWord(run pageRun, page uint64) (chunk address, word uint64, mask uint64) {
+	chunk, word, _ = locateBit(address{run.segmentID, page})
+	return chunk, word, (1<<min(run.getEndPage()-page, 64) - 1) << (page % 64)
 }
 
 // removeChunks frees the chunks of a segment that lie entirely below endPage.

@@ -3,18 +3,11 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
+	"slices"
 )
 
-const (
-	// maxVerificationAttempts bounds how often new damage restarts a Fetch or a Pin.
-	maxVerificationAttempts = 5
-	// scrubPeriod is the time in which successive pins of a lineage verify all of its data.
-	scrubPeriod = time.Hour
-	// minScrubPageCount is the least that one Pin verifies.
-	minScrubPageCount = 256
-)
+// maxVerificationAttempts bounds how often new damage restarts a Fetch or a Pin.
+const maxVerificationAttempts = 5
 
 var errRepeatedDamage = errors.New("the local disk keeps damaging blocks")
 
@@ -52,6 +45,8 @@ func (i *Image) fetchOnce(ctx context.Context, damageCount uint64) (isComplete b
 	// Nodes bypass the cache, because they must be on the disk too.
 	read := blockReader(func(blocks []block, data []byte) error { return i.readBlocks(ctx, blocks, data, keepOrFail) })
 	err = i.processPages(ctx, tree{i.root.top, read.loadNodes}, func(blocks []block) ([]block, error) {
+		// Streamed pages are present, which is cheaper to test than a tree.
+		blocks = l.removePresentPages(blocks)
 		for _, complete := range completeTrees {
 			remaining, err := complete.subtract(blocks, isSameBlock)
 			if err != nil {
@@ -65,6 +60,13 @@ func (i *Image) fetchOnce(ctx context.Context, damageCount uint64) (isComplete b
 		return false, nil
 	}
 	return err == nil && l.markComplete(i.root, damageCount), err
+}
+
+// removePresentPages is removePresent for pages alone. A present node may have missing children.
+func (l *lineage) removePresentPages(blocks []block) []block {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(blocks, func(b block) bool { return b.level == 0 && l.present.contains(b.address) })
 }
 
 // beginFetch suspends sweeps until endFetch, and returns the trees of the complete images.
@@ -180,30 +182,4 @@ func (l *lineage) pinRoot(r *root, generation Generation, damageCount uint64) (i
 		l.job.version++
 	}
 	return true, nil
-}
-
-// scrub verifies the next part of the image, in rotation. Without it, damage to a block that every
-// image inherits would show only at a restart. Any damage makes the following fetch verify everything.
-func (i *Image) scrub(ctx context.Context) error {
-	firstIndex, endIndex := i.lineage.advanceScrub(i.root.top.dataPageCount)
-	cached := i.getTree(ctx)
-	firstPage, firstErr := cached.findDataPage(firstIndex)
-	endPage, endErr := cached.findDataPage(endIndex)
-	if err := errors.Join(firstErr, endErr); err != nil {
-		return fmt.Errorf("scrub: %w", err)
-	}
-	return i.processPages(ctx, tree{i.root.top, i.newReader(ctx).loadNodes}, selectRange(pageRange{firstPage, endPage}), i.verifyPages)
-}
-
-// advanceScrub returns the indexes of the data pages to verify, among dataPageCount.
-func (l *lineage) advanceScrub(dataPageCount uint64) (firstIndex, endIndex uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	fraction := min(1, float64(time.Since(l.scrubTime))/float64(scrubPeriod))
-	if l.scrubPageIndex < dataPageCount {
-		firstIndex = l.scrubPageIndex
-	}
-	l.scrubPageIndex = firstIndex + max(minScrubPageCount, uint64(fraction*float64(dataPageCount)))
-	l.scrubTime = time.Now()
-	return firstIndex, l.scrubPageIndex
 }

@@ -70,7 +70,7 @@ func (l *lineage) readSegments(blocks []block, data []byte) (missing []int, err 
 		if len(remaining) > 0 && remaining[0] == i {
 			remaining = remaining[1:]
 		} else if l.segments[b.address.segmentID] != nil {
-			l.present.add(b.address)
+			l.present.addRun(pageRun{b.address, 1})
 		}
 	}
 	return missing, l.job.closeErr
@@ -128,7 +128,7 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 			}
 			files[run.segmentID] = file
 		}
-		length, err := files[run.segmentID].WriteAt(data[:run.getLength()], run.getOffset())
+		length, err := l.writeRun(files[run.segmentID], run, data)
 		l.noteWritten(pageRun{run.address, uint64(length) / pageSize})
 		if err != nil {
 			return err
@@ -136,6 +136,16 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 		data = data[length:]
 	}
 	return nil
+}
+
+func (l *lineage) writeRun(file vfs.File, run pageRun, data []byte) (length int, err error) {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if run.getLength() >= minWritebackBytes {
+		// Delayed allocation, page by page, takes a third of the CPU time of a write on ext4.
+		_ = file.Allocate(run.getOffset(), run.getLength()) // The write reports a full disk.
+	}
+	return file.WriteAt(data[:run.getLength()], run.getOffset())
 }
 
 func (l *lineage) noteWritten(run pageRun) {

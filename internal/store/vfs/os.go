@@ -88,6 +88,10 @@ func (f osFile) Sync() error {
 	return wrapError("fdatasync", f.Name(), unix.Fdatasync(f.descriptor))
 }
 
+func (f osFile) Allocate(offset, length int64) error {
+	return wrapError("allocate", f.Name(), unix.Fallocate(f.descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length))
+}
+
 func (f osFile) StartWriteback(offset, length int64) error {
 	return wrapError("start writeback of", f.Name(), unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE))
 }

@@ -35,6 +35,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	// Allocate reserves the disk space of a range without changing the file's size or contents.
+	Allocate(offset, length int64) error
 	// StartWriteback starts writing a range to the disk. It implies no durability.
 	StartWriteback(offset, length int64) error
 	// WaitForWriteback waits until a range is no longer dirty. It implies no durability.

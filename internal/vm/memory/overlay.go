@@ -3,7 +3,6 @@ package memory
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -26,12 +25,7 @@ func (s *Snapshot) ReadOverlay(_ context.Context, extents []sparse.Extent, buffe
 			return fmt.Errorf("read overlay: the image range %#x-%#x is not omitted", extent.Offset, extent.End())
 		}
 	}
-	space, err := openAddressSpace(s.tracker.pid, os.O_RDONLY)
-	if err == nil {
-		defer space.close()
-		err = space.readPages(pages, buffer)
-	}
-	if err != nil {
+	if err := readPages(s.tracker.pid, pages, buffer); err != nil {
 		return fmt.Errorf("read omitted pages of PID %d: %w", s.tracker.pid, err)
 	}
 	return nil

@@ -53,22 +53,34 @@ type (
 
 // readPages fills buffer with a batch of pages.
 func (s *addressSpace) readPages(pages pageSet, buffer []byte) error {
-	return s.transferPages(pages, buffer, unix.ProcessVMReadv, s.memory.ReadAt)
+	return transferPages(s.pid, pages, buffer, unix.ProcessVMReadv, s.memory.ReadAt)
+}
+
+// readPages is addressSpace.readPages for a caller that has none open.
+func readPages(pid int, pages pageSet, buffer []byte) error {
+	return transferPages(pid, pages, buffer, unix.ProcessVMReadv, func(data []byte, address int64) (int, error) {
+		space, err := openAddressSpace(pid, os.O_RDONLY)
+		if err != nil {
+			return 0, err
+		}
+		defer space.close()
+		return space.memory.ReadAt(data, address)
+	})
 }
 
 // writePages stores buffer in a batch of pages.
 func (s *addressSpace) writePages(pages pageSet, buffer []byte) error {
-	return s.transferPages(pages, buffer, unix.ProcessVMWritev, s.memory.WriteAt)
+	return transferPages(s.pid, pages, buffer, unix.ProcessVMWritev, s.memory.WriteAt)
 }
 
 // transferPages uses vectored, and forced for the rest of each extent at which vectored stops.
-func (s *addressSpace) transferPages(pages pageSet, buffer []byte, vectored vectoredTransfer, forced forcedTransfer) error {
+func transferPages(pid int, pages pageSet, buffer []byte, vectored vectoredTransfer, forced forcedTransfer) error {
 	remote := make([]unix.RemoteIovec, len(pages))
 	for index, extent := range pages {
 		remote[index] = unix.RemoteIovec{Base: uintptr(extent.Offset), Len: int(extent.Length)}
 	}
 	for len(remote) > 0 {
-		length, err := vectored(s.pid, []unix.Iovec{{Base: &buffer[0], Len: uint64(len(buffer))}}, remote, 0)
+		length, err := vectored(pid, []unix.Iovec{{Base: &buffer[0], Len: uint64(len(buffer))}}, remote, 0)
 		if err != nil {
 			length = 0 // The forced transfer reports a lasting error.
 		}

@@ -48,6 +48,8 @@ func (c contents) clone() contents {
 type inode struct {
 	contents
 	synced contents
+	// hasFailedSync means that the unsynced changes count as clean pages of the cache.
+	hasFailedSync bool
 }
 
 func newInode(c contents) *inode { return &inode{contents: c, synced: c.clone()} }
@@ -324,16 +326,23 @@ func (f *file) Close() error {
 }
 
 func (f *file) Sync() error {
-	return f.fs.run(Sync, f.path, func() error { return f.fs.syncInode(f.inode) })
+	err := f.fs.run(Sync, f.path, func() error { return f.fs.syncInode(f.inode) })
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.inode.hasFailedSync = err != nil
+	return err
 }
 
+func (*file) Allocate(_, _ int64) error         { return nil }
 func (*file) StartWriteback(_, _ int64) error   { return nil }
 func (*file) WaitForWriteback(_, _ int64) error { return nil }
 
-// DropCache discards unsynced changes, as Linux does after their writeback has failed.
+// DropCache discards the changes whose writeback has failed, as Linux does.
 func (f *file) DropCache() error {
 	return f.fs.run("", f.path, func() error {
-		f.inode.blocks = maps.Clone(f.inode.synced.blocks)
+		if f.inode.hasFailedSync {
+			f.inode.blocks, f.inode.hasFailedSync = maps.Clone(f.inode.synced.blocks), false
+		}
 		return nil
 	})
 }
