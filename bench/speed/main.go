@@ -44,6 +44,7 @@ type benchmark struct {
 	phases         []string
 	// checkpointCount replaces repeatCount for gang's checkpoints, whose cost is near the method's error.
 	checkpointCount int
+	hostCPUCount    int
 	// clusterDirectory and linkMegabits describe a cluster of separate machines.
 	clusterDirectory string
 	linkMegabits     float64
@@ -72,6 +73,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.sweepStepCount, "sweep-steps", maxSweepStepCount, "steps of about 4 ms in which the guest rewrites its changing memory")
 	flags.StringSliceVar(&b.phases, "phases", []string{"checkpoint", "migration", "crash"}, "what the memory command measures")
 	flags.IntVar(&b.checkpointCount, "checkpoints", 7, "checkpoints that the memory command measures")
+	flags.IntVar(&b.hostCPUCount, "host-cpus", 2, "CPUs of each of the memory command's 3 hosts, one of which is reserved for a rank")
 	flags.StringVar(&b.clusterDirectory, "cluster", "", "a directory with the client.yaml of 3 running hosts, for the checkpoint and migration phases")
 	flags.Float64Var(&b.linkMegabits, "link-megabits", 0, "the rate between hosts in Mbit/s (default: measured on the loopback interface)")
 	addCommand := func(name, summary string, run func(context.Context) error) {

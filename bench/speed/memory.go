@@ -49,7 +49,7 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 		}
 		size := fmt.Sprintf("%dMiB", c.mebibytes+overheadMebibytes)
 		options := testcluster.Options{
-			HostCount: 3, HostCPUCount: 2, ReservedCPUCount: 1, ReservedMemory: size,
+			HostCount: 3, HostCPUCount: b.hostCPUCount, ReservedCPUCount: 1, ReservedMemory: size,
 			ExtraArguments: []string{"--staging-memory", size},
 		}
 		run := func(cluster *testcluster.Cluster) (err error) {

@@ -17,6 +17,7 @@ enum {
   UNIT_WORD_COUNT = 64 * 1024 / sizeof(uint64_t),
   MAX_STEP_COUNT = 1 << 20,
   COMPUTE_NANOSECONDS = 4000000,
+  SPIN_COUNT = 20000,
 };
 
 static const uint64_t INCREMENT = 0x9e3779b97f4a7c15;
@@ -42,6 +43,7 @@ static int64_t read_clock(clockid_t clock) {
 static void compute_step(void) {
   int64_t previous = read_clock(CLOCK_THREAD_CPUTIME_ID);
   for (int64_t used = 0; used < COMPUTE_NANOSECONDS;) {
+    for (volatile int index = 0; index < SPIN_COUNT; index++) continue;  // Like a model, it is rarely in the vDSO.
     int64_t elapsed = read_clock(CLOCK_THREAD_CPUTIME_ID) - previous;
     previous += elapsed;
     if (elapsed > 0 && elapsed < COMPUTE_NANOSECONDS) used += elapsed;  // The clock jumps at a restore.
