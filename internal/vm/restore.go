@@ -174,12 +174,15 @@ func (r *Restoration) GetPID() int { return r.vm.pid }
 
 // Load does all of a restore that needs no external file, including opening the files of the job
 // directory. In the first call changed is nil. A later call moves to a newer image of the same VM,
-// and changed lists the ranges in which that image differs from the previous one.
+// and changed lists the ranges in which that image differs from the previous one. The last
+// image must be the base of the restored VM's first snapshot.
 func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []sparse.Extent) error {
 	state, err := readState(ctx, image)
 	if err != nil {
 		return fmt.Errorf("load the VM: %w", err)
 	}
+	r.vm.captureMu.Lock()
+	defer r.vm.captureMu.Unlock()
 	return r.runStep(ctx, "load the VM", func() error {
 		if err := validateState(state); err != nil {
 			return err
@@ -222,6 +225,11 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 	}
 	if r.state.IsPrecopy {
 		return nil
+	}
+	for _, p := range r.listLiveRestorers() {
+		if err := r.startTracking(p); err != nil {
+			return fmt.Errorf("track the memory of process %d: %w", p.saved.Pid, err)
+		}
 	}
 	if err := r.loadDescriptors(); err != nil {
 		return err

@@ -120,19 +120,12 @@ func (r *Restoration) restoreSignalsAndThreads(p *restorer) error {
 	return nil
 }
 
-// finishProcess completes the descriptors, starts the timers, and prepares the next snapshot.
+// finishProcess completes the descriptors, the timers and the limits.
 func (r *Restoration) finishProcess(p *restorer) error {
 	j := r.newInjector(p)
 	p.addDescriptorState(j)
 	addTimers(j.Batch, p.saved)
 	if err := j.flush(); err != nil {
-		return err
-	}
-	userfaultfd, err := p.createUserfaultfd()
-	if err != nil {
-		return err
-	}
-	if _, err := r.vm.replaceTracker(p.process, userfaultfd, p.saved.Region); err != nil {
 		return err
 	}
 	if err := errors.Join(p.threads[0].InstallTrampoline(p.vdso), r.forwarders[p.saved.Pid].install(p.pid), p.restoreResourceLimits()); err != nil {
@@ -144,6 +137,7 @@ func (r *Restoration) finishProcess(p *restorer) error {
 	if err := j.flush(); err != nil {
 		return err
 	}
+	var err error
 	p.status, err = procfs.ReadStatus(p.pid)
 	return err
 }

@@ -269,6 +269,7 @@ func (c *capture) capturePages(ctx context.Context, options memory.Options) erro
 func (c *capture) addPages(p *capturedProcess, pages *memory.Snapshot) {
 	c.snapshot.pages = append(c.snapshot.pages, pages)
 	p.saved.PrivatePages, p.saved.OmittedPages = encodeExtents(pages.ListPrivatePages()), encodeExtents(pages.ListOmittedPages())
+	p.saved.StablePages = encodeExtents(pages.ListStablePages())
 }
 
 // captureKernelState captures everything but the pages and the flags of mappings.

@@ -97,6 +97,26 @@ func (vm *VM) attachTracker(p *process) (*trackedProcess, error) {
 	return vm.replaceTracker(p, userfaultfd, region)
 }
 
+// startTracking gives a process whose memory has just been loaded its tracker. It precedes the steps of
+// a restore that write to that memory.
+func (r *Restoration) startTracking(p *restorer) error {
+	userfaultfd, err := p.createUserfaultfd()
+	if err != nil {
+		return err
+	}
+	tracked, err := r.vm.replaceTracker(p.process, userfaultfd, p.saved.Region)
+	if err != nil {
+		return err
+	}
+	var anonymous []memory.Mapping
+	for _, mapping := range p.saved.Mappings {
+		if mapping.File == nil && mapping.KernelName == "" {
+			anonymous = append(anonymous, memory.Mapping{Start: mapping.Start, End: mapping.End})
+		}
+	}
+	return tracked.tracker.AdoptBase(anonymous, decodeExtents(p.saved.StablePages), decodeExtents(p.saved.OmittedPages))
+}
+
 // replaceTracker takes ownership of userfaultfd, which may be nil.
 func (vm *VM) replaceTracker(p *process, userfaultfd *os.File, region int32) (*trackedProcess, error) {
 	vm.closeTrackers(func(pid int32) bool { return pid == p.getGuestPID() })

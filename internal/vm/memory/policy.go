@@ -48,6 +48,8 @@ const (
 type chunk struct {
 	mode         chunkMode
 	failureCount uint8
+	// isStable is set while a chunk that was tracked at a checkpoint remains so.
+	isStable     bool
 	backoffCount uint8
 	sampleHashes [sampleCount]uint32
 	// rewriteTime is when a capture last found that most of the chunk had changed.
@@ -104,24 +106,29 @@ func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decisi
 		if state.mode == chunkIsTracked && writtenBytes > 0 {
 			result.protect.add(extent)
 		}
+		state.isStable = state.mode == chunkIsTracked && (state.isStable || !isLive)
 		chunks[extent.Offset] = state
 	}
 	p.chunks = chunks
 	return result
 }
 
-// listChunks returns the chunks that are protected, and those that are being rewritten.
-func (p *policy) listChunks() (tracked, rewritten pageSet) {
-	now := time.Now()
+// listChunks returns the chunks for which isSelected is true.
+func (p *policy) listChunks(isSelected func(chunk) bool) (selected pageSet) {
 	for _, address := range slices.Sorted(maps.Keys(p.chunks)) {
-		switch state, extent := p.chunks[address], (sparse.Extent{Offset: address, Length: chunkSize}); {
-		case state.mode == chunkIsTracked:
-			tracked.add(extent)
-		case state.isRewritten(now):
-			rewritten.add(extent)
+		if isSelected(p.chunks[address]) {
+			selected.add(sparse.Extent{Offset: address, Length: chunkSize})
 		}
 	}
-	return tracked, rewritten
+	return selected
+}
+
+// markStable starts with the chunks of pages as tracked.
+func (p *policy) markStable(pages pageSet) {
+	p.chunks = map[uint64]chunk{}
+	for piece := range pages.split(chunkSize) {
+		p.chunks[piece.Offset-piece.Offset%chunkSize] = chunk{mode: chunkIsTracked, isStable: true}
+	}
 }
 
 func (c *chunk) markHot() {

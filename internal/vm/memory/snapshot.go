@@ -19,6 +19,7 @@ type Snapshot struct {
 	private      pageSet
 	removed      pageSet // Pages of the base image that are no longer populated, or not worth sending.
 	omitted      pageSet
+	stable       pageSet
 	changedBytes uint64
 	batches      []batch
 	isFinished   bool
@@ -132,6 +133,9 @@ func (s *Snapshot) releaseBlocks() {
 // GetChangedBytes returns the size of the copied pages. It includes untracked pages that did not
 // change.
 func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes }
+
+// ListStablePages returns the addresses of memory that changed little between checkpoints.
+func (s *Snapshot) ListStablePages() []sparse.Extent { return slices.Clone(s.stable) }
 
 // ListPrivatePages returns the addresses of the saved pages of FileBacked mappings. It includes
 // pages of zeros, which are holes in the image.

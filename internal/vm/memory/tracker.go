@@ -7,7 +7,8 @@
 // Invariants:
 //   - A page in Tracker.clean that is registered and write-protected equals the base image. The
 //     process can only remove protection. The tracker removes a page from clean before it registers
-//     or protects it, and only Accept adds pages, so a discarded or failed capture loses no change.
+//     or protects it, and only Accept and AdoptBase add pages, so a discarded or failed capture loses
+//     no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
 //
@@ -20,6 +21,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -105,6 +107,27 @@ func (t *Tracker) Close() {
 	}
 }
 
+// AdoptBase spares a restored process two full captures. The process is stopped, and its anonymous
+// mappings equal the base of the first snapshot, except for the omitted pages. stable is the result of
+// Snapshot.ListStablePages for that base. All arguments are sorted and disjoint.
+func (t *Tracker) AdoptBase(anonymous []Mapping, stable, omitted []sparse.Extent) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.userfaultfd == nil || !t.features.hasScan || len(stable) == 0 {
+		return nil
+	}
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer space.close()
+	t.registerMappingsLocked(anonymous, pageStates{populated: stable})
+	protected, err := space.protectWrittenPages(t.registered.intersect(stable))
+	t.policy.markStable(protected)
+	t.clean = protected.subtract(omitted)
+	return err
+}
+
 // Capture copies the pages of mappings that differ from the last accepted snapshot. mappings are
 // sorted, disjoint and page-aligned. The previous snapshot must be accepted or discarded.
 func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
@@ -137,14 +160,16 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 	}
 	snapshot := &Snapshot{
 		tracker: t, pool: options.Pool, populated: pages.populated, private: pages.private,
-		removed: t.saved.subtract(pages.populated),
+		removed: t.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
 	}
 	changed := pages.populated.subtract(t.clean)
 	if options.OmitsPages {
 		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private)
 	}
 	if options.OmitsPages && options.Live {
-		tracked, rewritten := t.policy.listChunks()
+		now := time.Now()
+		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
+		rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
 		snapshot.omitted = snapshot.omitted.subtract(tracked)
 		// Their older contents would only occupy the link.
 		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))

@@ -273,3 +273,26 @@ func TestLiveCaptureDoesNotMissDirectReadInProgress(t *testing.T) {
 	// The kernel reports no write to the page, so only the order of the live capture saves it.
 	expectChangedBytes(t, f, 0)
 }
+
+func TestAdoptedBaseMakesTheFirstCaptureIncremental(t *testing.T) {
+	const length = 4 * chunkSize
+	f := newFixture(t, withTracking, 2*length)
+	f.mapAnonymous(arenaStart, length)
+	f.fill(arenaStart, length, 1)
+	f.checkpoint()
+	snapshot, image := f.capture(Options{})
+	f.accept(snapshot, image)
+
+	f.tracker.Close()
+	omitted := sparse.Extent{Offset: arenaStart + chunkSize, Length: pageSize}
+	f.fill(omitted.Offset, omitted.Length, 2)
+	var err error
+	f.tracker, err = NewTracker(f.process.Pid, f.fetchUserfaultfd(), testRegion)
+	check(t, err)
+	defer f.tracker.Close()
+	check(t, f.tracker.AdoptBase(f.listMappings(), snapshot.ListStablePages(), []sparse.Extent{omitted}))
+	f.fill(arenaStart, pageSize, 3)
+	if changedBytes := f.checkpoint(); changedBytes != 2*pageSize {
+		t.Errorf("the capture copied %d bytes, expected %d", changedBytes, 2*pageSize)
+	}
+}

@@ -271,6 +271,8 @@ type Process struct {
 	PrivatePages []*Extent `protobuf:"bytes,10,rep,name=private_pages,json=privatePages,proto3" json:"private_pages,omitempty"`
 	// Pages that the image of a migration lacks. The overlay of its last image supplies them.
 	OmittedPages []*Extent `protobuf:"bytes,28,rep,name=omitted_pages,json=omittedPages,proto3" json:"omitted_pages,omitempty"`
+	// Memory that changed little between checkpoints. A restore tracks its writes from the start.
+	StablePages []*Extent `protobuf:"bytes,40,rep,name=stable_pages,json=stablePages,proto3" json:"stable_pages,omitempty"`
 	// The address fields of struct prctl_mm_map.
 	MemoryLayout     []uint64      `protobuf:"varint,11,rep,packed,name=memory_layout,json=memoryLayout,proto3" json:"memory_layout,omitempty"`
 	AuxiliaryVector  []byte        `protobuf:"bytes,12,opt,name=auxiliary_vector,json=auxiliaryVector,proto3" json:"auxiliary_vector,omitempty"`
@@ -401,6 +403,13 @@ func (x *Process) GetPrivatePages() []*Extent {
 func (x *Process) GetOmittedPages() []*Extent {
 	if x != nil {
 		return x.OmittedPages
+	}
+	return nil
+}
+
+func (x *Process) GetStablePages() []*Extent {
+	if x != nil {
+		return x.StablePages
 	}
 	return nil
 }
@@ -2035,7 +2044,7 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12\x12\n" +
 	"\x04vdso\x18\n" +
-	" \x01(\fR\x04vdso\"\x8d\t\n" +
+	" \x01(\fR\x04vdso\"\xc4\t\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -2052,7 +2061,8 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\bmappings\x18\t \x03(\v2\x13.gang.vm.v1.MappingR\bmappings\x127\n" +
 	"\rprivate_pages\x18\n" +
 	" \x03(\v2\x12.gang.vm.v1.ExtentR\fprivatePages\x127\n" +
-	"\romitted_pages\x18\x1c \x03(\v2\x12.gang.vm.v1.ExtentR\fomittedPages\x12#\n" +
+	"\romitted_pages\x18\x1c \x03(\v2\x12.gang.vm.v1.ExtentR\fomittedPages\x125\n" +
+	"\fstable_pages\x18( \x03(\v2\x12.gang.vm.v1.ExtentR\vstablePages\x12#\n" +
 	"\rmemory_layout\x18\v \x03(\x04R\fmemoryLayout\x12)\n" +
 	"\x10auxiliary_vector\x18\f \x01(\fR\x0fauxiliaryVector\x120\n" +
 	"\n" +
@@ -2275,30 +2285,31 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	8,  // 5: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
 	7,  // 6: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
 	7,  // 7: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	9,  // 8: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	9,  // 9: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	13, // 10: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	4,  // 11: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	5,  // 12: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	6,  // 13: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	9,  // 14: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 15: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	14, // 16: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	15, // 17: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 18: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	9,  // 19: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	17, // 20: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	18, // 21: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	19, // 22: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	20, // 23: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	21, // 24: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	22, // 25: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	6,  // 26: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 8: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	9,  // 9: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	9,  // 10: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	13, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	4,  // 12: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	5,  // 13: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	6,  // 14: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	9,  // 15: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 16: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	14, // 17: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	15, // 18: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 19: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	9,  // 20: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	17, // 21: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	18, // 22: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	19, // 23: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	20, // 24: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	21, // 25: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	22, // 26: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	6,  // 27: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
