@@ -942,9 +942,11 @@ type RequestRestartRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Job    *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Hosts that stopped answering or cannot reach each other. The next incarnation avoids them if
-	// it fits elsewhere. They are not declared down on this evidence alone.
-	SuspectHosts  []string `protobuf:"bytes,3,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	// The next incarnation avoids these hosts if it fits elsewhere. They are not declared down on this
+	// evidence alone.
+	SuspectHosts []string `protobuf:"bytes,3,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	// If set, the only evidence against suspect_hosts is that this host cannot reach them.
+	Reporter      string `protobuf:"bytes,4,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1000,13 @@ func (x *RequestRestartRequest) GetSuspectHosts() []string {
 		return x.SuspectHosts
 	}
 	return nil
+}
+
+func (x *RequestRestartRequest) GetReporter() string {
+	if x != nil {
+		return x.Reporter
+	}
+	return ""
 }
 
 type EndJobRequest struct {
@@ -1156,6 +1165,50 @@ func (x *PingResponse) GetInstanceId() string {
 	return ""
 }
 
+type ProbeHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       *HostAddress           `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeHostRequest) Reset() {
+	*x = ProbeHostRequest{}
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeHostRequest) ProtoMessage() {}
+
+func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeHostRequest.ProtoReflect.Descriptor instead.
+func (*ProbeHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProbeHostRequest) GetAddress() *HostAddress {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
 type CheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1166,7 +1219,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1231,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1244,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -1219,7 +1272,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1284,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1297,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -1278,7 +1331,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1343,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1356,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SignalRequest) GetJob() *JobIncarnation {
@@ -1332,7 +1385,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1397,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1410,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -1468,11 +1521,12 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\bR\x06commit\x12\x12\n" +
-	"\x04pids\x18\x04 \x03(\x05R\x04pids\"\x7f\n" +
+	"\x04pids\x18\x04 \x03(\x05R\x04pids\"\x9b\x01\n" +
 	"\x15RequestRestartRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
-	"\rsuspect_hosts\x18\x03 \x03(\tR\fsuspectHosts\"f\n" +
+	"\rsuspect_hosts\x18\x03 \x03(\tR\fsuspectHosts\x12\x1a\n" +
+	"\breporter\x18\x04 \x01(\tR\breporter\"f\n" +
 	"\rEndJobRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.gang.v1.JobResultR\x06result\"c\n" +
@@ -1482,7 +1536,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\"/\n" +
 	"\fPingResponse\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\tR\n" +
-	"instanceId\"y\n" +
+	"instanceId\"B\n" +
+	"\x10ProbeHostRequest\x12.\n" +
+	"\aaddress\x18\x01 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\"y\n" +
 	"\x11CheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x129\n" +
 	"\fcontinuation\x18\x02 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\"s\n" +
@@ -1518,9 +1574,10 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0eRequestRestart\x12\x1e.gang.v1.RequestRestartRequest\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\x06EndJob\x12\x16.gang.v1.EndJobRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xaf\x02\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xef\x02\n" +
 	"\x05Agent\x125\n" +
-	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12@\n" +
+	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
+	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.gang.v1.CheckpointRequest\x1a\x16.google.protobuf.Empty\x12:\n" +
 	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x128\n" +
@@ -1540,7 +1597,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -1560,106 +1617,110 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*EndJobRequest)(nil),            // 15: gang.v1.EndJobRequest
 	(*ReportDamagedCopyRequest)(nil), // 16: gang.v1.ReportDamagedCopyRequest
 	(*PingResponse)(nil),             // 17: gang.v1.PingResponse
-	(*CheckpointRequest)(nil),        // 18: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 19: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 20: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 21: gang.v1.CopyImageRequest
-	nil,                              // 22: gang.v1.HostReport.ProgressEntry
-	nil,                              // 23: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 24: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 25: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 26: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 27: gang.v1.HostLoad
-	(*Job)(nil),                      // 28: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
-	(*Revocation)(nil),               // 30: gang.v1.Revocation
-	(*Generation)(nil),               // 31: gang.v1.Generation
-	(*Checkpoint)(nil),               // 32: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 33: gang.v1.JobResult
-	(*Migration)(nil),                // 34: gang.v1.Migration
-	(*HostAddress)(nil),              // 35: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 36: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 37: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 38: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 39: google.protobuf.Empty
-	(*Holder)(nil),                   // 40: gang.v1.Holder
+	(*ProbeHostRequest)(nil),         // 18: gang.v1.ProbeHostRequest
+	(*CheckpointRequest)(nil),        // 19: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 20: gang.v1.MigrateRequest
+	(*SignalRequest)(nil),            // 21: gang.v1.SignalRequest
+	(*CopyImageRequest)(nil),         // 22: gang.v1.CopyImageRequest
+	nil,                              // 23: gang.v1.HostReport.ProgressEntry
+	nil,                              // 24: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 25: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 26: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 27: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 28: gang.v1.HostLoad
+	(*Job)(nil),                      // 29: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
+	(*Revocation)(nil),               // 31: gang.v1.Revocation
+	(*Generation)(nil),               // 32: gang.v1.Generation
+	(*Checkpoint)(nil),               // 33: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 34: gang.v1.JobResult
+	(*Migration)(nil),                // 35: gang.v1.Migration
+	(*HostAddress)(nil),              // 36: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 37: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 38: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 39: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 40: google.protobuf.Empty
+	(*Holder)(nil),                   // 41: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	26, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	27, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	27, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	28, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	22, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	23, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	23, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	28, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	24, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	29, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	29, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	30, // 11: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	31, // 12: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	30, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	31, // 11: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	32, // 12: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	1,  // 13: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 14: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	29, // 15: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	29, // 16: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	29, // 17: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	24, // 18: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	30, // 15: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	30, // 16: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	30, // 17: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	25, // 18: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,  // 19: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 20: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	33, // 20: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,  // 21: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	33, // 22: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	34, // 22: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,  // 23: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 24: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	35, // 25: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	35, // 24: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	36, // 25: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
 	1,  // 26: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 27: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 28: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 29: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	1,  // 30: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 31: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 32: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 33: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	31, // 34: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	36, // 35: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	25, // 36: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	37, // 37: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	35, // 38: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	35, // 39: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 40: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 41: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 42: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 43: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 44: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 45: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 46: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 47: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 48: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	38, // 49: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	39, // 50: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 51: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	19, // 52: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	20, // 53: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	21, // 54: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 55: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	39, // 56: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 57: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	39, // 58: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 59: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	39, // 60: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	39, // 61: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	39, // 62: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	39, // 63: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	39, // 64: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 65: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	39, // 66: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	39, // 67: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	39, // 68: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	40, // 69: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	55, // [55:70] is the sub-list for method output_type
-	40, // [40:55] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 29: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	36, // 30: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 31: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 32: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 33: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 34: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 35: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	37, // 36: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	26, // 37: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	38, // 38: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	36, // 39: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	36, // 40: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 41: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 42: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 43: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 44: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 45: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 46: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 47: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 48: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 49: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	39, // 50: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	40, // 51: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 52: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 53: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 54: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 55: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 56: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 57: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	40, // 58: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 59: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	40, // 60: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 61: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	40, // 62: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	40, // 63: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	40, // 64: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	40, // 65: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	40, // 66: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 67: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	40, // 68: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	40, // 69: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	40, // 70: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	40, // 71: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	41, // 72: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	57, // [57:73] is the sub-list for method output_type
+	41, // [41:57] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -1677,7 +1738,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

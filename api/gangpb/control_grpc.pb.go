@@ -494,6 +494,7 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Agent_Ping_FullMethodName       = "/gang.v1.Agent/Ping"
+	Agent_ProbeHost_FullMethodName  = "/gang.v1.Agent/ProbeHost"
 	Agent_Checkpoint_FullMethodName = "/gang.v1.Agent/Checkpoint"
 	Agent_Migrate_FullMethodName    = "/gang.v1.Agent/Migrate"
 	Agent_Signal_FullMethodName     = "/gang.v1.Agent/Signal"
@@ -508,6 +509,8 @@ const (
 type AgentClient interface {
 	// Ping checks that the agent process is alive.
 	Ping(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*PingResponse, error)
+	// ProbeHost succeeds if the called host reaches both addresses of another.
+	ProbeHost(ctx context.Context, in *ProbeHostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Checkpoint takes a cut that starts after the call, and returns when it has committed.
 	Checkpoint(ctx context.Context, in *CheckpointRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
@@ -529,6 +532,16 @@ func (c *agentClient) Ping(ctx context.Context, in *emptypb.Empty, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PingResponse)
 	err := c.cc.Invoke(ctx, Agent_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) ProbeHost(ctx context.Context, in *ProbeHostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Agent_ProbeHost_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -583,6 +596,8 @@ func (c *agentClient) CopyImage(ctx context.Context, in *CopyImageRequest, opts 
 type AgentServer interface {
 	// Ping checks that the agent process is alive.
 	Ping(context.Context, *emptypb.Empty) (*PingResponse, error)
+	// ProbeHost succeeds if the called host reaches both addresses of another.
+	ProbeHost(context.Context, *ProbeHostRequest) (*emptypb.Empty, error)
 	// Checkpoint takes a cut that starts after the call, and returns when it has committed.
 	Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
@@ -602,6 +617,9 @@ type UnimplementedAgentServer struct{}
 
 func (UnimplementedAgentServer) Ping(context.Context, *emptypb.Empty) (*PingResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedAgentServer) ProbeHost(context.Context, *ProbeHostRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeHost not implemented")
 }
 func (UnimplementedAgentServer) Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Checkpoint not implemented")
@@ -650,6 +668,24 @@ func _Agent_Ping_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AgentServer).Ping(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_ProbeHost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeHostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).ProbeHost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_ProbeHost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).ProbeHost(ctx, req.(*ProbeHostRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -736,6 +772,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ping",
 			Handler:    _Agent_Ping_Handler,
+		},
+		{
+			MethodName: "ProbeHost",
+			Handler:    _Agent_ProbeHost_Handler,
 		},
 		{
 			MethodName: "Checkpoint",

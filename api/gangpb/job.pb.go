@@ -713,7 +713,7 @@ type HostAddress struct {
 	Control string `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
 	// Streams between ranks.
 	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	// In a job's record: the host is down, or is suspected of the job's latest failure. Its copies are read last.
+	// In a job's record: the host is silent or, if none is, suspected of a failure of the job. Its copies are read last.
 	IsSuspect     bool `protobuf:"varint,3,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"net"
 	"syscall"
 	"time"
 
@@ -35,6 +36,22 @@ type agentService struct {
 
 func (s *agentService) Ping(context.Context, *emptypb.Empty) (*gangpb.PingResponse, error) {
 	return &gangpb.PingResponse{InstanceId: s.description.InstanceId}, nil
+}
+
+func (s *agentService) ProbeHost(ctx context.Context, request *gangpb.ProbeHostRequest) (*emptypb.Empty, error) {
+	if err := s.ping(ctx, request.GetAddress().GetControl()); err != nil {
+		return nil, err
+	}
+	return &emptypb.Empty{}, probeStreamAddress(ctx, request.GetAddress().GetStream())
+}
+
+// probeStreamAddress returns nil if a stream between ranks could be opened to address.
+func probeStreamAddress(ctx context.Context, address string) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 func (s *agentService) Checkpoint(ctx context.Context, request *gangpb.CheckpointRequest) (*emptypb.Empty, error) {

@@ -107,7 +107,7 @@ func (c *Coordinator) advanceEnding() {
 func (c *Coordinator) stopRanks() {
 	c.beginOperation(false, func(cause error) {
 		if cause != nil && !c.done {
-			c.requestRestart(cause.Error(), getBlamedHost(cause))
+			c.restartAfter(cause)
 		}
 	})
 	stop := &workerpb.Stop{GracePeriod: durationpb.New(c.ending.gracePeriod)}

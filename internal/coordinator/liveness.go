@@ -32,11 +32,6 @@ func (d *failureDetector) getTimeout() time.Duration {
 	return d.timeout * d.overload.GetFactor(d.uptime)
 }
 
-// isOverdue reports whether a host whose newest report came at reportUptime has failed.
-func (d *failureDetector) isOverdue(reportUptime time.Duration) bool {
-	return d.uptime-reportUptime > d.getTimeout()
-}
-
 // hostState is what the coordinator last heard from one host.
 type hostState struct {
 	reportUptime time.Duration
@@ -82,10 +77,8 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		c.handleFailure(report.Failure)
 	}
 	c.confirmOutput(state)
-	for _, peer := range report.UnreachableHosts {
-		if c.hosts[peer] != nil {
-			c.requestRestart(fmt.Sprintf("host %s cannot reach host %s", host, peer), c.selectPartitionSuspect(host, peer))
-		}
+	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
+		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), host, peers)
 	}
 }
 
@@ -117,22 +110,18 @@ func (c *Coordinator) confirmOutput(reporter *hostState) {
 	c.effects.OutputConfirmed = true
 }
 
-// selectPartitionSuspect returns the one of two hosts that the next incarnation should avoid. Either
-// would do. Keeping the coordinator's host keeps the job directory where it is.
-func (c *Coordinator) selectPartitionSuspect(host, peer string) string {
-	if peer == c.job.Coordinator {
-		return host
-	}
-	return peer
-}
-
 func (c *Coordinator) checkLiveness() {
-	silent := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.detector.isOverdue(c.hosts[host].reportUptime) })
-	if len(silent) > 0 {
-		c.requestRestart(fmt.Sprintf("host %s did not answer for %v", silent[0], c.detector.getTimeout()), silent...)
+	timeout := c.detector.getTimeout()
+	if silent := c.listSilentHosts(timeout); len(silent) > 0 {
+		// The hosts that fell silent together reach the timeout a few reports apart.
+		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeout), c.job.Coordinator, c.listSilentHosts(timeout/2))
 		return
 	}
 	c.checkOperationDeadline()
+}
+
+func (c *Coordinator) listSilentHosts(timeout time.Duration) []string {
+	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return c.detector.uptime-c.hosts[host].reportUptime <= timeout })
 }
 
 func (c *Coordinator) isHeld() bool {
@@ -160,12 +149,37 @@ func (c *Coordinator) getWorkAtRisk() time.Duration {
 
 // requestRestart ends the incarnation. Empty names in suspectHosts are ignored.
 func (c *Coordinator) requestRestart(reason string, suspectHosts ...string) {
-	if c.done {
+	suspectHosts = slices.DeleteFunc(suspectHosts, func(host string) bool { return host == "" })
+	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, SuspectHosts: suspectHosts})
+}
+
+// restartAfter ends the incarnation, and passes on whom cause blames.
+func (c *Coordinator) restartAfter(cause error) {
+	failure := workerpb.ClassifyError(cause, workerpb.Transient)
+	if failure.Reporter == "" {
+		c.requestRestart(failure.Message, failure.Host)
 		return
 	}
-	suspectHosts = slices.DeleteFunc(suspectHosts, func(host string) bool { return host == "" })
-	c.finish(fmt.Errorf("%w: %s", ErrStale, reason))
-	c.callLeader(&gangpb.RequestRestartRequest{Job: c.getIncarnation(), Reason: reason, SuspectHosts: suspectHosts}, func(Reply) {})
+	peers := []string{failure.Host}
+	for _, replica := range c.schedule.failedReplicas {
+		if replica.reporter == failure.Reporter && !slices.Contains(peers, replica.host) {
+			peers = append(peers, replica.host)
+		}
+	}
+	c.reportBrokenLinks(failure.Message, failure.Reporter, peers)
+}
+
+// reportBrokenLinks ends the incarnation because reporter cannot reach peers.
+func (c *Coordinator) reportBrokenLinks(reason, reporter string, peers []string) {
+	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, SuspectHosts: peers, Reporter: reporter})
+}
+
+func (c *Coordinator) endIncarnation(request *gangpb.RequestRestartRequest) {
+	if !c.done {
+		request.Job = c.getIncarnation()
+		c.finish(fmt.Errorf("%w: %s", ErrStale, request.Reason))
+		c.callLeader(request, func(Reply) {})
+	}
 }
 
 // restartUnlessFatal restarts the job after the failure of an operation that cannot be undone,
@@ -175,6 +189,6 @@ func (c *Coordinator) restartUnlessFatal(cause error) {
 		return
 	}
 	if failure := workerpb.ClassifyError(cause, workerpb.Transient); failure.Kind != workerpb.Fatal {
-		c.requestRestart(failure.Message, failure.Host)
+		c.restartAfter(failure)
 	}
 }

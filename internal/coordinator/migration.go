@@ -13,13 +13,17 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// minRepeatedRoundTime is the duration of a pre-copy round from which another one is worth its cost.
-const minRepeatedRoundTime = time.Second
+const (
+	// minRepeatedRoundTime is the duration of a pre-copy round from which another one is worth its cost.
+	minRepeatedRoundTime = time.Second
+	// maxFrozenCommitTime is how long the frozen gang waits for the leader to record a placement.
+	maxFrozenCommitTime = 250 * time.Millisecond
+)
 
 // migration moves ranks of one host to another without a rollback.
 //
-// The source stays intact until the placement commits, and the destination does not run before
-// then. A failure before the commit resumes the source. A failure after it restarts the job.
+// The source stays intact until the ranks are placed on their destination, which does not run before
+// then. A failure before that resumes the source. A failure after it restarts the job.
 type migration struct {
 	*Coordinator
 	task        Task
@@ -29,10 +33,11 @@ type migration struct {
 	destination string
 	// isRequested is set once the leader is asked for a reservation.
 	isRequested bool
-	committed   bool
-	startTime   time.Time
-	// freezeTime is zero until the gang is asked to freeze.
-	freezeTime time.Time
+	// isRecorded is set once the leader has committed the placement, and isPlaced once hosts are sent it.
+	isRecorded, isPlaced bool
+	startTime            time.Time
+	// freezeTime is zero until the gang is asked to freeze, and resumeTime until it runs with the new placement.
+	freezeTime, resumeTime time.Time
 	// lastStoredBytes is what the latest copy added. The last copy is the one inside the blackout.
 	lastStoredBytes uint64
 }
@@ -141,26 +146,49 @@ func (m *migration) commit(received results) {
 	}
 	m.active.interruptible = false
 	m.askLeader(request, func(proto.Message) {
-		m.committed = true
-		for _, rank := range m.ranks {
-			m.job.Ranks[rank].Host = m.destination
-		}
-		m.adoptPlacement()
-		m.watchCandidate(m.source)
-		place := &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: m.describeJob()}}}
-		m.runStep(m.active.involvedHosts, pauseTimeout, place, func(results) {
-			m.watchCandidate("")
-			m.runStep(m.listHosts(), pauseTimeout, newStartCommand(), func(results) { m.endOperation(nil) })
+		m.isRecorded = true
+		m.placeRanks()
+		m.endIfComplete()
+	})
+	// The reservation covers both hosts until the leader records the placement, so the gang need not
+	// stay frozen while the managers stall. A refusal then restarts the job.
+	m.runAfter(maxFrozenCommitTime, m.placeRanks)
+}
+
+// placeRanks resumes the gang with the ranks on their destination. It acts once.
+func (m *migration) placeRanks() {
+	if m.isPlaced || m.active == nil || m.active.number != m.number {
+		return
+	}
+	m.isPlaced = true
+	for _, rank := range m.ranks {
+		m.job.Ranks[rank].Host = m.destination
+	}
+	m.adoptPlacement()
+	m.watchCandidate(m.source)
+	place := &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: m.describeJob()}}}
+	m.runStep(m.active.involvedHosts, pauseTimeout, place, func(results) {
+		m.watchCandidate("")
+		m.runStep(m.listHosts(), pauseTimeout, newStartCommand(), func(results) {
+			m.resumeTime, m.active.pause = m.now, noPause
+			m.mitigator.NotePause(m.freezeTime, m.resumeTime)
+			m.endIfComplete()
 		})
 	})
 }
 
-func (m *migration) end(cause error) {
-	var blackout time.Duration
-	if !m.freezeTime.IsZero() {
-		blackout = m.now.Sub(m.freezeTime)
-		m.mitigator.NotePause(m.freezeTime, m.now)
+func (m *migration) endIfComplete() {
+	if m.isRecorded && !m.resumeTime.IsZero() {
+		m.endOperation(nil)
 	}
+}
+
+func (m *migration) end(cause error) {
+	if !m.freezeTime.IsZero() && m.resumeTime.IsZero() {
+		m.resumeTime = m.now
+		m.mitigator.NotePause(m.freezeTime, m.resumeTime)
+	}
+	blackout := m.resumeTime.Sub(m.freezeTime)
 	refused := m.destination == "" && errors.Is(cause, ErrRefused)
 	if m.task.remedy != nil {
 		outcome := straggler.Outcome{Err: cause, JobTimeLost: blackout}
@@ -180,8 +208,8 @@ func (m *migration) end(cause error) {
 	m.completeTask(m.task, cause)
 	switch {
 	case cause == nil || m.done:
-	case m.committed:
-		m.requestRestart(cause.Error(), getBlamedHost(cause))
+	case m.isPlaced:
+		m.restartAfter(cause)
 	case m.isRequested:
 		// A delayed duplicate of a refused request could still reserve slots.
 		m.callLeader(&gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number}, func(Reply) {})

@@ -23,8 +23,9 @@ const (
 // operation is a start, a cut, a migration or an end.
 type operation struct {
 	// pause is why the ranks stand still now, if they do.
-	pause  pauseCause
-	number uint64
+	pause       pauseCause
+	number      uint64
+	startUptime time.Duration
 	// involvedHosts have received a command of this operation, and must be told when it ends.
 	involvedHosts []string
 	// deadline is the end of the current step's timeout. It is zero while the leader is asked.
@@ -47,7 +48,7 @@ type operation struct {
 
 func (c *Coordinator) beginOperation(interruptible bool, onEnd func(error)) *operation {
 	c.lastOperation++
-	c.active = &operation{number: c.lastOperation, interruptible: interruptible, onEnd: onEnd}
+	c.active = &operation{number: c.lastOperation, startUptime: c.detector.uptime, interruptible: interruptible, onEnd: onEnd}
 	return c.active
 }
 
@@ -119,7 +120,7 @@ func (c *Coordinator) handleFailure(failure *workerpb.Failure) {
 	case workerpb.Fatal:
 		c.ending.fail(failure.ExitCode, failure.Message)
 	case workerpb.Broken:
-		c.requestRestart(failure.Message, failure.Host)
+		c.restartAfter(failure)
 	case workerpb.Transient, workerpb.Stale:
 	}
 }
@@ -158,9 +159,21 @@ func (c *Coordinator) checkOperationDeadline() {
 	case current == nil || current.deadline.IsZero():
 	case c.now.After(current.deadline):
 		c.timeOutOperation(current)
-	case current.candidate != "" && c.hosts[current.candidate] == nil && c.detector.isOverdue(current.candidateReportUptime):
-		c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", c.detector.getTimeout())))
+	case current.candidate != "" && c.hosts[current.candidate] == nil:
+		if timeout := c.getCandidateTimeout(); c.detector.uptime-current.candidateReportUptime > timeout {
+			c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", timeout.Round(time.Millisecond))))
+		}
 	}
+}
+
+// getCandidateTimeout is the failure timeout, or as little as half of it while starting over is cheap.
+// A migration that waits delays the next cut, and may keep the gang frozen.
+func (c *Coordinator) getCandidateTimeout() time.Duration {
+	timeout := c.detector.getTimeout()
+	if !c.active.interruptible {
+		return timeout
+	}
+	return min(max(c.active.candidateReportUptime-c.active.startUptime, timeout/2), timeout)
 }
 
 func (c *Coordinator) timeOutOperation(current *operation) {

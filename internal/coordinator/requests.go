@@ -49,7 +49,7 @@ func (c *Coordinator) broadcast(hosts []string, operation uint64, command *worke
 			result, _ := reply.Message.(*workerpb.Result)
 			failure := result.GetFailure()
 			if reply.Err != nil {
-				failure = workerpb.NewHostFailure(workerpb.Transient, host, reply.Err)
+				failure = workerpb.NewLinkFailure(c.job.Coordinator, host, reply.Err)
 			}
 			answers[index] = result
 			pendingCount--

@@ -45,7 +45,9 @@ type cutSchedule struct {
 
 type failedReplica struct {
 	host string
-	time time.Time
+	// reporter is the host that could not reach it, if that was the failure.
+	reporter string
+	time     time.Time
 }
 
 func (c *Coordinator) getInterval() time.Duration {
@@ -112,8 +114,8 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	s := &c.schedule
 	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
 	s.abortCount++
-	if host := getBlamedHost(cause); host != "" {
-		c.avoidReplica(host)
+	if failure := workerpb.ClassifyError(cause, workerpb.Transient); failure.Host != "" {
+		s.failedReplicas = append(s.failedReplicas, failedReplica{host: failure.Host, reporter: failure.Reporter, time: c.now})
 	}
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
 		s.isRefusalReported = true
@@ -136,7 +138,7 @@ func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
 		return
 	}
 	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount >= maxHeldAbortCount {
-		c.requestRestart(fmt.Sprintf("no checkpoint could be saved within the interval: %v", cause), getBlamedHost(cause))
+		c.restartAfter(fmt.Errorf("no checkpoint could be saved within the interval: %w", cause))
 	}
 }
 

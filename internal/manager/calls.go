@@ -24,7 +24,7 @@ func (d *driver) startCall(call leader.Call) {
 		result := d.invokeAgent(ctx, call)
 		if _, isPing := call.Request.(*emptypb.Empty); isPing {
 			result.Refused = result.Err != nil && isRefused(ctx, call.Address)
-		} else if result.Err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		} else if _, isProbe := call.Request.(*gangpb.ProbeHostRequest); result.Err != nil && !isProbe && !errors.Is(ctx.Err(), context.Canceled) {
 			d.logger.Warn("call to agent failed", "request", proto.MessageName(call.Request), "address", call.Address, "error", result.Err)
 		}
 		d.post(func(core *leader.Core) {
@@ -58,6 +58,8 @@ func (d *driver) invokeAgent(ctx context.Context, call leader.Call) (result lead
 	case *emptypb.Empty:
 		reply, err := agent.Ping(ctx, request)
 		result = leader.CallResult{InstanceID: reply.GetInstanceId(), Err: err}
+	case *gangpb.ProbeHostRequest:
+		_, result.Err = agent.ProbeHost(ctx, request)
 	case *gangpb.CopyImageRequest:
 		result.Holder, result.Err = agent.CopyImage(ctx, request)
 	case *gangpb.CheckpointRequest:

@@ -165,6 +165,9 @@ func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generati
 	tasks.Go(func() error { return image.Pin(ctx, generation) })
 	tasks.Go(func() (err error) {
 		if replicaStoreID, err = image.Replicate(ctx, replicaAddress, generation); err != nil {
+			if errors.Is(err, store.ErrUnavailable) {
+				return workerpb.NewLinkFailure(c.Name, replica, err)
+			}
 			return workerpb.NewHostFailure(workerpb.Transient, replica, err)
 		}
 		return nil

@@ -188,9 +188,11 @@ func (d *testDisk) Rename(oldPath, newPath string) error {
 
 // harness plays the coordinator of a job whose rank 0 is on host a and whose rank 1 is on host b.
 type harness struct {
-	t    *testing.T
-	a, b *testHost
-	job  *gangpb.Job
+	// probeError is the result of every probe of a stream address.
+	probeError error
+	t          *testing.T
+	a, b       *testHost
+	job        *gangpb.Job
 	// savedOperation and sequence go into each command.
 	savedOperation, sequence uint64
 }
@@ -221,8 +223,9 @@ func (h *harness) startHost(name string) *testHost {
 	group := &fakeGroup{ranks: map[int]*fakeRank{}}
 	host := worker.NewHost(worker.Config{
 		Name: name, Directory: h.t.TempDir(), Store: blocks, Logger: slog.New(slog.DiscardHandler),
-		OpenGroup: func(worker.GroupConfig) (worker.Group, error) { return group, nil },
-		Ping:      func(context.Context, string) error { return nil },
+		OpenGroup:          func(worker.GroupConfig) (worker.Group, error) { return group, nil },
+		ProbeStreamAddress: func(context.Context, string) error { return h.probeError },
+		Ping:               func(context.Context, string) error { return nil },
 	})
 	h.t.Cleanup(func() {
 		host.Close()

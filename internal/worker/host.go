@@ -49,9 +49,11 @@ type Config struct {
 	Zones     Zones
 	OpenGroup func(GroupConfig) (Group, error)
 	// Ping returns an error if the agent at address does not answer.
-	Ping           func(ctx context.Context, address string) error
-	FailureTimeout *liveness.Timeout
-	Logger         *slog.Logger
+	Ping func(ctx context.Context, address string) error
+	// ProbeStreamAddress returns an error if no stream between ranks can be opened to address.
+	ProbeStreamAddress func(ctx context.Context, address string) error
+	FailureTimeout     *liveness.Timeout
+	Logger             *slog.Logger
 }
 
 // Host serves workerpb.Worker and workerpb.Shared.

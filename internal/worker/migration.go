@@ -80,6 +80,9 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	watchedCtx, stopWatching := j.config.watchPeer(current.ctx, step.Source, sourceAddress, 0)
 	defer stopWatching()
 	tasks, ctx := errgroup.WithContext(watchedCtx)
+	if !step.Final {
+		tasks.Go(func() error { return j.config.probePeers(ctx, step) })
+	}
 	for _, image := range step.Images {
 		tasks.Go(func() error {
 			return wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step.Final))

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -24,7 +27,7 @@ func (c *Config) watchPeer(ctx context.Context, host, address string, timeout ti
 	go c.pingRepeatedly(ctx, address, watchdog.NoteAnswer)
 	go func() {
 		if watchdog.WaitForSilence(ctx, func() time.Duration { return timeout }) {
-			cancel(workerpb.NewHostFailure(workerpb.Transient, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
+			cancel(workerpb.NewLinkFailure(c.Name, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
 		}
 	}()
 	return ctx, func() { cancel(nil) }
@@ -41,6 +44,30 @@ func (c *Config) pingRepeatedly(ctx context.Context, address string, noteAnswer 
 			noteAnswer()
 		}
 	}
+}
+
+// probePeers returns an error unless this host reaches the stream address of each host that keeps
+// ranks when those in step have moved here. After the move, an unreachable one would cost a restart.
+func (c *Config) probePeers(ctx context.Context, step *workerpb.Receive) error {
+	hosts := map[string]bool{}
+	for rank, placement := range step.Job.Ranks {
+		isMoving := slices.ContainsFunc(step.Images, func(image *workerpb.RankImage) bool { return int(image.Rank) == rank })
+		if !isMoving && placement.Host != c.Name {
+			hosts[placement.Host] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.FailureTimeout.Get()/2)
+	defer cancel()
+	var probes errgroup.Group
+	for host := range hosts {
+		probes.Go(func() error {
+			if err := c.ProbeStreamAddress(ctx, step.Job.Addresses[host].GetStream()); err != nil {
+				return fmt.Errorf("cannot reach the job's ranks on host %s: %w", host, err)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
 }
 
 // getCause returns the failure with which watchPeer ended ctx, or else err.

@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -242,4 +243,14 @@ func TestMigratedRankKeepsItsWorkAtRisk(t *testing.T) {
 	h.moveUpToCommit(longInterval)
 	h.completeMove()
 	h.expectRunning(h.b.getRank(0), false)
+}
+
+func TestDestinationThatCannotReachAPeerRefusesTheRank(t *testing.T) {
+	h := newHarness(t, longInterval)
+	h.probeError = errors.New("timeout")
+	job := proto.CloneOf(h.job)
+	job.Ranks[1].Host = "c"
+	copied := h.runSteps(h.a, 2, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: []uint32{0}}}})
+	receive := &workerpb.Command{Step: &workerpb.Command_Receive{Receive: &workerpb.Receive{Job: job, Source: "a", Images: copied.Images}}}
+	h.expectFailure(h.execute(h.b, h.addFence(2, receive)), workerpb.Transient)
 }

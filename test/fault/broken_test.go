@@ -94,7 +94,7 @@ var defects = []defect{
 	}, func(*injection) {}, PromiseCapacity},
 
 	{"restart after a short pause", []mutation.Substitution{
-		{File: "internal/coordinator/liveness.go", Old: "d.uptime-reportUptime > d.getTimeout()", New: "d.uptime-reportUptime > 600*time.Millisecond"},
+		{File: "internal/coordinator/liveness.go", Old: "c.listSilentHosts(timeout); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
 		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))

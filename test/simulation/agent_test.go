@@ -76,7 +76,7 @@ func (a *agent) sendHeartbeat() {
 		a.openSession()
 		return
 	}
-	report := &gangpb.HostReport{}
+	report := &gangpb.HostReport{Load: a.getLoad()}
 	if len(open.jobIDs) != len(a.host.store.jobIDs) {
 		open.jobIDs, report.StoredJobs = a.host.store.jobIDs, &gangpb.StoredJobs{JobIds: a.host.store.jobIDs}
 	}
@@ -86,6 +86,10 @@ func (a *agent) sendHeartbeat() {
 			open.send(&a.leaderNode, a.process, func() { open.heardTime, open.isClosed = a.now, open.isClosed || err != nil })
 		}
 	})
+}
+
+func (a *agent) getLoad() *gangpb.HostLoad {
+	return &gangpb.HostLoad{ReservedCpusUsed: uint32(a.usedSlotCount)}
 }
 
 func (open *session) send(from *node, receiver *process, deliver func()) {
@@ -108,7 +112,7 @@ func (a *agent) openSession() {
 	}
 	open := &session{agent: a, term: t, storeID: a.host.store.id, jobIDs: a.host.store.jobIDs, heardTime: a.now}
 	a.session = open
-	report := &gangpb.HostReport{StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
+	report := &gangpb.HostReport{Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
 		Name: a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
 		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40,
 	}}
@@ -177,6 +181,10 @@ func (a *agent) serveLeader(message proto.Message, respond func(response)) {
 		a.runTask(request.Job, coordinator.Task{Checkpoint: request}, respond)
 	case *gangpb.MigrateRequest:
 		a.runTask(request.Job, coordinator.Task{Migrate: request}, respond)
+	case *gangpb.ProbeHostRequest:
+		if a.isReachable(&a.host.node, &a.hostsByName[request.Address.Control].node) {
+			respond(response{})
+		}
 	case *gangpb.CopyImageRequest:
 		destination := a.host.store
 		a.schedule(a.process, a.drawDiskTime(destination), func() {
@@ -248,6 +256,8 @@ type driver struct {
 	core     *coordinator.Coordinator
 	isClosed bool
 	watched  []string
+	// migration is the newest reservation that the leader has granted.
+	migration *gangpb.Migration
 	// waiters is indexed by task ID minus 1. An entry is nil once its task has completed.
 	waiters []func(response)
 }
@@ -309,7 +319,17 @@ func (d *driver) perform(effects coordinator.Effects) {
 }
 
 func (d *driver) send(request coordinator.Request) {
+	finish, _ := request.Message.(*gangpb.FinishMigrationRequest)
+	if finish.GetCommit() {
+		d.pendingPlacements[d.target] = d.migration
+	}
 	complete := func(result response) {
+		if reservation, _ := result.message.(*gangpb.ReserveMigrationResponse); reservation != nil {
+			d.migration = &gangpb.Migration{Ranks: request.Message.(*gangpb.ReserveMigrationRequest).Migration.Ranks, Destination: reservation.Destination}
+		}
+		if finish.GetCommit() && result.err == nil {
+			delete(d.pendingPlacements, d.target)
+		}
 		d.apply(coordinator.Reply{RequestID: request.ID, Message: result.message, Err: result.err})
 	}
 	command, isCommand := request.Message.(*workerpb.Command)

@@ -60,7 +60,7 @@ var brokenBuilds = []struct {
 		{File: guardDirectory + "hold.go", Old: "c.runTime += max(0, workAtRisk-c.GetWorkAtRisk(now))", New: ""},
 	}},
 	{"resume the source after a committed migration", "P3: .* runs on", []mutation.Substitution{
-		{File: coordinatorDirectory + "migration.go", Old: "case m.committed:", New: "case false:"},
+		{File: coordinatorDirectory + "migration.go", Old: "case m.isPlaced:", New: "case false:"},
 	}},
 	{"skip the counter check", "P3:", []mutation.Substitution{
 		{File: coordinatorDirectory + "cut.go", Old: "err := vnet.VerifyCounters(counters)", New: "err := vnet.VerifyCounters(counters[:0])"},
@@ -69,9 +69,9 @@ var brokenBuilds = []struct {
 		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},
 	}},
 	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
-		{File: coordinatorDirectory + "ending.go", Old: "c.requestRestart(cause.Error(), getBlamedHost(cause))", New: "c.ending.stopped = true"},
-		{File: coordinatorDirectory + "operation.go", Old: "c.requestRestart(failure.Message, failure.Host)",
-			New: "if c.ending.result == nil { c.requestRestart(failure.Message, failure.Host) }"},
+		{File: coordinatorDirectory + "ending.go", Old: "c.restartAfter(cause)", New: "c.ending.stopped = true"},
+		{File: coordinatorDirectory + "operation.go", Old: "c.restartAfter(failure)",
+			New: "if c.ending.result == nil { c.restartAfter(failure) }"},
 	}},
 }
 

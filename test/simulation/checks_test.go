@@ -92,8 +92,9 @@ func (s *simulation) checkDelivery(r *rank, received message) {
 }
 
 // checkPlacement checks that a copy that starts to run is the only one, and is the committed one (P3).
+// While the leader has not answered a request to commit it, the destination's copy may run instead.
 func (s *simulation) checkPlacement(r *rank) {
-	if r.target.isCurrent() && r.target.job.stored.Ranks[r.index].Host != r.host.name {
+	if r.target.isCurrent() && r.target.job.stored.Ranks[r.index].Host != r.host.name && !r.isPlacementPending() {
 		s.reportViolation("P3: rank %d of %v runs on %s, but is placed on %s", r.index, r.target, r.host.name, r.target.job.stored.Ranks[r.index].Host)
 	}
 	for _, other := range s.listRanks() {
@@ -101,6 +102,11 @@ func (s *simulation) checkPlacement(r *rank) {
 			s.reportViolation("P3: rank %d of %v runs on %s and on %s", r.index, r.target, r.host.name, other.host.name)
 		}
 	}
+}
+
+func (r *rank) isPlacementPending() bool {
+	pending := r.pendingPlacements[r.target]
+	return pending.GetDestination() == r.host.name && slices.Contains(pending.GetRanks(), uint32(r.index))
 }
 
 func (s *simulation) checkSingleCoordinator(target incarnation) {

@@ -49,19 +49,22 @@ type simulation struct {
 	stores  map[string]*imageStore
 	images  []*image
 	streams map[streamKey]*stream
+	// pendingPlacements holds the migrations whose commit is requested and has not succeeded.
+	pendingPlacements map[incarnation]*gangpb.Migration
 	// counts counts faults, events and results by kind.
 	counts map[string]int
 }
 
 func newSimulation(seed uint64, isTracing bool) *simulation {
 	s := &simulation{
-		engine:      engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
-		hostsByName: map[string]*host{},
-		leaderNode:  node{name: "leader", index: maxHostCount},
-		stored:      storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}},
-		stores:      map[string]*imageStore{},
-		streams:     map[streamKey]*stream{},
-		counts:      map[string]int{},
+		engine:            engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
+		hostsByName:       map[string]*host{},
+		leaderNode:        node{name: "leader", index: maxHostCount},
+		stored:            storage{hosts: map[string]*statepb.HostRecord{}, jobs: map[string]*statepb.JobRecord{}},
+		stores:            map[string]*imageStore{},
+		streams:           map[streamKey]*stream{},
+		pendingPlacements: map[incarnation]*gangpb.Migration{},
+		counts:            map[string]int{},
 	}
 	s.rates, s.slotsPerHost = s.drawFaultRates(), s.drawInteger(1, 3)
 	s.maxDiskTime = drawElement(&s.engine, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 600 * time.Millisecond})

@@ -259,7 +259,7 @@ func (a *agent) pinOnTwoHosts(taken *image, replica *host, complete func(error))
 		} else if err != nil {
 			complete(err)
 		} else if !a.isReachable(&a.host.node, &replica.node) {
-			a.schedule(a.process, a.drawPeerTimeout(), func() { complete(workerpb.NewHostFailure(workerpb.Transient, replica.name, errNoAnswer)) })
+			a.schedule(a.process, a.drawPeerTimeout(), func() { complete(workerpb.NewLinkFailure(a.host.name, replica.name, errNoAnswer)) })
 		} else if err := replica.store.addPin(a.now, taken, taken.generation); err != nil {
 			complete(workerpb.NewHostFailure(workerpb.Transient, replica.name, err))
 		} else {
@@ -301,7 +301,9 @@ func (t *step) receiveRanks(command *workerpb.Receive) {
 			}
 		}
 		t.wait(t.drawDiskTime(t.host.store), func() {
-			if !t.isReachable(&t.host.node, &t.hostsByName[command.Source].node) {
+			isUnreachable := func(name string) bool { return !t.isReachable(&t.host.node, &t.hostsByName[name].node) }
+			hasUnreachablePeer := slices.ContainsFunc(command.Job.Ranks, func(peer *gangpb.RankPlacement) bool { return isUnreachable(peer.Host) })
+			if isUnreachable(command.Source) || hasUnreachablePeer && !command.Final {
 				t.wait(t.drawPeerTimeout(), func() { t.finish(errNoAnswer) })
 				return
 			}

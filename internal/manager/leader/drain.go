@@ -55,17 +55,18 @@ func (c *Core) drainHosts() {
 		}
 	}
 	for _, h := range c.hosts {
-		if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS && len(h.jobs) == 0 && !c.isEvacuating(h) && !c.holdsNeededCopy(h) {
+		if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS && len(h.jobs) == 0 && !h.mayRunVMs() && !c.holdsNeededCopy(h) {
 			c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = statepb.Drain_DRAIN_COMPLETE },
 				&gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
 		}
 	}
 }
 
-// isEvacuating reports whether a migration for the host's drain is outstanding. It needs its
-// source for a moment after its commit, and the operator stops the host once it is drained.
-func (c *Core) isEvacuating(h *host) bool {
-	return slices.ContainsFunc(c.jobs, func(j *job) bool { return j.drainCall != 0 && j.drainSource == h.name })
+// mayRunVMs reports whether the host may have a VM that the ledger no longer counts. A migration needs
+// its source for a moment after its commit, and the operator stops the host once it is drained. Only
+// the host's own report shows that to a leader that did not see the migration.
+func (h *host) mayRunVMs() bool {
+	return !h.isDown() && (!h.liveness.isConfirmed || h.load.GetReservedCpusUsed() > 0)
 }
 
 // holdsNeededCopy reports whether the host holds an image that lacks its copies elsewhere, or is
@@ -101,10 +102,6 @@ func (c *Core) evacuateJob(j *job) {
 	c.setWaitReason(j, "")
 	if source == "" {
 		return
-	}
-	j.drainSource = ""
-	if _, isMigration := request.(*gangpb.MigrateRequest); isMigration {
-		j.drainSource = source
 	}
 	j.drainCall = c.startCall(c.hostsByName[j.GetCoordinator()], request, drainCallTimeout, func(result CallResult) {
 		j.drainCall = 0

@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/manager/leader"
 )
 
-func TestDrainWaitsUntilMigrationReturns(t *testing.T) {
+func TestDrainWaitsForTheSourceOfItsLastMigrationAcrossAFailover(t *testing.T) {
 	h := newHarness(t, 5)
 	job := h.run(newSpec(3))
 	rank := uint32(0)
@@ -16,6 +15,7 @@ func TestDrainWaitsUntilMigrationReturns(t *testing.T) {
 		rank++
 	}
 	source := listHosts(job)[rank]
+	h.agents[source].load = &gangpb.HostLoad{ReservedCpusUsed: 1}
 	h.check(h.core.SetDraining(source, true))
 	h.flush()
 	migration := &gangpb.Migration{Operation: 1 << 20}
@@ -29,12 +29,14 @@ func TestDrainWaitsUntilMigrationReturns(t *testing.T) {
 	h.check(h.core.FinishMigration(job.GetCoordinator(), &gangpb.FinishMigrationRequest{
 		Job: getFence(job), Operation: migration.Operation, Commit: true, Pids: make([]int32, len(migration.Ranks)),
 	}))
+	h.flush()
+	h.failOver()
 	for range 3 {
 		h.advance(time.Second)
 		h.completeCopies()
 	}
 	h.expectEventCount(gangpb.EventHostDrained, 0)
-	h.completeCalls(func(leader.Call) (leader.CallResult, bool) { return leader.CallResult{}, true })
+	h.agents[source].load = &gangpb.HostLoad{}
 	h.advance(time.Second)
 	h.expectEventCount(gangpb.EventHostDrained, 1)
 }

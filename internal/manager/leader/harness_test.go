@@ -40,6 +40,7 @@ const (
 )
 
 type agent struct {
+	load        *gangpb.HostLoad
 	description *gangpb.HostDescription
 	state       agentState
 	session     leader.SessionID
@@ -162,10 +163,10 @@ func (h *harness) report(name string) {
 	switch a := h.agents[name]; {
 	case a.state != agentRunning:
 	case a.session == 0:
-		a.session, err = h.core.Connect(name, &gangpb.HostReport{Description: a.description})
+		a.session, err = h.core.Connect(name, &gangpb.HostReport{Description: a.description, Load: a.load})
 		a.reportTime = h.now
 	case h.now.Sub(a.reportTime) >= 500*time.Millisecond:
-		err = h.core.Report(name, a.session, &gangpb.HostReport{})
+		err = h.core.Report(name, a.session, &gangpb.HostReport{Load: a.load})
 		a.reportTime = h.now
 	}
 	h.check(err)

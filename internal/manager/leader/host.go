@@ -48,8 +48,9 @@ func (h *host) isLive() bool {
 	return !h.isDown() && h.session != 0 && !h.liveness.isSilent
 }
 
-func (h *host) isSuspect() bool     { return !h.isDown() && !h.isLive() }
-func (h *host) isSchedulable() bool { return h.isLive() && !h.isDraining() }
+func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
+func (h *host) isUnresponsive() bool { return h.isDown() || h.liveness.isSilent }
+func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() }
 
 func (h *host) listJobs() []*job {
 	return slices.SortedFunc(maps.Values(h.jobs), func(a, b *job) int {

@@ -45,6 +45,9 @@ type job struct {
 	overtakeCount int
 	// startAt delays the next incarnation.
 	startAt time.Duration
+	// probeCall is the outstanding probe of a broken link, and probeAt the time of the next.
+	probeCall CallID
+	probeAt   time.Duration
 	// stopRequestedAt is when the coordinator was asked to end the job.
 	stopRequestedAt time.Duration
 
@@ -56,9 +59,7 @@ type job struct {
 	verificationTimes map[heldCopy]time.Duration
 	// drainCall is the outstanding move or handover for a drain.
 	drainCall CallID
-	// drainSource is the source of drainCall, if that is a move.
-	drainSource string
-	drainAt     time.Duration
+	drainAt   time.Duration
 }
 
 func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }

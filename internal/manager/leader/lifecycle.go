@@ -103,27 +103,10 @@ func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
-		j.record.SuspectHosts = mergeSuspects(j, suspectHosts)
+		j.record.SuspectHosts = mergeNames(suspectHosts, j.record.GetSuspectHosts())
 		c.releaseJob(j, stateRecovering, reason)
 		c.saveJob(j)
 	}
-}
-
-// mergeSuspects returns the suspects of all failures since the job's last commit, the likeliest first.
-// A coordinator that is cut off from the other hosts accuses each of them in turn, so one that
-// accuses hosts in two incarnations in a row is the first suspect.
-func mergeSuspects(j *job, accused []string) []string {
-	earlier, coordinators := j.record.GetSuspectHosts(), j.record.GetRecentCoordinators()
-	var merged []string
-	if len(accused) > 0 && len(earlier) > 0 && len(coordinators) > 1 && coordinators[len(coordinators)-2] == j.GetCoordinator() {
-		merged = append(merged, j.GetCoordinator())
-	}
-	for _, name := range slices.Concat(accused, earlier) {
-		if !slices.Contains(merged, name) {
-			merged = append(merged, name)
-		}
-	}
-	return merged
 }
 
 func computeRestartDelay(failureCount uint32) time.Duration {
@@ -228,6 +211,10 @@ func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartReque
 		return err
 	}
 	suspectHosts := slices.DeleteFunc(slices.Clone(request.GetSuspectHosts()), func(name string) bool { return c.hostsByName[name] == nil })
+	if reporter := request.GetReporter(); reporter != "" {
+		recordBrokenLinks(j, reporter, slices.DeleteFunc(suspectHosts, func(name string) bool { return name == reporter }))
+		suspectHosts = nil
+	}
 	c.interruptJob(j, request.GetReason(), suspectHosts)
 	return nil
 }

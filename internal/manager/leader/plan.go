@@ -74,7 +74,7 @@ func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, e
 			SourceRack:     c.getRack(source),
 			SizeBytes:      image.GetSizeBytes(),
 			ExcludedHosts:  []string{source},
-			AvoidHosts:     avoidHosts,
+			AvoidHosts:     append(slices.Clip(avoidHosts), j.listUnreachablePeers(source)...),
 			PreferredHosts: preferred,
 		})
 		if replica == nil {

@@ -107,21 +107,6 @@ func TestRestartAvoidsOneOfTwoSuspects(t *testing.T) {
 	}
 }
 
-func TestRestartLeavesCoordinatorThatAccusesEveryPeer(t *testing.T) {
-	h := newHarness(t, 4)
-	job := h.run(newSpec(4))
-	isolated := job.GetCoordinator()
-	for range 2 {
-		peers := slices.DeleteFunc(listHosts(job), func(name string) bool { return name == isolated })
-		h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: getFence(job), SuspectHosts: peers}))
-		h.advance(time.Second)
-		job = h.expectJob(job, "recovering", job.GetIncarnation()+1, "")
-	}
-	if hosts := listHosts(job); len(hosts) == 0 || slices.Contains(hosts, isolated) {
-		t.Errorf("ranks are on %v, expected hosts other than %s", hosts, isolated)
-	}
-}
-
 func TestJobThatKeepsFailingWaitsForSlotsOffItsSuspects(t *testing.T) {
 	h := newHarness(t, 3)
 	job, other := h.run(newSpec(4)), h.run(newSpec(2))

@@ -98,22 +98,22 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 	return firstBlocked
 }
 
-// placeRestart is cluster.Place, except that a job that keeps failing waits for other jobs' slots,
-// for up to suspectAvoidanceTimeout, before it returns to both ends of the link that failed last.
-// Otherwise two jobs that share an unreachable host would each keep the other on it.
+// placeRestart is cluster.Place, except that a job never returns to both ends of a broken link, and
+// that one that keeps failing waits for other jobs' slots, for up to suspectAvoidanceTimeout, before
+// it returns to its newest suspect.
 func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request scheduler.Request) ([]string, error) {
-	suspects := request.AvoidHosts[:min(len(request.AvoidHosts), 2)]
-	usesSuspects := func(hosts []string) bool {
-		return !slices.ContainsFunc(suspects, func(name string) bool { return !slices.Contains(hosts, name) })
-	}
 	hosts, err := cluster.Place(request)
-	if err != nil || len(suspects) == 0 || j.record.GetFailureCount() < repeatedFailureCount || !usesSuspects(hosts) {
+	if err == nil {
+		err = c.checkLinks(j, hosts)
+	}
+	suspects := j.record.GetSuspectHosts()
+	if err != nil || len(suspects) == 0 || j.record.GetFailureCount() < repeatedFailureCount || !slices.Contains(hosts, suspects[0]) {
 		return hosts, err
 	}
-	if alone, _ := cluster.CloneEmpty().Place(request); usesSuspects(alone) || c.hasReached(j.startAt+suspectAvoidanceTimeout) {
+	if alone, _ := cluster.CloneEmpty().Place(request); slices.Contains(alone, suspects[0]) || c.hasReached(j.startAt+suspectAvoidanceTimeout) {
 		return hosts, nil
 	}
-	return nil, fmt.Errorf("waiting for slots that avoid host %s", strings.Join(suspects, " or "))
+	return nil, fmt.Errorf("waiting for slots that avoid host %s", suspects[0])
 }
 
 func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
@@ -220,7 +220,7 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 		RankCount:     j.GetSpec().CountRanks(),
 		Demand:        j.getDemand(),
 		PreviousHosts: j.record.GetPreviousHosts(),
-		AvoidHosts:    j.record.GetSuspectHosts(),
+		AvoidHosts:    c.listSuspects(j),
 		KeepSpare:     j.GetState() == stateQueued,
 	}
 	for _, image := range j.GetCheckpoint().GetRanks() {

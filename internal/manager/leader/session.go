@@ -87,6 +87,9 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
+	if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS {
+		c.requestReconcile()
+	}
 	if report.GetStoredJobs() != nil {
 		h.storedJobs = slices.Sorted(slices.Values(report.GetStoredJobs().GetJobIds()))
 		c.staleHosts[name] = true

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -58,8 +59,13 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 		names = append(names, listHolderHosts(image)...)
 	}
 	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
+	// A suspect of an earlier failure must not rank with a host that is known to be silent now.
+	suspects := slices.DeleteFunc(slices.Collect(maps.Keys(view.Addresses)), func(name string) bool { return !c.hostsByName[name].isUnresponsive() })
+	if len(suspects) == 0 {
+		suspects = c.listSuspects(j)
+	}
 	for name, address := range view.Addresses {
-		if c.hostsByName[name].isDown() || slices.Contains(j.saved.GetSuspectHosts(), name) {
+		if slices.Contains(suspects, name) {
 			view.Addresses[name] = &gangpb.HostAddress{Control: address.GetControl(), Stream: address.GetStream(), IsSuspect: true}
 		}
 	}

@@ -446,8 +446,10 @@ type JobRecord struct {
 	CpuClass string `protobuf:"bytes,5,opt,name=cpu_class,json=cpuClass,proto3" json:"cpu_class,omitempty"`
 	// Indexed by rank: where the previous incarnation ran. Set while the job holds no hosts.
 	PreviousHosts []string `protobuf:"bytes,6,rep,name=previous_hosts,json=previousHosts,proto3" json:"previous_hosts,omitempty"`
-	// Hosts that incarnations avoid if they can, until the next commit. The likeliest suspect is first.
+	// Hosts that incarnations avoid if they can, until the next commit. The newest is first.
 	SuspectHosts []string `protobuf:"bytes,7,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	// Links that ended an incarnation since the last commit, the newest first.
+	BrokenLinks []*Link `protobuf:"bytes,30,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
 	// The coordinators of the newest incarnations, newest last. They may still publish events.
 	RecentCoordinators []string `protobuf:"bytes,8,rep,name=recent_coordinators,json=recentCoordinators,proto3" json:"recent_coordinators,omitempty"`
 	// Restarts caused by failures since the last commit.
@@ -543,6 +545,13 @@ func (x *JobRecord) GetSuspectHosts() []string {
 	return nil
 }
 
+func (x *JobRecord) GetBrokenLinks() []*Link {
+	if x != nil {
+		return x.BrokenLinks
+	}
+	return nil
+}
+
 func (x *JobRecord) GetRecentCoordinators() []string {
 	if x != nil {
 		return x.RecentCoordinators
@@ -585,6 +594,52 @@ func (x *JobRecord) GetStateTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// Link is the network between two hosts.
+type Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Two names. A job would rather do without the first.
+	Hosts         []string `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Link) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 type JoinToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the secret, in hexadecimal.
@@ -597,7 +652,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +664,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_state_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_state_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +677,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_state_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinToken) GetHash() string {
@@ -690,7 +745,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xb7\x04\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xef\x04\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -699,7 +754,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\fupload_hosts\x18\x04 \x03(\tR\vuploadHosts\x12\x1b\n" +
 	"\tcpu_class\x18\x05 \x01(\tR\bcpuClass\x12%\n" +
 	"\x0eprevious_hosts\x18\x06 \x03(\tR\rpreviousHosts\x12#\n" +
-	"\rsuspect_hosts\x18\a \x03(\tR\fsuspectHosts\x12/\n" +
+	"\rsuspect_hosts\x18\a \x03(\tR\fsuspectHosts\x126\n" +
+	"\fbroken_links\x18\x1e \x03(\v2\x13.gang.state.v1.LinkR\vbrokenLinks\x12/\n" +
 	"\x13recent_coordinators\x18\b \x03(\tR\x12recentCoordinators\x12#\n" +
 	"\rfailure_count\x18\t \x01(\rR\ffailureCount\x124\n" +
 	"\brun_time\x18\n" +
@@ -707,7 +763,9 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x18last_migration_operation\x18\v \x01(\x04R\x16lastMigrationOperation\x12B\n" +
 	"\x1dcommitted_migration_operation\x18\f \x01(\x04R\x1bcommittedMigrationOperation\x129\n" +
 	"\n" +
-	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\"p\n" +
+	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\"\x1c\n" +
+	"\x04Link\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"p\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12;\n" +
@@ -732,7 +790,7 @@ func file_internal_state_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_state_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_state_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_state_statepb_state_proto_goTypes = []any{
 	(Drain)(0),                     // 0: gang.state.v1.Drain
 	(*Snapshot)(nil),               // 1: gang.state.v1.Snapshot
@@ -740,38 +798,40 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*Change)(nil),                 // 3: gang.state.v1.Change
 	(*HostRecord)(nil),             // 4: gang.state.v1.HostRecord
 	(*JobRecord)(nil),              // 5: gang.state.v1.JobRecord
-	(*JoinToken)(nil),              // 6: gang.state.v1.JoinToken
-	(*gangpb.Event)(nil),           // 7: gang.v1.Event
-	(*gangpb.Revocation)(nil),      // 8: gang.v1.Revocation
-	(*timestamppb.Timestamp)(nil),  // 9: google.protobuf.Timestamp
-	(*gangpb.HostDescription)(nil), // 10: gang.v1.HostDescription
-	(*gangpb.Job)(nil),             // 11: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
+	(*Link)(nil),                   // 6: gang.state.v1.Link
+	(*JoinToken)(nil),              // 7: gang.state.v1.JoinToken
+	(*gangpb.Event)(nil),           // 8: gang.v1.Event
+	(*gangpb.Revocation)(nil),      // 9: gang.v1.Revocation
+	(*timestamppb.Timestamp)(nil),  // 10: google.protobuf.Timestamp
+	(*gangpb.HostDescription)(nil), // 11: gang.v1.HostDescription
+	(*gangpb.Job)(nil),             // 12: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 13: google.protobuf.Duration
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
 	5,  // 1: gang.state.v1.Snapshot.jobs:type_name -> gang.state.v1.JobRecord
-	6,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
-	7,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
-	8,  // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
-	9,  // 5: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	7,  // 2: gang.state.v1.Snapshot.join_tokens:type_name -> gang.state.v1.JoinToken
+	8,  // 3: gang.state.v1.Snapshot.events:type_name -> gang.v1.Event
+	9,  // 4: gang.state.v1.Snapshot.revocations:type_name -> gang.v1.Revocation
+	10, // 5: gang.state.v1.Backup.time:type_name -> google.protobuf.Timestamp
 	1,  // 6: gang.state.v1.Backup.records:type_name -> gang.state.v1.Snapshot
 	4,  // 7: gang.state.v1.Change.host:type_name -> gang.state.v1.HostRecord
 	5,  // 8: gang.state.v1.Change.job:type_name -> gang.state.v1.JobRecord
-	6,  // 9: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
-	7,  // 10: gang.state.v1.Change.events:type_name -> gang.v1.Event
-	8,  // 11: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
-	10, // 12: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
+	7,  // 9: gang.state.v1.Change.join_token:type_name -> gang.state.v1.JoinToken
+	8,  // 10: gang.state.v1.Change.events:type_name -> gang.v1.Event
+	9,  // 11: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
+	11, // 12: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
 	0,  // 13: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	11, // 14: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	12, // 15: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	9,  // 16: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	9,  // 17: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 14: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	6,  // 15: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	13, // 16: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	10, // 17: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	10, // 18: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }
@@ -786,7 +846,7 @@ func file_internal_state_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_state_statepb_state_proto_rawDesc), len(file_internal_state_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

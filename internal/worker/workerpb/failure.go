@@ -4,6 +4,8 @@ package workerpb
 import (
 	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // Error implements error, so that a classified failure can travel through ordinary error chains.
@@ -25,11 +27,20 @@ func NewHostFailure(kind FailureKind, host string, cause error) *Failure {
 	return failure
 }
 
-// ClassifyError returns err's whole message with the kind, host and exit code of the Failure that
-// it wraps. An error that wraps none gets defaultKind.
+// NewLinkFailure returns the transient failure of reporter to reach host.
+func NewLinkFailure(reporter, host string, cause error) *Failure {
+	failure := NewHostFailure(Transient, host, cause)
+	failure.Reporter = reporter
+	return failure
+}
+
+// ClassifyError returns err's whole message with the other fields of the Failure that it wraps.
+// An error that wraps none gets defaultKind.
 func ClassifyError(err error, defaultKind FailureKind) *Failure {
 	if wrapped, ok := errors.AsType[*Failure](err); ok {
-		return &Failure{Kind: wrapped.Kind, Message: err.Error(), Host: wrapped.Host, ExitCode: wrapped.ExitCode, IsMomentary: wrapped.IsMomentary}
+		failure := proto.CloneOf(wrapped)
+		failure.Message = err.Error()
+		return failure
 	}
 	return NewFailure(defaultKind, err)
 }

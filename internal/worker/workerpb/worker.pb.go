@@ -1185,7 +1185,9 @@ type Failure struct {
 	// The job's exit code, for FAILURE_KIND_FATAL.
 	ExitCode int32 `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// A rank was frozen in a state that cannot be saved and that usually passes, such as a vfork.
-	IsMomentary   bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary,proto3" json:"is_momentary,omitempty"`
+	IsMomentary bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary,proto3" json:"is_momentary,omitempty"`
+	// If set, the only evidence against host is that this host cannot reach it.
+	Reporter      string `protobuf:"bytes,6,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1255,13 @@ func (x *Failure) GetIsMomentary() bool {
 		return x.IsMomentary
 	}
 	return false
+}
+
+func (x *Failure) GetReporter() string {
+	if x != nil {
+		return x.Reporter
+	}
+	return ""
 }
 
 type Report struct {
@@ -1678,13 +1687,14 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
 	"\tRankImage\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
-	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xa8\x01\n" +
+	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xc4\x01\n" +
 	"\aFailure\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.gang.worker.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
-	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\"\xdc\x02\n" +
+	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
+	"\breporter\x18\x06 \x01(\tR\breporter\"\xdc\x02\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
