@@ -27,10 +27,6 @@ const (
 const (
 	// partialStepCount allows for the steps in progress at the cut and at the fault.
 	partialStepCount = 2
-	// detectionPeriod is how long after its removal a fault may still cause a restart.
-	detectionPeriod = 5 * time.Second
-	// switchoverPeriod is how long a migration's source is still needed after the status omits it.
-	switchoverPeriod = time.Second
 	// maxStoreBytes is what one host needs for an image of every rank in CampaignShapes.
 	maxStoreBytes = 12 * 12 << 20
 )
@@ -49,6 +45,13 @@ type rollback struct {
 	rank                     int
 	reachedStep, resumedStep int
 }
+
+type process struct {
+	host string
+	pid  int
+}
+
+func (s *Step) getProcess() process { return process{s.Host, s.PID} }
 
 // jobHistory is the part of a history that concerns one job.
 type jobHistory struct {
@@ -157,16 +160,12 @@ func (c *checker) checkOutput(job *jobHistory) {
 // extractRollbacks finds each process whose first step repeats one that its rank had completed. A
 // process that a rollback has replaced may run on for a while, and its steps are removed.
 func (j *jobHistory) extractRollbacks() (rollbacks []rollback) {
-	type process struct {
-		host string
-		pid  int
-	}
 	// A rank's epoch is the number of its rollbacks.
 	epochs, rankEpochs, reachedSteps := map[process]int{}, map[int]int{}, map[int]int{}
 	var currentSteps []Record
 	for _, record := range j.steps {
 		step := record.Step
-		key := process{step.Host, step.PID}
+		key := step.getProcess()
 		if _, isKnown := epochs[key]; !isKnown {
 			if step.Current < reachedSteps[step.Rank] {
 				rollbacks = append(rollbacks, rollback{record.Time, step.Rank, reachedSteps[step.Rank], step.Previous})
@@ -233,14 +232,20 @@ func (j *jobHistory) findSavedStep(rank int, request Record) (savedStep int) {
 		case record.Time <= request.Operation.StartTime:
 			savedStep, incarnation = step.Current, j.getStatus(record.Time).Incarnation
 		case record.Time <= request.Time:
-			savedStep, incarnation = min(savedStep, step.Previous), j.getStatus(record.Time).Incarnation
+			savedStep, incarnation = min(savedStep, j.getEarliestStep(step)), j.getStatus(record.Time).Incarnation
 		case incarnation != request.Operation.Incarnation:
-			return min(savedStep, step.Previous)
+			return min(savedStep, j.getEarliestStep(step))
 		default:
 			return savedStep
 		}
 	}
 	return savedStep
+}
+
+// getEarliestStep returns the step before step, less those that fit in the time for which the observer
+// did not look.
+func (j *jobHistory) getEarliestStep(step *Step) int {
+	return max(step.Previous-int(step.UnobservedTime/j.shape.StepDuration), 0)
 }
 
 // getStatus returns the newest status at the given time.
@@ -258,67 +263,4 @@ func (c *checker) isDuringFault(now time.Duration) bool {
 
 func isInEffect(fault Record, now time.Duration) bool {
 	return fault.Time <= now && now <= fault.Fault.EndTime+detectionPeriod
-}
-
-// checkIsolation requires a cause for each restart: a client's request, or a fault of one of the
-// job's hosts. It also requires that the client was told of a restart before each rollback.
-func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
-	restartTimes := job.listRestartTimes()
-	for _, restartTime := range restartTimes {
-		isRequested := slices.ContainsFunc(job.operations, func(record Record) bool {
-			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= restartTime && restartTime <= record.Time+detectionPeriod
-		})
-		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return job.isAffected(fault, restartTime, rollbacks) }) {
-			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts: %s", job.number, restartTime, job.getStatus(restartTime).Reason)
-		}
-	}
-	if len(rollbacks) > 0 && len(restartTimes) == 0 {
-		c.addViolation(PromiseIsolation, "job %d rolled back at %v without a restart", job.number, rollbacks[0].time)
-	}
-}
-
-// listRestartTimes returns when each incarnation was first seen to be over. The next one can begin
-// much later, if it waits for slots.
-func (j *jobHistory) listRestartTimes() (times []time.Duration) {
-	var endedIncarnation uint64
-	for _, record := range j.statuses {
-		status := record.Status
-		ended := max(status.Incarnation, 1) - 1
-		if status.State == gangpb.JobState_JOB_STATE_RECOVERING.String() && len(status.Hosts) == 0 {
-			ended = status.Incarnation
-		}
-		if ended > endedIncarnation {
-			endedIncarnation, times = ended, append(times, record.Time)
-		}
-	}
-	return times
-}
-
-// isAffected reports whether fault was in effect at restartTime, and the job had been on one of
-// its hosts since it began.
-func (j *jobHistory) isAffected(fault Record, restartTime time.Duration, rollbacks []rollback) bool {
-	if !isInEffect(fault, restartTime) {
-		return false
-	}
-	startTime := fault.Time - switchoverPeriod
-	hosts := slices.Clone(j.getStatus(startTime).Hosts)
-	for _, record := range j.statuses {
-		if startTime <= record.Time && record.Time < restartTime {
-			hosts = append(hosts, record.Status.Hosts...)
-		}
-	}
-	// A client that watches a paused leader misses statuses, so the observers' evidence counts too.
-	// It ends at the first rollback since the fault, because later steps show the new placement.
-	endTime := restartTime
-	if index := slices.IndexFunc(rollbacks, func(r rollback) bool { return r.time >= fault.Time }); index >= 0 {
-		endTime = min(endTime, rollbacks[index].time)
-	}
-	for _, record := range j.steps {
-		if startTime <= record.Time && record.Time < endTime {
-			hosts = append(hosts, record.Step.Host)
-		}
-	}
-	// A job that had no hosts yet may have been placed and restarted between two statuses.
-	return len(hosts) == 0 && len(fault.Fault.Hosts) > 0 ||
-		slices.ContainsFunc(hosts, func(host string) bool { return slices.Contains(fault.Fault.Hosts, host) })
 }

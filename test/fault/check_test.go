@@ -34,7 +34,26 @@ func (s *script) add(record Record) *script {
 
 func (s *script) place(incarnation uint64, host string) *script {
 	s.incarnation = incarnation
-	return s.add(Record{Status: &Status{Job: 1, Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
+	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
+}
+
+// update changes the newest record.
+func (s *script) update(change func(Record)) *script {
+	change(s.records[len(s.records)-1])
+	return s
+}
+
+func (s *script) migrate(source, destination string) *script {
+	return s.place(s.incarnation, source).update(func(record Record) { record.Status.Destination = destination })
+}
+
+// checkpointAcrossRestart has a request wait for a restart from the input. The observer first sees the
+// new process at step 1, after unobservedTime, and a second restart resumes at step 0.
+func (s *script) checkpointAcrossRestart(unobservedTime time.Duration) *script {
+	startTime := s.run("a", 0, 5).getTime()
+	s.fail("a").place(2, "b").checkpoint().update(func(record Record) { record.Operation.StartTime = startTime })
+	s.run("b", 1, 2).update(func(record Record) { record.Step.UnobservedTime = unobservedTime })
+	return s.fail("b").place(3, "c").run("c", 0, 30)
 }
 
 func (s *script) endIncarnation() *script {
@@ -72,23 +91,30 @@ func TestCheck(t *testing.T) {
 		script   *script
 		expected []Promise
 	}{
-		"undisturbed":              {newScript().run("a", 0, 20).exit("result"), nil},
-		"migration":                {newScript().run("a", 0, 20).place(1, "b").run("b", 20, 30).exit("result"), nil},
-		"loss of one interval":     {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
-		"loss of one more step":    {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
-		"stale process":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
-		"loss of a confirmed step": {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
-		"fault of another host":    {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"missed migration":         {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
-		"restore on a failed host": {newScript().run("a", 0, 20).fail("c").run("c", 15, 16).place(2, "c").run("c", 16, 30).exit("result"), []Promise{PromiseIsolation}},
-		"long wait for slots":      {newScript().run("a", 0, 20).fail("a").endIncarnation().wait(10).place(2, "b").run("b", 15, 30).exit("result"), nil},
-		"fault after the restart":  {newScript().run("a", 0, 20).endIncarnation().fail("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"rollback without restart": {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"other file":               {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
-		"no end":                   {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
-		"no observer":              {newScript().exit("result"), []Promise{PromiseOutput}},
-		"too many VMs":             {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
-		"large store":              {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
+		"undisturbed":                {newScript().run("a", 0, 20).exit("result"), nil},
+		"migration":                  {newScript().run("a", 0, 20).place(1, "b").run("b", 20, 30).exit("result"), nil},
+		"loss of one interval":       {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
+		"loss of one more step":      {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
+		"stale process":              {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
+		"loss of a confirmed step":   {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
+		"fault of another host":      {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed migration":           {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
+		"restore on a failed host":   {newScript().run("a", 0, 20).fail("c").run("c", 15, 16).place(2, "c").run("c", 16, 30).exit("result"), []Promise{PromiseIsolation}},
+		"long wait for slots":        {newScript().run("a", 0, 20).fail("a").endIncarnation().wait(10).place(2, "b").run("b", 15, 30).exit("result"), nil},
+		"fault after the restart":    {newScript().run("a", 0, 20).endIncarnation().fail("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"rollback without restart":   {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed first step":          {newScript().checkpointAcrossRestart(time.Second).exit("result"), nil},
+		"loss of a seen first step":  {newScript().checkpointAcrossRestart(time.Second / 2).exit("result"), []Promise{PromiseSaved}},
+		"host of an old incarnation": {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 17).place(3, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"host that has returned":     {newScript().run("a", 0, 20).fail("b").wait(1).place(1, "b").run("b", 20, 21).place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"failed destination":         {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(1, "a").place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed placement":           {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
+		"second rollback":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 20).run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"other file":                 {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
+		"no end":                     {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
+		"no observer":                {newScript().exit("result"), []Promise{PromiseOutput}},
+		"too many VMs":               {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
+		"large store":                {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			violations := Check(test.script.records).Violations

@@ -55,6 +55,8 @@ type cluster struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// isHistoryKept keeps the history of a test that passes.
+	isHistoryKept bool
 	// lastCorruptedJob is the highest job number that may have an unrepaired corrupted copy.
 	lastCorruptedJob int
 	// stepFaultCount is the position in the walk through all step faults.
@@ -110,7 +112,7 @@ func (c *cluster) createDirectories(seed uint64) {
 	requireSuccess(c.t, err)
 	c.t.Cleanup(func() {
 		os.RemoveAll(c.directory)
-		if c.t.Failed() || *keepFlag {
+		if c.t.Failed() || *keepFlag || c.isHistoryKept {
 			c.t.Logf("seed %d; the history and the nodes' logs are in %s", seed, c.recordDirectory)
 		} else {
 			os.RemoveAll(c.recordDirectory)
@@ -274,7 +276,10 @@ func (c *cluster) checkHistory() *Report {
 	if c.logs.hasPanics {
 		c.t.Error("a node panicked")
 	}
-	return Check(records)
+	report := Check(records)
+	// Only the allowance for steps in progress accepts such a loss, so it deserves a look.
+	c.isHistoryKept = report.MaxLostIntervals > 1
+	return report
 }
 
 func requireNoViolations(t *testing.T, report *Report) {

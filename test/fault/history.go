@@ -42,8 +42,10 @@ type Status struct {
 	State       string `json:"state"`
 	Reason      string `json:"reason,omitempty"`
 	Incarnation uint64 `json:"incarnation"`
-	// Hosts run the job's ranks or its coordinator, or are the destination of its migration.
+	// Hosts run the job's ranks or its coordinator.
 	Hosts []string `json:"hosts,omitempty"`
+	// Destination is that of the job's migration, if it has one.
+	Destination string `json:"destination,omitempty"`
 	// MinHolderCount is the fewest distinct hosts that hold an image of the newest checkpoint.
 	MinHolderCount int    `json:"min_holder_count"`
 	Checkpoint     uint64 `json:"checkpoint"`
@@ -89,6 +91,9 @@ type Step struct {
 	PID      int    `json:"pid"`
 	Previous int    `json:"previous"`
 	Current  int    `json:"current"`
+	// UnobservedTime is set in the first step of a process: how long it may have run before the sample
+	// that showed Previous.
+	UnobservedTime time.Duration `json:"unobserved_time,omitempty"`
 }
 
 // Usage is what a host really uses.

@@ -39,23 +39,32 @@ type Observer struct {
 	// processes has a nil value for a process that is not the main process of a VM.
 	processes map[int]*observedVM
 	usage     Usage
+	// scanTime is when the latest listing of the processes began.
+	scanTime time.Time
 }
 
 type observedVM struct {
 	nameFile *os.File
 	// step is -1 until the process has published one.
 	step int
+	// blankTime is the latest time at which the process had certainly published no step.
+	blankTime time.Time
+	// unobservedTime goes into the process's first record.
+	unobservedTime time.Duration
 }
 
 // Run records the host's steps and usage until ctx ends.
 func (o *Observer) Run(ctx context.Context) {
 	o.processes = map[int]*observedVM{}
 	defer o.updateProcesses(nil)
+	o.scanTime = time.Now()
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
 	for sampleCount := 0; ctx.Err() == nil; sampleCount++ {
 		if sampleCount%scanStride == 0 {
+			scanTime := time.Now()
 			o.updateProcesses(o.ListProcesses())
+			o.scanTime = scanTime
 		}
 		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, StoreBytes: o.usage.StoreBytes}
 		// Every counted VM was listed before this loop and is alive in it, so all were alive at once.
@@ -86,12 +95,12 @@ func (o *Observer) updateProcesses(pids []int) {
 	}
 	for _, pid := range pids {
 		if _, isKnown := o.processes[pid]; !isKnown {
-			o.processes[pid] = openVM(pid)
+			o.processes[pid] = openVM(pid, o.scanTime)
 		}
 	}
 }
 
-func openVM(pid int) *observedVM {
+func openVM(pid int, previousScanTime time.Time) *observedVM {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	if err != nil || !mainProcessPattern.Match(status) {
 		return nil
@@ -100,21 +109,26 @@ func openVM(pid int) *observedVM {
 	if err != nil {
 		return nil
 	}
-	return &observedVM{nameFile: nameFile, step: -1}
+	return &observedVM{nameFile: nameFile, step: -1, blankTime: previousScanTime}
 }
 
 // sampleVM records a change of the VM's step, and reports whether the VM still exists.
 func (o *Observer) sampleVM(pid int, vm *observedVM) bool {
 	var name [16]byte
+	sampleTime := time.Now()
 	length, _ := vm.nameFile.ReadAt(name[:], 0)
 	step := Step{Host: o.Host, PID: pid, Previous: vm.step}
-	if _, err := fmt.Sscanf(string(name[:length]), "@%5x%2x%6x", &step.Job, &step.Rank, &step.Current); err == nil {
-		vm.step = step.Current
-		if step.Previous >= 0 && step.Current != step.Previous {
-			o.History.Append(Record{Step: &step})
-			if o.OnStep != nil {
-				o.OnStep(step)
-			}
+	_, err := fmt.Sscanf(string(name[:length]), "@%5x%2x%6x", &step.Job, &step.Rank, &step.Current)
+	switch {
+	case err != nil:
+		vm.blankTime = sampleTime
+	case vm.step < 0:
+		vm.step, vm.unobservedTime = step.Current, time.Since(vm.blankTime)
+	case vm.step != step.Current:
+		step.UnobservedTime, vm.step, vm.unobservedTime = vm.unobservedTime, step.Current, 0
+		o.History.Append(Record{Step: &step})
+		if o.OnStep != nil {
+			o.OnStep(step)
 		}
 	}
 	return length > 0

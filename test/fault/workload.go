@@ -104,7 +104,7 @@ func (w *Workload) followJob(ctx context.Context, number int, name string) (stop
 func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 	status := &Status{
 		Job: number, State: job.State.String(), Reason: job.Reason, Incarnation: job.Incarnation,
-		Hosts: ListJobHosts(job), Checkpoint: job.Checkpoint.GetId(),
+		Hosts: listPlacedHosts(job), Destination: job.Migration.GetDestination(), Checkpoint: job.Checkpoint.GetId(),
 	}
 	for index, image := range ListImages(job) {
 		hosts := map[string]bool{}
@@ -126,7 +126,12 @@ func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 
 // ListJobHosts returns the hosts of a job's ranks, coordinator and migration, sorted.
 func ListJobHosts(job *gangpb.Job) []string {
-	hosts := []string{job.Coordinator, job.Migration.GetDestination()}
+	return listPlacedHosts(job, job.Migration.GetDestination())
+}
+
+// listPlacedHosts returns the hosts of a job's ranks and coordinator together with hosts, sorted.
+func listPlacedHosts(job *gangpb.Job, hosts ...string) []string {
+	hosts = append(hosts, job.Coordinator)
 	for _, rank := range job.Ranks {
 		hosts = append(hosts, rank.Host)
 	}
