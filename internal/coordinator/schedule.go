@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -73,7 +74,7 @@ func (c *Coordinator) estimateCutDuration() time.Duration {
 // scheduleCut asks the leader for a start time at which the next cut commits within one interval
 // of savedTime, the time at which the ranks left the newest saved state.
 func (c *Coordinator) scheduleCut(savedTime time.Time) {
-	deadline, estimate := savedTime.Add(c.getInterval()), c.estimateCutDuration()
+	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.estimateCutDuration()
 	// A cut right after a commit would save almost no work.
 	earliest := c.now.Add(c.getInterval() / 10)
 	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))

@@ -56,3 +56,15 @@ func TestHoldClockCountsFromTheCutNotTheCommit(t *testing.T) {
 		t.Errorf("%v remain one interval after the cut, expected a hold", remaining)
 	}
 }
+
+func TestHoldLeavesRoomForALateAgent(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 10 * time.Second, 10 * time.Minute} {
+		clock := NewHoldClock(interval, 0)
+		for range 100 {
+			clock.GrantSlack()
+		}
+		if margin := interval - clock.GetRemaining(time.Time{}); margin < 125*time.Millisecond {
+			t.Errorf("an interval of %v is held %v before its end, expected at least 125ms", interval, margin)
+		}
+	}
+}

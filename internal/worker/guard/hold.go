@@ -10,6 +10,15 @@ const (
 	minReserveSteps  = 4
 )
 
+// maxLatencyMargin covers an agent that is scheduled late on a busy host.
+const maxLatencyMargin = 200 * time.Millisecond
+
+// ComputeLatencyMargin returns how much earlier than its reserve the hold begins. The reserve of a short
+// interval is no longer than the delay of a timer can be.
+func ComputeLatencyMargin(interval time.Duration) time.Duration {
+	return max(min(interval/8, maxLatencyMargin)-interval/stepsPerInterval*minReserveSteps, 0)
+}
+
 // HoldClock measures how long a host's ranks have run since the newest saved cut.
 type HoldClock struct {
 	interval time.Duration
@@ -75,7 +84,7 @@ func (c *HoldClock) GetWorkAtRisk(now time.Time) time.Duration {
 
 // GetRemaining returns how much longer the ranks may run. They are held while it is not positive.
 func (c *HoldClock) GetRemaining(now time.Time) time.Duration {
-	reserve := c.interval / stepsPerInterval * time.Duration(reserveSteps-c.slackSteps)
+	reserve := c.interval/stepsPerInterval*time.Duration(reserveSteps-c.slackSteps) + ComputeLatencyMargin(c.interval)
 	return c.interval - reserve - c.GetWorkAtRisk(now)
 }
 
