@@ -331,9 +331,12 @@ type HostDirective struct {
 	// The silence after which the host gives up a peer. It exceeds the managers' setting under overload
 	// and after repeated restarts of one of the host's jobs.
 	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
-	Revocations    []*Revocation        `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Incarnations that have just ended, and of whose latest migration the host was the source. A source
+	// otherwise outlives its assignment for some seconds. This is a hint that a later directive omits.
+	EndedIncarnations []*JobIncarnation `protobuf:"bytes,7,rep,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
+	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -411,6 +414,13 @@ func (x *HostDirective) GetDiskRevisions() *DiskRevisions {
 func (x *HostDirective) GetFailureTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.FailureTimeout
+	}
+	return nil
+}
+
+func (x *HostDirective) GetEndedIncarnations() []*JobIncarnation {
+	if x != nil {
+		return x.EndedIncarnations
 	}
 	return nil
 }
@@ -1469,7 +1479,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x97\x03\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xdf\x03\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1478,7 +1488,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12=\n" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x12B\n" +
-	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x125\n" +
+	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12F\n" +
+	"\x12ended_incarnations\x18\a \x03(\v2\x17.gang.v1.JobIncarnationR\x11endedIncarnations\x125\n" +
 	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\"e\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
@@ -1654,73 +1665,74 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
 	30, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	31, // 11: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	32, // 12: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	1,  // 13: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 14: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 15: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	30, // 16: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	30, // 17: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	25, // 18: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 19: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 20: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 21: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	34, // 22: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 23: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	35, // 24: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	36, // 25: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 26: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 27: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 28: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 29: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	36, // 30: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 31: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 32: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 33: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 34: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 35: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	37, // 36: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	26, // 37: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	38, // 38: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	36, // 39: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	36, // 40: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 41: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 42: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 43: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 44: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 45: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 46: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 47: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 48: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 49: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	39, // 50: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	40, // 51: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 52: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 53: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 54: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 55: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 56: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 57: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	40, // 58: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 59: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	40, // 60: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 61: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	40, // 62: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	40, // 63: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	40, // 64: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	40, // 65: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	40, // 66: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 67: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	40, // 68: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	40, // 69: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	40, // 70: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	40, // 71: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	41, // 72: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	57, // [57:73] is the sub-list for method output_type
-	41, // [41:57] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	31, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	32, // 13: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	1,  // 14: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 15: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	30, // 16: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	30, // 17: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	30, // 18: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	25, // 19: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 20: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 21: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 22: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	34, // 23: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 24: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	35, // 25: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	36, // 26: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	1,  // 27: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 28: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 29: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	34, // 30: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	36, // 31: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 32: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 33: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 34: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 35: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 36: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	37, // 37: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	26, // 38: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	38, // 39: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	36, // 40: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	36, // 41: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 42: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 43: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 44: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 45: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 46: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 47: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 48: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 49: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 50: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	39, // 51: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	40, // 52: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 53: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 54: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 55: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 56: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 57: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 58: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	40, // 59: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 60: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	40, // 61: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 62: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	40, // 63: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	40, // 64: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	40, // 65: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	40, // 66: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	40, // 67: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 68: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	40, // 69: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	40, // 70: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	40, // 71: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	40, // 72: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	41, // 73: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	58, // [58:74] is the sub-list for method output_type
+	42, // [42:58] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }

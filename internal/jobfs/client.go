@@ -55,9 +55,10 @@ func NewClient(config ClientConfig) *Client {
 }
 
 // Mount mounts the job directory for one rank, at an existing directory.
-func (c *Client) Mount(config MountConfig) (*Mount, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, attachTimeout)
+func (c *Client) Mount(ctx context.Context, config MountConfig) (*Mount, error) {
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
 	connection, id, err := c.acquireConnection(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("mount job directory for rank %d: %w", config.Rank, err)

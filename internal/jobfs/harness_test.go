@@ -227,7 +227,7 @@ func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
 	}
 	client := j.clients[host]
 	j.mu.Unlock()
-	return testMount{must(client.Mount(config))}
+	return testMount{must(client.Mount(context.Background(), config))}
 }
 
 func (m testMount) getPath(name string) string { return filepath.Join(m.config.Path, name) }

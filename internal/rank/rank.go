@@ -115,7 +115,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 		return err
 	}
 	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
-	if r.mount, err = r.group.files.Mount(mountConfig); err != nil {
+	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
 		return err
 	}
 	return r.buildVMConfig(mountPath, timingPath, isRestored)

@@ -97,6 +97,17 @@ func (h *Host) Assign(incarnations []*gangpb.JobIncarnation) {
 	h.notifyLocked()
 }
 
+// End kills the ranks of incarnations that are over, also on the source of a migration.
+func (h *Host) End(incarnations []*gangpb.JobIncarnation) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, incarnation := range incarnations {
+		if j := h.jobs[incarnation.JobId]; j != nil && j.incarnation == incarnation.Incarnation {
+			j.cancel()
+		}
+	}
+}
+
 func (h *Host) closeAfterSwitchover(j *job) {
 	j.waitForSettlement(switchoverGracePeriod)
 	h.mu.Lock()

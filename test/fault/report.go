@@ -3,6 +3,7 @@ package fault
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -30,9 +31,9 @@ type FaultStatistics struct {
 	// Details counts the faults by their detail, such as the step of a protocol.
 	Details map[string]int
 	// RecoveryTimes has, for each job that a fault restarted, the time from the fault to its next step.
-	// It omits the SlotWaitCount jobs that had to wait for slots.
-	RecoveryTimes []time.Duration
-	SlotWaitCount int
+	// It omits the WaitingJobCount jobs that had to wait for slots, or for the only intact copy of an image.
+	RecoveryTimes   []time.Duration
+	WaitingJobCount int
 	// Stalls has, for each other running job, the longest time without a step during the fault.
 	Stalls []time.Duration
 }
@@ -53,8 +54,8 @@ func (c *checker) measureFaults() {
 			stall, stallEnd := job.findLongestStall(fault.Time, fault.Fault.EndTime)
 			switch {
 			case stall == 0 || job.steps[0].Time > fault.Time:
-			case job.hasWaitedForSlots(fault.Time, stallEnd):
-				statistics.SlotWaitCount++
+			case job.hasWaitedForHosts(fault.Time, stallEnd):
+				statistics.WaitingJobCount++
 			case job.getStatus(fault.Time).Incarnation != job.getStatus(stallEnd).Incarnation:
 				statistics.RecoveryTimes = append(statistics.RecoveryTimes, stallEnd-fault.Time)
 			default:
@@ -64,10 +65,11 @@ func (c *checker) measureFaults() {
 	}
 }
 
-func (j *jobHistory) hasWaitedForSlots(startTime, endTime time.Duration) bool {
+var waitPattern = regexp.MustCompile("placeable ranks|waiting for slots|waiting for a host that holds")
+
+func (j *jobHistory) hasWaitedForHosts(startTime, endTime time.Duration) bool {
 	return slices.ContainsFunc(j.statuses, func(record Record) bool {
-		reason := record.Status.Reason
-		return startTime <= record.Time && record.Time <= endTime && (strings.Contains(reason, "placeable ranks") || strings.Contains(reason, "waiting for slots"))
+		return startTime <= record.Time && record.Time <= endTime && waitPattern.MatchString(record.Status.Reason)
 	})
 }
 
@@ -96,7 +98,7 @@ func (r *Report) Add(other *Report) {
 	for kind, added := range other.Faults {
 		statistics := r.getStatistics(kind)
 		statistics.Count += added.Count
-		statistics.SlotWaitCount += added.SlotWaitCount
+		statistics.WaitingJobCount += added.WaitingJobCount
 		for detail, count := range added.Details {
 			statistics.Details[detail] += count
 		}
@@ -108,12 +110,12 @@ func (r *Report) Add(other *Report) {
 func (r *Report) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "fault\tcount\tvariants\trestarted jobs\trecovery: median, 90%, max\tother jobs' stall: median, 90%, max\twaits for slots")
+	fmt.Fprintln(table, "fault\tcount\tvariants\trestarted jobs\trecovery: median, 90%, max\tother jobs' stall: median, 90%, max\twaiting jobs")
 	faultCount := 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
 		s := r.Faults[kind]
 		faultCount += s.Count
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%d\n", kind, s.Count, len(s.Details), len(s.RecoveryTimes), formatQuantiles(s.RecoveryTimes), formatQuantiles(s.Stalls), s.SlotWaitCount)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%d\n", kind, s.Count, len(s.Details), len(s.RecoveryTimes), formatQuantiles(s.RecoveryTimes), formatQuantiles(s.Stalls), s.WaitingJobCount)
 	}
 	table.Flush()
 	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v; largest store %d MiB",

@@ -159,6 +159,11 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) {
 		return d.isClosed
 	})
 	a.assign(directive.Incarnations)
+	for _, w := range slices.Clone(a.workers) {
+		if slices.ContainsFunc(directive.EndedIncarnations, func(ended *gangpb.JobIncarnation) bool { return w.target.matches(ended.JobId, ended.Incarnation) }) {
+			w.close(true)
+		}
+	}
 	for _, description := range directive.Jobs {
 		d := a.findDriver(description.Id, description.Incarnation)
 		if d == nil {
@@ -340,6 +345,7 @@ func (d *driver) send(request coordinator.Request) {
 	target := d.hostsByName[request.Address]
 	d.startCall(d.process, &target.node, 0, func(respond func(response)) {
 		d.injectFaultAtStep(target, d.host)
+		d.onCommand(target, command)
 		target.agent.execute(d.target, command, d.now+assignmentTimeout, respond)
 	}, complete)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/state/statepb"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 const (
@@ -51,11 +52,14 @@ type simulation struct {
 	streams map[streamKey]*stream
 	// pendingPlacements holds the migrations whose commit is requested and has not succeeded.
 	pendingPlacements map[incarnation]*gangpb.Migration
+	// onCommand is called when a command reaches a host.
+	onCommand func(*host, *workerpb.Command)
 	// counts counts faults, events and results by kind.
 	counts map[string]int
 }
 
-func newSimulation(seed uint64, isTracing bool) *simulation {
+// newSimulation returns a cluster with minHostCount to maxHostCount hosts.
+func newSimulation(seed uint64, minHostCount int, isTracing bool) *simulation {
 	s := &simulation{
 		engine:            engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
 		hostsByName:       map[string]*host{},
@@ -64,12 +68,13 @@ func newSimulation(seed uint64, isTracing bool) *simulation {
 		stores:            map[string]*imageStore{},
 		streams:           map[streamKey]*stream{},
 		pendingPlacements: map[incarnation]*gangpb.Migration{},
+		onCommand:         func(*host, *workerpb.Command) {},
 		counts:            map[string]int{},
 	}
 	s.rates, s.slotsPerHost = s.drawFaultRates(), s.drawInteger(1, 3)
 	s.maxDiskTime = drawElement(&s.engine, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 600 * time.Millisecond})
 	s.startLeader()
-	for index := range s.drawInteger(3, maxHostCount) {
+	for index := range s.drawInteger(minHostCount, maxHostCount) {
 		h := &host{node: node{name: fmt.Sprintf("host-%d", index), index: index}, store: s.newStore()}
 		s.hosts, s.hostsByName[h.name] = append(s.hosts, h), h
 		s.startAgent(h)
@@ -100,7 +105,7 @@ func (s *simulation) scheduleRandomly(count int, action func()) {
 
 // runSchedule runs the schedule that seed determines.
 func runSchedule(seed uint64, isTracing bool) *simulation {
-	s := newSimulation(seed, isTracing)
+	s := newSimulation(seed, 3, isTracing)
 	for range s.drawInteger(1, 3) {
 		s.addJob()
 	}

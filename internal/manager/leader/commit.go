@@ -34,7 +34,8 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	c.setCheckpoint(j, request.GetCheckpoint())
-	j.record.FailureCount, j.record.SuspectHosts, j.record.BrokenLinks, j.cut = 0, nil, nil, nil
+	j.record.FailureCount, j.record.SuspectHosts, j.cut = 0, nil, nil
+	j.record.LinkFailureCount, j.record.BrokenLinks = 0, nil
 	c.continueJob(j, request)
 	return nil
 }

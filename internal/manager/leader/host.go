@@ -35,6 +35,8 @@ type host struct {
 	// session is 0 while the agent is not connected.
 	session  SessionID
 	liveness hostLiveness
+	// endedIncarnations go into the next directive.
+	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
 	avoidCopiesUntil time.Duration
 }

@@ -45,6 +45,8 @@ type job struct {
 	overtakeCount int
 	// startAt delays the next incarnation.
 	startAt time.Duration
+	// migrationSource is the source of the incarnation's latest migration in this term, or "".
+	migrationSource string
 	// probeCall is the outstanding probe of a broken link, and probeAt the time of the next.
 	probeCall CallID
 	probeAt   time.Duration

@@ -59,6 +59,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 	}
 	j.record.CpuClass = c.hostsByName[hosts[0]].record.GetDescription().GetCpuClass()
 	j.record.PreviousHosts = nil
+	c.dropExplainedLinks(j)
 	j.record.LastMigrationOperation, j.record.CommittedMigrationOperation = 0, 0
 	recent := append(j.record.GetRecentCoordinators(), j.GetCoordinator())
 	j.record.RecentCoordinators = recent[max(len(recent)-maxRecentCoordinators, 0):]
@@ -81,6 +82,7 @@ func selectCoordinator(j *job, hosts []string) string {
 // releaseJob ends the placed incarnation, if any, and puts the job in state. The caller saves it.
 func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 	if j.isPlaced() && !j.isBatch() {
+		c.releaseMigrationSource(j)
 		j.record.PreviousHosts = listRankHosts(j.Job)
 		j.Ranks, j.Coordinator = nil, ""
 	}

@@ -31,6 +31,15 @@ func recordBrokenLinks(j *job, reporter string, peers []string) {
 	}
 	links = append(links, j.record.GetBrokenLinks()...)
 	j.record.BrokenLinks = links[:min(len(links), maxBrokenLinkCount)]
+	j.record.LinkFailureCount++
+}
+
+// dropExplainedLinks forgets the job's broken links that have a failed end, which must not count again
+// when that host returns. The caller saves the job.
+func (c *Core) dropExplainedLinks(j *job) {
+	if links := c.listBrokenLinks(j); len(links) < len(j.record.GetBrokenLinks()) {
+		j.record.BrokenLinks, j.record.LinkFailureCount = links, 0
+	}
 }
 
 // listBrokenLinks omits the links that the failure of one end explains.

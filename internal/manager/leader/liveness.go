@@ -19,8 +19,8 @@ const (
 	// a mass silence. So is that of more than half.
 	massSilenceRatio    = 20
 	minMassSilenceCount = 4
-	// backoffFailureCount restarts in a row, with no commit between them, double the failure timeout
-	// of the job's hosts, and so does each further one.
+	// backoffFailureCount restarts in a row for broken links double the failure timeout of the job's
+	// hosts until its next commit, and so does each further one.
 	backoffFailureCount = 3
 )
 
@@ -119,12 +119,12 @@ func (c *Core) adaptTimeouts() {
 	}
 }
 
-// getFailureTimeout returns the timeout that the host applies to its peers. A job that keeps failing
-// may be too slow for the timeout rather than unlucky, so its hosts back off.
+// getFailureTimeout returns the timeout that the host applies to its peers. If the hosts of a job keep
+// giving up on each other while the leader hears them all, they are more likely slow than partitioned.
 func (c *Core) getFailureTimeout(h *host) time.Duration {
 	var failureCount uint32
 	for _, j := range h.jobs {
-		failureCount = max(failureCount, j.saved.GetFailureCount())
+		failureCount = max(failureCount, j.saved.GetLinkFailureCount())
 	}
 	factor := min(time.Duration(1)<<max(int(failureCount)+1-backoffFailureCount, 0), liveness.MaxFactor)
 	return max(c.detector.timeouts.failure, factor*c.detector.configuredTimeout)

@@ -169,8 +169,7 @@ func TestRepeatedRestartsExtendTheTimeoutUntilACommit(t *testing.T) {
 	h := newHarness(t, 3)
 	job := h.run(newSpec(1))
 	for _, seconds := range []time.Duration{3, 3, 6, 12, 24, 24} {
-		fence := &gangpb.JobIncarnation{JobId: job.GetId(), Incarnation: job.GetIncarnation()}
-		h.check(h.core.RequestRestart(job.GetCoordinator(), &gangpb.RequestRestartRequest{Job: fence}))
+		h.reportBrokenLinks(job, job.GetCoordinator(), "host-2")
 		h.advance(6 * time.Second)
 		job = h.getJob(job.GetId())
 		h.expectFailureTimeout(job.GetCoordinator(), seconds*time.Second)

@@ -29,6 +29,7 @@ func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationR
 		}
 		j.Migration = &gangpb.Migration{Operation: migration.GetOperation(), Ranks: slices.Clone(migration.GetRanks()), Destination: destination}
 		j.record.LastMigrationOperation = migration.GetOperation()
+		j.migrationSource = j.GetRanks()[migration.GetRanks()[0]].GetHost()
 		c.saveJob(j)
 	}
 	destination := j.GetMigration().GetDestination()
@@ -117,4 +118,14 @@ func (c *Core) abortMigration(j *job, operation uint64) {
 		j.Migration, j.record.LastMigrationOperation = nil, operation
 		c.saveJob(j)
 	}
+}
+
+// releaseMigrationSource tells a migration's source that the incarnation is ending, so that it does not
+// keep slots for a switchover that nobody will complete.
+func (c *Core) releaseMigrationSource(j *job) {
+	if h := c.hostsByName[j.migrationSource]; h != nil && h.session != 0 {
+		h.endedIncarnations = append(h.endedIncarnations, j.buildFence())
+		c.staleHosts[h.name] = true
+	}
+	j.migrationSource = ""
 }

@@ -450,6 +450,8 @@ type JobRecord struct {
 	SuspectHosts []string `protobuf:"bytes,7,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// Links that ended an incarnation since the last commit, the newest first.
 	BrokenLinks []*Link `protobuf:"bytes,30,rep,name=broken_links,json=brokenLinks,proto3" json:"broken_links,omitempty"`
+	// Restarts in a row for broken links, with no commit between them and no failed host to explain them.
+	LinkFailureCount uint32 `protobuf:"varint,31,opt,name=link_failure_count,json=linkFailureCount,proto3" json:"link_failure_count,omitempty"`
 	// The coordinators of the newest incarnations, newest last. They may still publish events.
 	RecentCoordinators []string `protobuf:"bytes,8,rep,name=recent_coordinators,json=recentCoordinators,proto3" json:"recent_coordinators,omitempty"`
 	// Restarts caused by failures since the last commit.
@@ -550,6 +552,13 @@ func (x *JobRecord) GetBrokenLinks() []*Link {
 		return x.BrokenLinks
 	}
 	return nil
+}
+
+func (x *JobRecord) GetLinkFailureCount() uint32 {
+	if x != nil {
+		return x.LinkFailureCount
+	}
+	return 0
 }
 
 func (x *JobRecord) GetRecentCoordinators() []string {
@@ -745,7 +754,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xef\x04\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\x9d\x05\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -755,7 +764,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\tcpu_class\x18\x05 \x01(\tR\bcpuClass\x12%\n" +
 	"\x0eprevious_hosts\x18\x06 \x03(\tR\rpreviousHosts\x12#\n" +
 	"\rsuspect_hosts\x18\a \x03(\tR\fsuspectHosts\x126\n" +
-	"\fbroken_links\x18\x1e \x03(\v2\x13.gang.state.v1.LinkR\vbrokenLinks\x12/\n" +
+	"\fbroken_links\x18\x1e \x03(\v2\x13.gang.state.v1.LinkR\vbrokenLinks\x12,\n" +
+	"\x12link_failure_count\x18\x1f \x01(\rR\x10linkFailureCount\x12/\n" +
 	"\x13recent_coordinators\x18\b \x03(\tR\x12recentCoordinators\x12#\n" +
 	"\rfailure_count\x18\t \x01(\rR\ffailureCount\x124\n" +
 	"\brun_time\x18\n" +
