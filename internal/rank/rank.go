@@ -49,7 +49,6 @@ type Rank struct {
 	mount     *jobfs.Mount
 	timing    *guest.TimingPage
 	vmConfig  vm.Config
-	freezes   freezeCounter
 	// checkpointCount counts the captures for a checkpoint.
 	checkpointCount atomic.Uint64
 
@@ -65,8 +64,6 @@ type Rank struct {
 	capture *capture
 	// unsupportedCount counts the captures in a row that found state that cannot be saved.
 	unsupportedCount int
-	// keepsNetlinkSocket is set while a netlink socket that outlasted netlinkTimeout may be open.
-	keepsNetlinkSocket bool
 
 	// exited is closed once the VM has ended and its output is flushed, or it is abandoned.
 	exited chan struct{}
@@ -152,9 +149,9 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 		ReopenPath:       func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
 		MissingMounts:    missingMounts,
 		VolatilePaths:    []string{guest.TimingPath},
-		BeginFreeze:      func() { r.freezes.begin(r.endpoint) },
+		BeginFreeze:      func() { r.endpoint.BeginFreeze() },
 		CountFlagChanges: func() uint64 { return r.endpoint.CountOtherSyscalls() },
-		EndFreeze:        func() { r.freezes.end(r.endpoint) },
+		EndFreeze:        func() { r.endpoint.EndFreeze() },
 	}
 	return nil
 }

@@ -139,6 +139,10 @@ func (c *descriptorCapture) addInternal(ctx context.Context, p *capturedProcess,
 
 func (c *descriptorCapture) describeObject(ctx context.Context, pid int, d descriptor, info procfs.DescriptorInfo, description *vmpb.Description) error {
 	switch {
+	case isNetlinkSocket(d, c.unixSockets):
+		socket, err := captureNetlinkSocket(pid, d.number)
+		description.Object = &vmpb.Description_NetlinkSocket{NetlinkSocket: socket}
+		return err
 	case d.isSocket:
 		socket, err := c.captureUnixSocket(pid, d, info)
 		description.Object = &vmpb.Description_UnixSocket{UnixSocket: socket}

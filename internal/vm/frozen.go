@@ -49,16 +49,6 @@ func (p *process) mapWorkArea() error {
 	return err
 }
 
-// leaveVDSO changes the memory of the process, so it precedes a capture.
-func (p *process) leaveVDSO() error {
-	for _, thread := range p.threads {
-		if err := thread.LeaveVDSO(p.vdso); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // run runs batch in the leader.
 func (p *process) run(batch *ptrace.Batch) error {
 	if err := p.mapWorkArea(); err != nil {
@@ -75,6 +65,22 @@ func (f *Frozen) listLiveProcesses() []*process {
 		}
 	}
 	return live
+}
+
+// advanceToSavableState lets threads take the few steps that lead out of state that a restore cannot
+// reproduce. They change memory, but nothing that another process can observe.
+func (f *Frozen) advanceToSavableState() error {
+	if err := f.finishNetlinkReplies(); err != nil {
+		return err
+	}
+	for _, p := range f.processes {
+		for _, thread := range p.threads {
+			if err := thread.LeaveVDSO(p.vdso); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // explainFailure replaces the error of an operation if its cause is that a process was killed.

@@ -26,7 +26,7 @@ type fileRestore struct {
 	paths               map[uint32]string // one name of each inode that has any
 	unnamed             map[uint32]handle // the other inodes
 	pipes               []handle          // hold the contents of pipes until the guest does
-	descriptions        map[uint32]handle // the AF_UNIX sockets, by description index
+	descriptions        map[uint32]handle // the AF_UNIX and netlink sockets, by description index
 	timers              map[uint32]handle // the timerfds, which Finish arms, by description index
 	unlinkedSocketPaths []string
 	slots               map[inodeKey]uint32
@@ -109,7 +109,7 @@ func (r *fileRestore) createEmptyFiles() error {
 			r.unnamed[uint32(index)] = file
 		}
 	}
-	err := r.createUnixSockets()
+	err := errors.Join(r.createUnixSockets(), r.createNetlinkSockets())
 	for _, path := range r.unlinkedSocketPaths {
 		err = errors.Join(err, unix.Unlink(path))
 	}

@@ -121,12 +121,3 @@ func TestInterruptedSystemCallsContinue(t *testing.T) {
 		})
 	}
 }
-
-func TestOwnNetlinkSocketIsNotTheGuests(t *testing.T) {
-	r := launchRank(t, newConfig(t), "sleep", "60")
-	_, err := r.vm.diagnostics.listUnixSockets(r.vm.GetPID())
-	check(t, err)
-	if r.vm.HasNetlinkSocket() {
-		t.Error("HasNetlinkSocket is true for a guest without sockets")
-	}
-}

@@ -173,7 +173,7 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 		return nil, err
 	}
 	defer c.files.root.close()
-	if err := f.tracer.Do(func() error { return c.addFrozenProcesses(f.processes) }); err != nil {
+	if err := f.tracer.Do(func() error { return c.addFrozenProcesses(f) }); err != nil {
 		return nil, err
 	}
 	// The three parts are independent, and each can be the longest.
@@ -200,11 +200,11 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 	return c.snapshot, nil
 }
 
-func (c *capture) addFrozenProcesses(processes []*process) error {
-	for _, p := range processes {
-		if err := p.leaveVDSO(); err != nil {
-			return err
-		}
+func (c *capture) addFrozenProcesses(f *Frozen) error {
+	if err := f.advanceToSavableState(); err != nil {
+		return err
+	}
+	for _, p := range f.processes {
 		if err := c.addProcess(p); err != nil {
 			return err
 		}

@@ -76,19 +76,6 @@ func (d *socketDiagnostics) openLocked(pid int) error {
 	})
 }
 
-// HasNetlinkSocket reports whether the guest has a netlink socket open. The one with which a capture
-// inspects the guest's network namespace does not count. It is false for a VM that has ended.
-func (vm *VM) HasNetlinkSocket() bool {
-	d := &vm.diagnostics
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	socketCount, _ := procfs.CountNetlinkSockets(vm.GetPID())
-	if d.isOpen {
-		socketCount--
-	}
-	return socketCount > 0
-}
-
 func (d *socketDiagnostics) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()

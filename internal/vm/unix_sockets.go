@@ -2,13 +2,11 @@ package vm
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -17,15 +15,11 @@ import (
 )
 
 // savedSocketOptions are the SOL_SOCKET options that affect an AF_UNIX socket.
-var savedSocketOptions = []int32{
-	unix.SO_SNDBUF, unix.SO_RCVBUF, unix.SO_SNDTIMEO, unix.SO_RCVTIMEO, unix.SO_RCVLOWAT, unix.SO_PASSCRED, unix.SO_PEEK_OFF,
-}
+var unixSocketOptions = slices.Concat(commonSocketOptions, []int32{unix.SO_PEEK_OFF})
 
 func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorInfo procfs.DescriptorInfo) (*vmpb.UnixSocket, error) {
 	info := c.unixSockets[d.id]
 	switch {
-	case info == nil:
-		return nil, newTransientError("a netlink socket")
 	case info.pendingCount > 0:
 		return nil, newTransientError("an AF_UNIX connection that is not yet accepted")
 	case descriptorInfo.QueuedFileCount > 0:
@@ -33,7 +27,7 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 	}
 	saved := &vmpb.UnixSocket{
 		Type: info.socketType, IsConnected: info.isConnected, IsListening: info.isListening, Backlog: info.backlog,
-		IsReadShutdown: info.shutdown&1 != 0, IsWriteShutdown: info.shutdown&2 != 0, Options: map[int32][]byte{},
+		IsReadShutdown: info.shutdown&1 != 0, IsWriteShutdown: info.shutdown&2 != 0,
 	}
 	// An accepted socket reports the address of its listener, to which it cannot be bound again.
 	if !info.isConnected || info.socketType == unix.SOCK_DGRAM {
@@ -47,10 +41,8 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 		return nil, err
 	}
 	defer socket.close()
-	for _, option := range savedSocketOptions {
-		if saved.Options[option], err = getSocketOption(socket, option); err != nil {
-			return nil, err
-		}
+	if saved.Options, err = captureSocketOptions(socket, unix.SOL_SOCKET, unixSocketOptions); err != nil {
+		return nil, err
 	}
 	if info.isConnected || info.socketType == unix.SOCK_DGRAM {
 		saved.Messages, err = peekMessages(socket, saved)
@@ -69,17 +61,6 @@ func (c *descriptorCapture) isSavedDirectory(directory string) bool {
 func getSocketPath(address []byte) (string, bool) {
 	socketPath, _, _ := bytes.Cut(address, []byte{0})
 	return string(socketPath), len(socketPath) > 0
-}
-
-func getSocketOption(socket handle, option int32) ([]byte, error) {
-	value := make([]byte, 16)
-	length := uint32(len(value))
-	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, uintptr(option),
-		uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&length)), 0)
-	if errno != 0 {
-		return nil, fmt.Errorf("get socket option %d: %w", option, errno)
-	}
-	return value[:length], nil
 }
 
 // peekMessages returns the receive queue of a socket without consuming it.
@@ -231,14 +212,8 @@ func (r *fileRestore) connectUnixSocket(index uint32, saved *vmpb.UnixSocket) er
 
 func (r *fileRestore) configureUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
 	socket := int(r.descriptions[index])
-	for option, value := range saved.Options {
-		if (option == unix.SO_SNDBUF || option == unix.SO_RCVBUF) && len(value) == 4 {
-			// The kernel doubles the size that it is given.
-			value = binary.NativeEndian.AppendUint32(nil, binary.NativeEndian.Uint32(value)/2)
-		}
-		if err := unix.SetsockoptString(socket, unix.SOL_SOCKET, int(option), string(value)); err != nil {
-			return fmt.Errorf("set option %d: %w", option, err)
-		}
+	if err := restoreSocketOptions(handle(socket), unix.SOL_SOCKET, saved.Options); err != nil {
+		return err
 	}
 	for direction, isShutdown := range map[int]bool{unix.SHUT_RD: saved.IsReadShutdown, unix.SHUT_WR: saved.IsWriteShutdown} {
 		if isShutdown {

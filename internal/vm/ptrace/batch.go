@@ -203,7 +203,7 @@ func (t *Thread) RunOne(vdso VDSO, operation string, number uint64, arguments ..
 		if err := t.continueToEvent(unix.PTRACE_SYSCALL); err != nil {
 			return err
 		}
-		if t.event.StopSignal() == unix.SIGTRAP|0x80 {
+		if t.isInSyscallStop() {
 			stopCount++
 		} else if !t.isInEventStop() {
 			if err := t.deferSignal(); err != nil {

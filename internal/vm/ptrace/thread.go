@@ -43,6 +43,8 @@ func (t *Thread) request(request int, address uintptr, data unsafe.Pointer) (int
 
 func (t *Thread) isInEventStop() bool { return t.event>>16 == unix.PTRACE_EVENT_STOP }
 
+func (t *Thread) isInSyscallStop() bool { return t.event.StopSignal() == unix.SIGTRAP|0x80 }
+
 // hold saves the state that injection overwrites.
 func (t *Thread) hold() error {
 	if err := unix.PtraceSetOptions(t.TID, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL); err != nil {
@@ -83,15 +85,25 @@ func (t *Thread) IsStopped() bool {
 	return err == nil
 }
 
-// continueToEvent lets the thread run with request PTRACE_CONT or PTRACE_SYSCALL, and discards the
-// signal that it stopped for.
+// continueToEvent lets the thread run with a request such as PTRACE_CONT, and discards the signal
+// that it stopped for.
 func (t *Thread) continueToEvent(request int) error {
-	if !t.hasExited {
-		t.hasEvent = false
-		if _, err := t.request(request, 0, nil); err != nil {
-			return err
-		}
+	if err := t.startRunning(request); err != nil {
+		return err
 	}
+	return t.waitForEvent()
+}
+
+func (t *Thread) startRunning(request int) error {
+	if t.hasExited {
+		return nil
+	}
+	t.hasEvent = false
+	_, err := t.request(request, 0, nil)
+	return err
+}
+
+func (t *Thread) waitForEvent() error {
 	for !t.hasEvent && !t.hasExited {
 		if _, err := t.tracer.receiveEvent(0); err != nil {
 			return err

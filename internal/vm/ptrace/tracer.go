@@ -140,10 +140,13 @@ func (t *Tracer) WaitForStops(ctx context.Context, threads []*Thread) error {
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("wait for %d threads to stop: %w", runningCount, err)
 		}
-		// time.Sleep would round short intervals up to a millisecond.
-		duration := unix.NsecToTimespec(interval.Nanoseconds())
-		_ = unix.Nanosleep(&duration, nil)
+		sleepPrecisely(interval)
 	}
+}
+
+// sleepPrecisely differs from time.Sleep, which rounds short durations up to a millisecond.
+func sleepPrecisely(duration time.Duration) {
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(duration.Nanoseconds())), nil)
 }
 
 // completeStop acts on the latest event of a seized thread.

@@ -1,6 +1,7 @@
 // Holds the kind of state that its argument names, until the first step.
 #include "guest.h"
 #include <linux/filter.h>
+#include <linux/rtnetlink.h>
 #include <linux/seccomp.h>
 #include <sys/inotify.h>
 #include <sys/shm.h>
@@ -10,10 +11,15 @@ static void *wait_and_exit(void *unused) {
   exit(0);
 }
 
+static void request_links(void) {
+  struct nlmsghdr request[2] = {{sizeof request, RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP}};
+  CHECK(send(CHECK(socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE)), request, sizeof request, 0));
+}
+
 int main(int argument_count, char **arguments) {
   const char *kind = arguments[1];
   if (!strcmp(kind, "inotify")) CHECK(inotify_init());
-  if (!strcmp(kind, "netlink")) CHECK(socket(AF_NETLINK, SOCK_RAW, 0));
+  if (!strcmp(kind, "netlink")) request_links();
   if (!strcmp(kind, "System V")) CHECK(shmget(IPC_PRIVATE, PAGE, 0600));
   if (!strcmp(kind, "O_ASYNC")) CHECK(fcntl(0, F_SETFL, O_ASYNC));
   if (!strcmp(kind, "reserved range")) CHECK(mmap((void *)0x200000, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));

@@ -1548,6 +1548,7 @@ type Description struct {
 	//	*Description_EventCounter
 	//	*Description_TimerFile
 	//	*Description_SignalFile
+	//	*Description_NetlinkSocket
 	Object        isDescription_Object `protobuf_oneof:"object"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1667,6 +1668,15 @@ func (x *Description) GetSignalFile() *SignalFile {
 	return nil
 }
 
+func (x *Description) GetNetlinkSocket() *NetlinkSocket {
+	if x != nil {
+		if x, ok := x.Object.(*Description_NetlinkSocket); ok {
+			return x.NetlinkSocket
+		}
+	}
+	return nil
+}
+
 type isDescription_Object interface {
 	isDescription_Object()
 }
@@ -1699,6 +1709,10 @@ type Description_SignalFile struct {
 	SignalFile *SignalFile `protobuf:"bytes,9,opt,name=signal_file,json=signalFile,proto3,oneof"`
 }
 
+type Description_NetlinkSocket struct {
+	NetlinkSocket *NetlinkSocket `protobuf:"bytes,10,opt,name=netlink_socket,json=netlinkSocket,proto3,oneof"`
+}
+
 func (*Description_File) isDescription_Object() {}
 
 func (*Description_ExternalId) isDescription_Object() {}
@@ -1712,6 +1726,8 @@ func (*Description_EventCounter) isDescription_Object() {}
 func (*Description_TimerFile) isDescription_Object() {}
 
 func (*Description_SignalFile) isDescription_Object() {}
+
+func (*Description_NetlinkSocket) isDescription_Object() {}
 
 type UnixSocket struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1833,6 +1849,93 @@ func (x *UnixSocket) GetOptions() map[int32][]byte {
 	return nil
 }
 
+// NetlinkSocket has no unread messages.
+type NetlinkSocket struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Type     int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Protocol int32                  `protobuf:"varint,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Zero if the socket is not bound.
+	PortId uint32 `protobuf:"varint,3,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	Groups uint32 `protobuf:"varint,4,opt,name=groups,proto3" json:"groups,omitempty"`
+	// SOL_SOCKET and SOL_NETLINK option values by option number.
+	Options        map[int32][]byte `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	NetlinkOptions map[int32][]byte `protobuf:"bytes,6,rep,name=netlink_options,json=netlinkOptions,proto3" json:"netlink_options,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NetlinkSocket) Reset() {
+	*x = NetlinkSocket{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetlinkSocket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetlinkSocket) ProtoMessage() {}
+
+func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
+func (*NetlinkSocket) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *NetlinkSocket) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *NetlinkSocket) GetProtocol() int32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *NetlinkSocket) GetPortId() uint32 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *NetlinkSocket) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *NetlinkSocket) GetOptions() map[int32][]byte {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *NetlinkSocket) GetNetlinkOptions() map[int32][]byte {
+	if x != nil {
+		return x.NetlinkOptions
+	}
+	return nil
+}
+
 type Epoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1841,7 +1944,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1956,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1969,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 type EventCounter struct {
@@ -1879,7 +1982,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1994,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2007,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -1932,7 +2035,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2047,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2060,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -1990,7 +2093,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2105,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2118,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2192,7 +2295,7 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"descriptor\x18\x01 \x01(\x05R\n" +
 	"descriptor\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\rR\x06events\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\x04R\x04data\"\xaa\x03\n" +
+	"\x04data\x18\x03 \x01(\x04R\x04data\"\xee\x03\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12&\n" +
@@ -2206,7 +2309,9 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"timer_file\x18\b \x01(\v2\x15.gang.vm.v1.TimerFileH\x00R\ttimerFile\x129\n" +
 	"\vsignal_file\x18\t \x01(\v2\x16.gang.vm.v1.SignalFileH\x00R\n" +
-	"signalFileB\b\n" +
+	"signalFile\x12B\n" +
+	"\x0enetlink_socket\x18\n" +
+	" \x01(\v2\x19.gang.vm.v1.NetlinkSocketH\x00R\rnetlinkSocketB\b\n" +
 	"\x06object\"\xa9\x03\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
@@ -2224,7 +2329,20 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\fOptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
-	"\x05_peer\"\a\n" +
+	"\x05_peer\"\x89\x03\n" +
+	"\rNetlinkSocket\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x1a\n" +
+	"\bprotocol\x18\x02 \x01(\x05R\bprotocol\x12\x17\n" +
+	"\aport_id\x18\x03 \x01(\rR\x06portId\x12\x16\n" +
+	"\x06groups\x18\x04 \x01(\rR\x06groups\x12@\n" +
+	"\aoptions\x18\x05 \x03(\v2&.gang.vm.v1.NetlinkSocket.OptionsEntryR\aoptions\x12V\n" +
+	"\x0fnetlink_options\x18\x06 \x03(\v2-.gang.vm.v1.NetlinkSocket.NetlinkOptionsEntryR\x0enetlinkOptions\x1a:\n" +
+	"\fOptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aA\n" +
+	"\x13NetlinkOptionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\a\n" +
 	"\x05Epoll\"G\n" +
 	"\fEventCounter\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
@@ -2250,31 +2368,34 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
-	(File_Kind)(0),       // 0: gang.vm.v1.File.Kind
-	(Lock_Kind)(0),       // 1: gang.vm.v1.Lock.Kind
-	(*State)(nil),        // 2: gang.vm.v1.State
-	(*Process)(nil),      // 3: gang.vm.v1.Process
-	(*Thread)(nil),       // 4: gang.vm.v1.Thread
-	(*PosixTimer)(nil),   // 5: gang.vm.v1.PosixTimer
-	(*TimerSetting)(nil), // 6: gang.vm.v1.TimerSetting
-	(*Extent)(nil),       // 7: gang.vm.v1.Extent
-	(*Mapping)(nil),      // 8: gang.vm.v1.Mapping
-	(*File)(nil),         // 9: gang.vm.v1.File
-	(*HostFile)(nil),     // 10: gang.vm.v1.HostFile
-	(*Inode)(nil),        // 11: gang.vm.v1.Inode
-	(*Link)(nil),         // 12: gang.vm.v1.Link
-	(*Descriptor)(nil),   // 13: gang.vm.v1.Descriptor
-	(*Lock)(nil),         // 14: gang.vm.v1.Lock
-	(*EpollEntry)(nil),   // 15: gang.vm.v1.EpollEntry
-	(*Description)(nil),  // 16: gang.vm.v1.Description
-	(*UnixSocket)(nil),   // 17: gang.vm.v1.UnixSocket
-	(*Epoll)(nil),        // 18: gang.vm.v1.Epoll
-	(*EventCounter)(nil), // 19: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),    // 20: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),   // 21: gang.vm.v1.SignalFile
-	nil,                  // 22: gang.vm.v1.UnixSocket.OptionsEntry
+	(File_Kind)(0),        // 0: gang.vm.v1.File.Kind
+	(Lock_Kind)(0),        // 1: gang.vm.v1.Lock.Kind
+	(*State)(nil),         // 2: gang.vm.v1.State
+	(*Process)(nil),       // 3: gang.vm.v1.Process
+	(*Thread)(nil),        // 4: gang.vm.v1.Thread
+	(*PosixTimer)(nil),    // 5: gang.vm.v1.PosixTimer
+	(*TimerSetting)(nil),  // 6: gang.vm.v1.TimerSetting
+	(*Extent)(nil),        // 7: gang.vm.v1.Extent
+	(*Mapping)(nil),       // 8: gang.vm.v1.Mapping
+	(*File)(nil),          // 9: gang.vm.v1.File
+	(*HostFile)(nil),      // 10: gang.vm.v1.HostFile
+	(*Inode)(nil),         // 11: gang.vm.v1.Inode
+	(*Link)(nil),          // 12: gang.vm.v1.Link
+	(*Descriptor)(nil),    // 13: gang.vm.v1.Descriptor
+	(*Lock)(nil),          // 14: gang.vm.v1.Lock
+	(*EpollEntry)(nil),    // 15: gang.vm.v1.EpollEntry
+	(*Description)(nil),   // 16: gang.vm.v1.Description
+	(*UnixSocket)(nil),    // 17: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil), // 18: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),         // 19: gang.vm.v1.Epoll
+	(*EventCounter)(nil),  // 20: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),     // 21: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),    // 22: gang.vm.v1.SignalFile
+	nil,                   // 23: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                   // 24: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                   // 25: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
@@ -2299,17 +2420,20 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	1,  // 19: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
 	9,  // 20: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
 	17, // 21: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	18, // 22: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	19, // 23: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	20, // 24: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	21, // 25: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	22, // 26: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	6,  // 27: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 22: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	20, // 23: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	21, // 24: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	22, // 25: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	18, // 26: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	23, // 27: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	24, // 28: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	25, // 29: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	6,  // 30: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -2326,6 +2450,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_EventCounter)(nil),
 		(*Description_TimerFile)(nil),
 		(*Description_SignalFile)(nil),
+		(*Description_NetlinkSocket)(nil),
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
@@ -2334,7 +2459,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,5 @@
-// Holds a netlink socket between two SIGUSR1 signals. getaddrinfo holds one for microseconds.
+// Leaves a netlink reply unread between two SIGUSR1 signals. getaddrinfo does so for microseconds.
+#include <linux/rtnetlink.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/socket.h>
@@ -17,7 +18,9 @@ int main(void) {
   sigaddset(&signals, SIGUSR1);
   sigprocmask(SIG_BLOCK, &signals, NULL);
   report_and_wait("started");
-  int descriptor = socket(AF_NETLINK, SOCK_RAW, 0);
+  int descriptor = socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
+  struct nlmsghdr request[2] = {{sizeof request, RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP}};
+  send(descriptor, request, sizeof request, 0);
   report_and_wait("opened");
   close(descriptor);
   report_and_wait("closed");
