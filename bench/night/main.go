@@ -20,6 +20,15 @@ import (
 // timeoutFactor times the duration bounds a run. Under mpirun, noise can make it several times longer.
 const timeoutFactor = 10
 
+const modesUsage = `comma-separated ` + "`list`" + ` of:
+  gang    zones, mitigation, checkpoints, noise and a crash
+  off     the same without mitigation
+  zones   zones and noise only
+  mpirun  the same noise without gang, and no crash
+  idle    gang with checkpoints, and neither noise nor a crash
+  quiet   mpirun without noise, whose distance from 1 is the error of the method
+Empty only stores the expected output`
+
 type benchmark struct {
 	gang, model, mpirun string
 	directory           string
@@ -34,16 +43,16 @@ func main() {
 	flag.StringVar(&b.gang, "gang", "bin/gang", "`path` of the binary under test")
 	flag.StringVar(&b.model, "model", "build/examples/shallow_water", "`path` of the model")
 	flag.StringVar(&b.mpirun, "mpirun", "mpirun.mpich", "`launcher` of the MPI that the model was built with")
-	flag.StringVar(&b.directory, "directory", "build/night", "`directory` for the cluster, the outputs and the reference results")
+	flag.StringVar(&b.directory, "directory", "build/night", "`directory` for the cluster, the outputs and the digests of the expected output")
 	flag.DurationVar(&b.duration, "duration", 15*time.Minute, "length of a job on quiet hosts; the interval and the episode statistics do not depend on it")
 	seed := flag.Uint64("seed", 1, "seed of the noise and the crash")
-	modes := flag.String("modes", "gang", "comma-separated `list` of: gang; off (no mitigation); zones (also no periodic checkpoints and no crash);\nmpirun (the same noise without gang, and no crash). Empty runs only the reference")
+	modeList := flag.String("modes", "gang", modesUsage)
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := b.prepare(*seed)
 	if err == nil {
-		err = b.runModes(ctx, harness.SplitList(*modes))
+		err = b.runModes(ctx, harness.SplitList(*modeList))
 	}
 	stop()
 	if err != nil {
@@ -66,46 +75,95 @@ func (b *benchmark) prepare(seed uint64) (err error) {
 	}
 	l := b.layout
 	b.plan = newPlan(l, seed, b.duration, timeoutFactor*b.duration)
-	fmt.Printf("night of %s, seed %d: %d hosts of %d CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
-		b.duration, seed, l.hostCount, l.hostCPUCount, l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crashTime.Seconds())
-	return nil
+	fmt.Printf("night of %s, seed %d: %d hosts that share %d unreserved CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
+		b.duration, seed, l.hostCount, len(l.poolCPUs), l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crashTime.Seconds())
+	return confineProcess(l.poolCPUs)
 }
 
-func (b *benchmark) runModes(ctx context.Context, modes []string) error {
-	for _, mode := range modes {
-		if _, exists := gangModes[mode]; !exists && mode != "mpirun" {
-			return fmt.Errorf("--modes has %q, expected gang, off, zones or mpirun", mode)
+func (b *benchmark) runModes(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, exists := modes[name]; !exists {
+			return fmt.Errorf("--modes has %q, expected gang, off, zones, mpirun, idle or quiet", name)
 		}
 	}
-	reference, err := b.getReference(ctx)
+	if len(names) == 0 {
+		_, err := b.getExpectedDigests(ctx)
+		return err
+	}
+	control, err := b.startControl(ctx)
 	if err != nil {
 		return err
 	}
-	for _, mode := range modes {
-		fmt.Println("mode:", mode)
-		result, err := b.runMode(ctx, mode)
-		if err == nil {
-			err = result.verifyOutput(reference)
+	defer control.stop()
+	for _, name := range names {
+		fmt.Println("mode:", name)
+		if err := b.measureMode(ctx, name, control); err != nil {
+			return fmt.Errorf("mode %s: %w", name, err)
 		}
-		if err != nil {
-			return fmt.Errorf("mode %s: %w", mode, err)
-		}
-		result.printReport(reference)
 	}
 	return nil
 }
 
-func (b *benchmark) runMode(ctx context.Context, mode string) (runResult, error) {
+// measureMode runs the night between two calibrations, verifies its output, and prints its report.
+func (b *benchmark) measureMode(ctx context.Context, name string, control *control) error {
+	before, err := b.runUnderMPIRun(ctx, "calibration", calibrationStepCount, nil)
+	if err != nil {
+		return err
+	}
+	result, err := b.runMode(ctx, name)
+	if err != nil {
+		return err
+	}
+	after, err := b.runUnderMPIRun(ctx, "calibration", calibrationStepCount, nil)
+	if err != nil {
+		return err
+	}
+	controlSteps, err := control.readSteps()
+	if err != nil {
+		return err
+	}
+	expected, err := b.getExpectedDigests(ctx)
+	if err != nil {
+		return err
+	}
+	if err := result.verifyOutput(expected); err != nil {
+		return err
+	}
+	b.printReport(result, controlSteps, before, after)
+	return nil
+}
+
+func (b *benchmark) runMode(ctx context.Context, name string) (runResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutFactor*b.duration)
 	defer cancel()
-	if mode == "mpirun" {
-		return b.runUnderMPIRun(ctx, mode, b.plan.episodes)
+	var episodes []episode
+	if modes[name].hasNoise {
+		episodes = b.plan.episodes
 	}
-	return b.runUnderGang(ctx, mode)
+	if modes[name].usesMPIRun {
+		return b.runUnderMPIRun(ctx, name, countSteps(b.duration), episodes)
+	}
+	return b.runUnderGang(ctx, name, episodes)
 }
 
 // createOutputDirectory returns an empty directory for one job of a run.
 func (b *benchmark) createOutputDirectory(runName string, jobIndex int) (string, error) {
 	directory := filepath.Join(b.directory, runName+"-"+getJobName(jobIndex))
 	return directory, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o755))
+}
+
+// mode is what a run has of the night. Under gang, it always has zones.
+type mode struct {
+	usesMPIRun, hasNoise, hasCrash bool
+	mitigation                     string
+	interval                       time.Duration
+}
+
+var modes = map[string]mode{
+	"gang":   {hasNoise: true, hasCrash: true, mitigation: "auto", interval: checkpointInterval},
+	"off":    {hasNoise: true, hasCrash: true, mitigation: "off", interval: checkpointInterval},
+	"zones":  {hasNoise: true, mitigation: "off", interval: 24 * time.Hour},
+	"mpirun": {hasNoise: true, usesMPIRun: true},
+	"idle":   {mitigation: "auto", interval: checkpointInterval},
+	"quiet":  {usesMPIRun: true},
 }

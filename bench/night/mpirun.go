@@ -4,15 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,89 +24,69 @@ var tcpEnvironment = []string{
 	"MPIR_CVAR_NOLOCAL=1", "HWLOC_COMPONENTS=-gl,-opencl", "HWLOC_PLUGINS_PATH=/nonexistent",
 }
 
-// getReference returns the results under plain mpirun without noise. They are kept for later runs
-// of the same model with the same options.
-func (b *benchmark) getReference(ctx context.Context) (reference []jobResult, err error) {
-	key, err := os.ReadFile(b.model)
-	if err != nil {
-		return nil, err
-	}
-	key = fmt.Append(key, b.layout.jobCount, b.layout.rankCount, b.layout.listModelArguments(0, b.duration))
-	path := filepath.Join(b.directory, "reference-"+computeDigest(key)[:12]+".json")
-	if contents, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
-		fmt.Println("reference: from", path)
-		return reference, errors.Join(err, json.Unmarshal(contents, &reference))
-	}
-	fmt.Println("reference: plain mpirun on quiet hosts")
-	result, err := b.runUnderMPIRun(ctx, "reference", nil)
-	if err != nil {
-		return nil, err
-	}
-	contents, err := json.Marshal(result.jobs)
-	if err != nil {
-		return nil, err
-	}
-	return result.jobs, os.WriteFile(path, contents, 0o644)
-}
-
 // runUnderMPIRun has no zones, so all of episodes run on the CPUs of the ranks.
-func (b *benchmark) runUnderMPIRun(ctx context.Context, name string, episodes []episode) (runResult, error) {
-	result := runResult{jobs: make([]jobResult, b.layout.jobCount)}
-	noise := startNoise(ctx, episodes, time.Now(), func(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
-		load.CPU = b.layout.getReservedCPU(e.hostIndex)
+func (b *benchmark) runUnderMPIRun(ctx context.Context, name string, stepCount int, episodes []episode) (result runResult, err error) {
+	result = b.newRunResult(episodes)
+	noise := startNoise(ctx, episodes, result.origin, func(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
+		load.CPU = b.layout.reservedCPUs[e.hostIndex]
 		return load.Run(ctx)
 	})
 	jobs, ctx := errgroup.WithContext(ctx)
 	for index := range result.jobs {
-		jobs.Go(func() (err error) {
-			result.jobs[index], err = b.runPlainJob(ctx, name, index)
-			return err
+		jobs.Go(func() error {
+			directory, err := b.createOutputDirectory(name, index)
+			if err != nil {
+				return err
+			}
+			return b.runPlainJob(ctx, &result.jobs[index], directory, b.layout.listModelArguments(index, stepCount))
 		})
 	}
 	jobError := jobs.Wait()
-	analytics, noiseError := noise.stop()
-	result.analytics = analytics
-	return result, errors.Join(jobError, noiseError)
+	result.noise, err = noise.stop()
+	return result, errors.Join(jobError, err)
 }
 
-func (b *benchmark) runPlainJob(ctx context.Context, name string, jobIndex int) (jobResult, error) {
-	directory, err := b.createOutputDirectory(name, jobIndex)
-	if err != nil {
-		return jobResult{}, err
-	}
+// newMPIRunCommand returns a command that runs one rank of the model on each of cpus.
+func (b *benchmark) newMPIRunCommand(ctx context.Context, cpus []int, directory string, modelArguments []string) *exec.Cmd {
 	var arguments []string
-	for rank := range b.layout.rankCount {
-		cpu := b.layout.getReservedCPU(jobIndex*b.layout.rankCount + rank)
-		arguments = append(arguments, ":", "-n", "1", "taskset", "-c", strconv.Itoa(cpu), b.model)
-		arguments = append(arguments, b.layout.listModelArguments(jobIndex, b.duration)...)
+	for _, cpu := range cpus {
+		arguments = append(arguments, ":", "-n", "1", "taskset", "--cpu-list", strconv.Itoa(cpu), b.model)
+		arguments = append(arguments, modelArguments...)
+	}
+	arguments[0] = b.mpirun
+	command := newCommand(ctx, b.layout.poolCPUs, arguments...)
+	command.Dir, command.Env = directory, append(os.Environ(), tcpEnvironment...)
+	return command
+}
+
+func (b *benchmark) runPlainJob(ctx context.Context, job *jobResult, directory string, modelArguments []string) error {
+	var cpus []int
+	for _, hostIndex := range job.placements[0].hostIndexes {
+		cpus = append(cpus, b.layout.reservedCPUs[hostIndex])
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(ctx, b.mpirun, arguments[1:]...)
-	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), tcpEnvironment...), &stderr
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command := b.newMPIRunCommand(ctx, cpus, directory, modelArguments)
+	command.Stderr = &stderr
 	pipe, err := command.StdoutPipe()
 	if err != nil {
-		return jobResult{}, err
+		return err
 	}
-	start := time.Now()
+	job.start = time.Now()
 	if err := command.Start(); err != nil {
-		return jobResult{}, err
+		return err
 	}
 	// The wall time ends with the model's last line, which favors mpirun.
-	var wallTime time.Duration
-	for lines := bufio.NewScanner(pipe); wallTime == 0 && lines.Scan(); {
+	for lines := bufio.NewScanner(pipe); job.end.IsZero() && lines.Scan(); {
 		fmt.Fprintln(&stdout, lines.Text())
 		if bytes.HasPrefix(lines.Bytes(), []byte("done:")) {
-			wallTime = time.Since(start)
+			job.end = time.Now()
 			time.AfterFunc(finalizeTimeout, cancel)
 		}
 	}
-	if err := command.Wait(); wallTime == 0 {
-		return jobResult{}, fmt.Errorf("job %d did not finish under mpirun: %w: %s", jobIndex, err, getTail(stderr.Bytes()))
+	if err := command.Wait(); job.end.IsZero() {
+		return fmt.Errorf("the job in %s did not finish under mpirun: %w: %s", directory, err, harness.GetTail(stderr.Bytes()))
 	}
-	return newJobResult(wallTime.Seconds(), stdout.Bytes(), harness.ParseSteps(stderr.String()), directory)
+	return job.readOutput(stdout.Bytes(), stderr.Bytes(), directory)
 }
-
-func getTail(output []byte) []byte { return output[max(0, len(output)-1000):] }

@@ -10,13 +10,18 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// noise runs a plan's episodes, and sums the work of those that belong to the analytics group.
+// noiseResult sums the episodes in the commodity zone, and those outside the manager's control.
+type noiseResult struct {
+	analytics, outside harness.LoadResult
+}
+
+// noise runs a plan's episodes.
 type noise struct {
 	cancel context.CancelFunc
 	loads  errgroup.Group
 
-	mu        sync.Mutex
-	analytics harness.LoadResult
+	mu     sync.Mutex
+	result noiseResult
 }
 
 type loadRunner func(context.Context, episode, harness.Load) (harness.LoadResult, error)
@@ -32,11 +37,8 @@ func startNoise(ctx context.Context, episodes []episode, origin time.Time, runLo
 			}
 			result, err := runLoad(ctx, e, load)
 			// An episode that outlasts the jobs is not counted.
-			if e.isCommodity && ctx.Err() == nil {
-				n.mu.Lock()
-				defer n.mu.Unlock()
-				n.analytics.ReceivedSeconds += result.ReceivedSeconds
-				n.analytics.RequestedSeconds += load.GetShare() * (e.end - e.start).Seconds()
+			if ctx.Err() == nil {
+				n.addLoad(e, load, result)
 			}
 			return err
 		})
@@ -44,8 +46,19 @@ func startNoise(ctx context.Context, episodes []episode, origin time.Time, runLo
 	return n
 }
 
-func (n *noise) stop() (analytics harness.LoadResult, err error) {
+func (n *noise) addLoad(e episode, load harness.Load, result harness.LoadResult) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	sum := &n.result.outside
+	if e.isCommodity {
+		sum = &n.result.analytics
+	}
+	sum.ReceivedSeconds += result.ReceivedSeconds
+	sum.RequestedSeconds += load.GetShare() * (e.end - e.start).Seconds()
+}
+
+func (n *noise) stop() (noiseResult, error) {
 	n.cancel()
-	err = n.loads.Wait()
-	return n.analytics, err
+	err := n.loads.Wait()
+	return n.result, err
 }

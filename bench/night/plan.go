@@ -1,11 +1,9 @@
 package main
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
@@ -22,50 +20,7 @@ const (
 	medianEpisodeDuration = 45 * time.Second
 	hotEpisodeShare       = 0.8
 	hotHostShare          = 0.05
-	// sparePerHotHost gives 10% spare capacity. Both shares are rounded up to whole hosts together.
-	sparePerHotHost = 2
-
-	minHostCount     = 4
-	maxRankMebibytes = 256
-	targetJobCount   = 4
 )
-
-// layout is the cluster and the jobs that fit a machine. A host has one reserved CPU. Hosts are
-// identified by index: job j starts on those from j*rankCount, and the last ones are spare.
-type layout struct {
-	cpus                                  []int
-	hostCount, hostCPUCount, hotHostCount int
-	jobCount, rankCount, rankMebibytes    int
-}
-
-func newLayout(cpus []int, memoryBytes uint64) (layout, error) {
-	if len(cpus) < minHostCount {
-		return layout{}, fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), minHostCount)
-	}
-	l := layout{cpus: cpus, hostCPUCount: min(2, len(cpus)/minHostCount)}
-	l.hostCount = len(cpus) / l.hostCPUCount
-	l.hotHostCount = int(math.Ceil(hotHostShare * float64(l.hostCount)))
-	slotCount := l.hostCount - sparePerHotHost*l.hotHostCount
-	l.rankCount = max(2, slotCount/targetJobCount)
-	l.jobCount = slotCount / l.rankCount
-	l.hostCount = l.jobCount*l.rankCount + sparePerHotHost*l.hotHostCount
-	// A rank's memory also exists in staging memory and, as two copies of two cuts, in the page cache.
-	l.rankMebibytes = min(maxRankMebibytes, int(memoryBytes>>20)/(8*l.hostCount))
-	return l, nil
-}
-
-func (l layout) getReservedCPU(hostIndex int) int { return l.cpus[hostIndex*l.hostCPUCount] }
-
-// listModelArguments returns the options of a job. With the sweep, the storm and the messages, a
-// step takes about stepTime on the CPU for which the model's --step-ms is calibrated.
-func (l layout) listModelArguments(jobIndex int, duration time.Duration) []string {
-	return []string{
-		"--steps", strconv.Itoa(int(duration / stepTime)), "--step-ms", "43",
-		"--imbalance-percent", "10", "--imbalance-period", strconv.Itoa(200 + 70*jobIndex),
-		"--memory-mib", strconv.Itoa(l.rankMebibytes), "--dirty-percent", "40", "--sweep-mib", "6",
-		"--report-interval", "100", "--history-interval", "1200", "--timestamps",
-	}
-}
 
 // episode is one period of noise. Its times count from the start of the run.
 type episode struct {
@@ -156,4 +111,11 @@ func (p plan) getCuredStall(hostIndex int, start, end time.Duration) (seconds fl
 		}
 	}
 	return seconds
+}
+
+// isNoisy reports whether an episode of the given zone covers instant on any of hostIndexes.
+func (p plan) isNoisy(hostIndexes []int, isCommodity bool, instant time.Duration) bool {
+	return slices.ContainsFunc(p.episodes, func(e episode) bool {
+		return e.isCommodity == isCommodity && e.start <= instant && instant < e.end && slices.Contains(hostIndexes, e.hostIndex)
+	})
 }

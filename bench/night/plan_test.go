@@ -19,10 +19,10 @@ func createLayout(t *testing.T, cpuCount int) layout {
 }
 
 func TestLayoutFitsTheMachineAndKeepsSpareHosts(t *testing.T) {
-	for cpuCount := minHostCount; cpuCount <= 256; cpuCount++ {
+	for cpuCount := minCPUCount; cpuCount <= 256; cpuCount++ {
 		l := createLayout(t, cpuCount)
 		spareCount := l.hostCount - l.jobCount*l.rankCount
-		if l.hostCount*l.hostCPUCount > cpuCount || l.jobCount < 1 || 10*spareCount < l.hostCount {
+		if l.hostCount+len(l.poolCPUs)+1 != cpuCount || len(l.poolCPUs) == 0 || l.jobCount < 1 || 10*spareCount < l.hostCount {
 			t.Errorf("%d CPUs: layout is %+v", cpuCount, l)
 		}
 	}
@@ -66,16 +66,5 @@ func TestStrongestEpisodeAppliesWhereTheyOverlap(t *testing.T) {
 	const expected = 5*0.2 + 10*0.5 + 10*0.2
 	if actual := p.getCuredStall(0, 5*time.Second, time.Hour); math.Abs(actual-expected) > 1e-9 {
 		t.Errorf("cured stall is %v s, expected %v s, in episodes %+v", actual, expected, p.episodes)
-	}
-}
-
-func TestDifferentOutputIsAnError(t *testing.T) {
-	reference := []jobResult{{Digests: map[string]string{"stdout": "a", "model.log": "b"}}}
-	if err := (runResult{jobs: reference}).verifyOutput(reference); err != nil {
-		t.Error(err)
-	}
-	missingFile := runResult{jobs: []jobResult{{Digests: map[string]string{"stdout": "a"}}}}
-	if missingFile.verifyOutput(reference) == nil {
-		t.Error("a run without model.log passed")
 	}
 }

@@ -52,6 +52,13 @@ type Event struct {
 	Message         string    `json:"message"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	BlackoutSeconds float64   `json:"blackout_seconds"`
+	PauseSeconds    float64   `json:"pause_seconds"`
+	StoredBytes     float64   `json:"stored_bytes"`
+}
+
+// GetStartTime returns the start of the operation that the event ends.
+func (e Event) GetStartTime() time.Time {
+	return e.Time.Add(-time.Duration(e.DurationSeconds * float64(time.Second)))
 }
 
 // Start starts hostCount hosts that divide the CPUs of this process. After an error, call Stop.

@@ -44,6 +44,14 @@ func (s Steps) ListSeconds() []float64 {
 	return seconds
 }
 
+// GetMeanSeconds returns the mean time between the steps, or NaN if there are fewer than two.
+func (s Steps) GetMeanSeconds() float64 {
+	if len(s) < 2 {
+		return math.NaN()
+	}
+	return s[len(s)-1].Sub(s[0]).Seconds() / float64(len(s)-1)
+}
+
 // GetLostSeconds returns how much longer than stepSeconds the steps took that overlap start to end.
 func (s Steps) GetLostSeconds(start, end time.Time, stepSeconds float64) float64 {
 	first, last := max(s.findIndex(start)-1, 0), min(s.findIndex(end), len(s)-1)
@@ -60,3 +68,6 @@ func GetQuantile(values []float64, fraction float64) float64 {
 	}
 	return slices.Sorted(slices.Values(values))[max(0, int(math.Ceil(fraction*float64(len(values))))-1)]
 }
+
+// GetTail returns as much of a command's output as an error should quote.
+func GetTail(output []byte) []byte { return output[max(0, len(output)-1000):] }
