@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -34,10 +32,17 @@ func (b *benchmark) startControl(ctx context.Context) (*control, error) {
 	}
 	c := &control{logPath: filepath.Join(directory, "stderr")}
 	c.daemon, err = startDaemon(b.newMPIRunCommand(ctx, []int{b.layout.controlCPU}, directory, []string{
-		"--steps", strconv.Itoa(math.MaxInt32 - 1), "--step-ms", "50", "--memory-mib", "1", "--dirty-percent", "1",
+		"--steps", "999999999", "--step-ms", "50", "--memory-mib", "1", "--dirty-percent", "1",
 		"--report-interval", "0", "--history-interval", "0", "--timestamps",
 	}), c.logPath)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	if err := retryUntilSuccess(ctx, func() error { _, err := c.readSteps(); return err }); err != nil {
+		c.stop()
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *control) readSteps() (harness.Steps, error) {

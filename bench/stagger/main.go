@@ -114,7 +114,7 @@ func (b *benchmark) runJob(ctx context.Context, j *job) error {
 	defer os.RemoveAll(directory)
 	command := b.cluster.NewCommand(ctx, "run", "-n", strconv.Itoa(rankCount), "--name", j.name, "--mitigation", "off",
 		"--checkpoint-interval", b.interval.String(), "--memory-per-rank", fmt.Sprintf("%dMiB", j.rankMebibytes+64), "--",
-		b.model, "--steps", strconv.Itoa(int(b.duration/stepTime)), "--sleep", "--solver-iterations", "1", "--timestamps",
+		b.model, "--steps", strconv.Itoa(int(b.duration/stepTime)), "--sleep", "--solver-iterations", "4", "--timestamps",
 		"--memory-mib", strconv.Itoa(j.rankMebibytes), "--dirty-percent", "100", "--sweep-mib", "1", "--report-interval", "200", "--history-interval", "0")
 	var stdout, stderr bytes.Buffer
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr

@@ -52,6 +52,7 @@ type Host struct {
 	Name     string
 	Rack     string
 	CPUClass string
+	CPUs     CPUSet
 	Capacity Resources
 	Used     Resources
 	// Noise is the share of reserved CPU time lost to other work, and AverageNoise its long-term mean.

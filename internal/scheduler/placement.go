@@ -26,6 +26,8 @@ type Request struct {
 type candidate struct {
 	*Host
 	freeSlots int
+	// sharerCount is the number of better candidates that have the same CPUs.
+	sharerCount int
 }
 
 // class summarizes the hosts of one CPU class for one request.
@@ -107,7 +109,7 @@ func (c *class) addHost(host *Host, demand Resources) {
 	c.isInUse = c.isInUse || host.Used.CPUs > 0
 	if freeSlots := host.CountFreeSlots(demand); freeSlots > 0 {
 		c.freeSlots += freeSlots
-		c.candidates = append(c.candidates, candidate{host, freeSlots})
+		c.candidates = append(c.candidates, candidate{Host: host, freeSlots: freeSlots})
 	}
 }
 
@@ -180,6 +182,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
 	})
+	deferSharedCPUs(candidates)
 	slots := make([]string, 0, slotCount)
 	for index := 0; len(slots) < slotCount; index++ {
 		host, remaining := candidates[index], slotCount-len(slots)

@@ -75,6 +75,8 @@ type Core struct {
 	hostsByName map[string]*host
 	lastSession SessionID
 	detector    failureDetector
+	// hostFailureCount counts the failures of this term.
+	hostFailureCount int
 	// staleHosts need a new directive.
 	staleHosts map[string]bool
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -88,6 +89,8 @@ func (c *Core) failHost(h *host, cause string) {
 	eventType, reason := gangpb.EventHostFailed, fmt.Sprintf("host %s failed: %s", h.name, cause)
 	if h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE {
 		eventType, reason = gangpb.EventHostStopped, fmt.Sprintf("the drained host %s stopped: %s", h.name, cause)
+	} else {
+		c.hostFailureCount++
 	}
 	c.markHostDown(h, reason, &gangpb.Event{Type: eventType, Host: h.name, Message: reason})
 }
@@ -144,6 +147,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			Name:     h.name,
 			Rack:     description.GetRack(),
 			CPUClass: description.GetCpuClass(),
+			CPUs:     getCPUSet(description),
 			Capacity: scheduler.Resources{
 				CPUs:                  int64(description.GetReservedCpuCount()),
 				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
@@ -158,6 +162,14 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 		})
 	}
 	return scheduler.NewCluster(hosts)
+}
+
+func getCPUSet(description *gangpb.HostDescription) scheduler.CPUSet {
+	machine, _, err := net.SplitHostPort(description.GetAddress().GetControl())
+	if err != nil || len(description.GetCpus()) == 0 {
+		return scheduler.CPUSet{}
+	}
+	return scheduler.CPUSet{Machine: machine, FirstCPU: description.GetCpus()[0]}
 }
 
 // getRack returns "" for an unknown host.

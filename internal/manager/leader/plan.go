@@ -124,10 +124,21 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 		}
 	}
 	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration)}
-	delay := scheduler.ScheduleCut(c.now, scheduler.ComputeLatestDelay(deadline, duration), cut, booked)
+	// The deadline is one interval after the previous cut.
+	periodEnd := deadline - j.GetSpec().GetCheckpointInterval().AsDuration() + c.computeCutPeriod(j)
+	delay := scheduler.ScheduleCut(c.now, min(scheduler.ComputeLatestDelay(deadline, duration), max(periodEnd, 0)), cut, booked)
 	cut.Start = c.now.Add(delay)
 	j.cut = &cut
 	return delay
+}
+
+func (c *Core) computeCutPeriod(j *job) time.Duration {
+	var cost scheduler.CutCost
+	if previous := j.GetCheckpoint(); len(previous.GetRanks()) > 0 {
+		cost = scheduler.CutCost{Pause: previous.GetPause().AsDuration(), Duration: previous.GetCommitTime().AsTime().Sub(previous.GetCutTime().AsTime())}
+	}
+	history := scheduler.FailureHistory{HostCount: len(c.hosts), FailureCount: c.hostFailureCount, ObservedTime: c.uptime}
+	return scheduler.ComputeCutPeriod(j.GetSpec().GetCheckpointInterval().AsDuration(), cost, len(countNames(listRankHosts(j.Job))), history)
 }
 
 // estimateShares returns the part of each host's budget that a cut like the job's last one uses: of

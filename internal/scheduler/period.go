@@ -1,0 +1,43 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// periodPerCutDuration bounds the storage load of cuts that the interval does not require: a job
+// spends at most a twentieth of its time saving them.
+const periodPerCutDuration = 20
+
+// FailureHistory is what has been observed of the failures of a cluster's hosts.
+type FailureHistory struct {
+	HostCount, FailureCount int
+	ObservedTime            time.Duration
+}
+
+// estimateSecondsToFailure returns the mean time until one of hostCount hosts fails. It counts one
+// failure more than was seen, so that a short history without any is no proof of reliability.
+func (h FailureHistory) estimateSecondsToFailure(hostCount int) float64 {
+	return h.ObservedTime.Seconds() * float64(h.HostCount) / float64(h.FailureCount+1) / float64(max(hostCount, 1))
+}
+
+// CutCost is what a job's previous cut took.
+type CutCost struct {
+	// Pause is the time for which the job stopped, and Duration that from the freeze to the commit.
+	Pause, Duration time.Duration
+}
+
+// ComputeCutPeriod returns the time between the cuts of a job on hostCount hosts at which it loses
+// the least, or interval if that is shorter or cost is unknown. A period p loses pause/p to cuts and
+// p/2 to each failure, which is least at Young's sqrt(2 x pause x mean time to failure).
+func ComputeCutPeriod(interval time.Duration, cost CutCost, hostCount int, history FailureHistory) time.Duration {
+	if cost.Duration <= 0 {
+		return interval
+	}
+	optimalSeconds := math.Sqrt(2 * max(cost.Pause.Seconds(), 0) * history.estimateSecondsToFailure(hostCount))
+	seconds := max(optimalSeconds, periodPerCutDuration*cost.Duration.Seconds())
+	if seconds >= interval.Seconds() {
+		return interval
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
