@@ -151,9 +151,11 @@ func (a *agent) openNetwork() (err error) {
 }
 
 func (a *agent) openZones() (err error) {
+	a.config.StagingMemoryBytes = cmp.Or(a.config.StagingMemoryBytes, a.config.ReservedMemoryBytes/2)
 	a.zones, err = zone.Open(zone.Config{
 		Name: a.config.Name, CPUs: a.config.CPUs, ReservedCPUCount: a.config.ReservedCPUCount, SharedCPUs: a.config.SharedCPUs,
-		ReservedMemoryBytes: a.config.ReservedMemoryBytes, StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
+		ReservedMemoryBytes: a.config.ReservedMemoryBytes, StagingMemoryBytes: a.config.StagingMemoryBytes,
+		StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -189,7 +191,6 @@ func (a *agent) openStore() (err error) {
 }
 
 func (a *agent) openWorker() error {
-	a.config.StagingMemoryBytes = cmp.Or(a.config.StagingMemoryBytes, a.config.ReservedMemoryBytes/2)
 	openGroup := a.config.OpenGroup
 	if openGroup == nil {
 		if err := a.zones.ConfineAgent(); err != nil {

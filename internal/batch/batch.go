@@ -120,7 +120,7 @@ func (r *Runner) ListJobs() []string {
 
 // Remove deletes a finished job's log.
 func (r *Runner) Remove(jobID string) error {
-	if !filepath.IsLocal(jobID) {
+	if !filepath.IsLocal(jobID) || jobID == "." || jobID != filepath.Base(jobID) {
 		return fmt.Errorf("job ID %q is not a file name", jobID)
 	}
 	return os.RemoveAll(filepath.Join(r.config.Directory, jobID))

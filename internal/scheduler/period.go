@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-// periodPerCutDuration bounds the storage load of cuts that the interval does not require: a job
-// spends at most a twentieth of its time saving them.
-const periodPerCutDuration = 20
+// These bound the storage load of cuts that the interval does not require.
+const (
+	// With periodPerCutDuration, a job spends at most a twentieth of its time saving them.
+	periodPerCutDuration = 20
+	maxCutsPerInterval   = 4
+)
 
 // FailureHistory is what has been observed of the failures of a cluster's hosts.
 type FailureHistory struct {
@@ -35,7 +38,7 @@ func ComputeCutPeriod(interval time.Duration, cost CutCost, hostCount int, histo
 		return interval
 	}
 	optimalSeconds := math.Sqrt(2 * max(cost.Pause.Seconds(), 0) * history.estimateSecondsToFailure(hostCount))
-	seconds := max(optimalSeconds, periodPerCutDuration*cost.Duration.Seconds())
+	seconds := max(optimalSeconds, periodPerCutDuration*cost.Duration.Seconds(), interval.Seconds()/maxCutsPerInterval)
 	if seconds >= interval.Seconds() {
 		return interval
 	}

@@ -31,6 +31,10 @@ const (
 	removalTimeout = 5 * time.Second
 	// minCommodityBytes is left to the commodity zone even if the reserved zone claims all memory.
 	minCommodityBytes = 512 << 20
+	// The kernel, the agent and the system's services keep one part in systemMemoryDivisor of the
+	// machine's memory, and at least minSystemBytes.
+	systemMemoryDivisor = 32
+	minSystemBytes      = 512 << 20
 )
 
 // cgroupTree is a host's cgroups, beneath the agent's own:
@@ -42,6 +46,8 @@ const (
 // HASH is of the state directory, so the hosts of several local clusters do not collide.
 type cgroupTree struct {
 	reserved, commodity cgroup
+	// commodityBytes is the commodity zone's memory limit.
+	commodityBytes uint64
 	// The results of configuring the commodity zone.
 	cpusErr, weightErr, memoryErr error
 }
@@ -66,7 +72,8 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 		return nil, err
 	}
 
-	tree := &cgroupTree{}
+	machineBytes := uint64(findNumber(readSetting("/proc/meminfo"), "MemTotal:")) << 10
+	tree := &cgroupTree{commodityBytes: computeCommodityBytes(config, machineBytes)}
 	var reservedErr, commodityErr error
 	tree.reserved, reservedErr = reserved.create()
 	tree.commodity, commodityErr = commodity.create()
@@ -79,7 +86,7 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	_ = tree.reserved.protectMemory(config.ReservedMemoryBytes)
 	tree.cpusErr = tree.commodity.setCPUs(layout.commodity)
 	tree.weightErr = tree.commodity.setIdleCPUWeight()
-	tree.memoryErr = tree.commodity.limitMemory(getCommodityBytes(config))
+	tree.memoryErr = tree.commodity.limitMemory(tree.commodityBytes)
 
 	external, err := tree.createCommodityLeaf(externalName)
 	if err != nil {
@@ -92,9 +99,10 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	return tree, atomicfile.Write(filepath.Join(config.StateDirectory, JoinFileName), []byte(joinList.String()))
 }
 
-func getCommodityBytes(config Config) uint64 {
-	totalBytes := uint64(findNumber(readSetting("/proc/meminfo"), "MemTotal:")) << 10
-	return max(totalBytes-min(totalBytes, config.ReservedMemoryBytes), minCommodityBytes)
+// computeCommodityBytes returns what is left when the reserved zone and staging memory are full.
+func computeCommodityBytes(config Config, machineBytes uint64) uint64 {
+	claimedBytes := config.ReservedMemoryBytes + config.StagingMemoryBytes + max(machineBytes/systemMemoryDivisor, minSystemBytes)
+	return max(machineBytes-min(machineBytes, claimedBytes), minCommodityBytes)
 }
 
 // createCommodityLeaf returns the directories that a member of the named group joins. The I/O

@@ -39,12 +39,20 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 func (b *BatchGroup) Attach(pid int) error {
 	err := errors.Join(b.group.attach(pid, b.zones.layout.commodity), b.zones.agent.resetPriority(pid))
 	if err == nil {
-		err = setIdlePriority(pid)
+		err = errors.Join(setIdlePriority(pid), preferAsOOMVictim(pid))
 	}
 	if err != nil {
 		return fmt.Errorf("attach process %d to batch job %s: %w", pid, b.id, err)
 	}
 	return nil
+}
+
+// preferAsOOMVictim makes the kernel kill a process, and its later children, before any rank or
+// agent when the whole machine is out of memory. The zone's limit cannot rule that out, because it
+// may be missing, and other programs use the machine too.
+func preferAsOOMVictim(pid int) error {
+	const maxAdjustment = "1000"
+	return writeSetting(fmt.Sprintf("/proc/%d/oom_score_adj", pid), maxAdjustment)
 }
 
 // GetCPUTime returns the CPU time that the group has used. It stays valid after Release.

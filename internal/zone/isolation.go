@@ -42,7 +42,7 @@ func (z *Zones) probeIsolation(resctrlDirectory string) []*gangpb.Isolation {
 		describe("cpu-priority", z.cgroups.weightErr, "the commodity zone has the lowest CPU weight", "batch jobs run with SCHED_IDLE"),
 		describe("cpu-quota", quotaErr, "a throttle sets a CPU quota", "a throttle uses SIGSTOP and SIGCONT"),
 		describe("memory-limit", cmp.Or(memoryErr, z.cgroups.memoryErr),
-			"each slot has its reservation, and the commodity zone "+humanize.IBytes(getCommodityBytes(z.config)), "memory is reserved but not limited"),
+			"each slot has its reservation, and the commodity zone "+humanize.IBytes(z.cgroups.commodityBytes), "memory is reserved but not limited"),
 		describe("pids-limit", tasksErr, fmt.Sprintf("%d tasks for each slot and batch job", maxTasksPerGroup), "tasks are not limited"),
 		describe("io-limit", ioErr, "a throttle limits disks "+strings.Join(disks, ", "), "batch jobs have idle I/O priority"),
 		describe("cache-partition", cacheErr, cacheDetail, "the zones share the cache"),

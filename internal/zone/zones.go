@@ -33,6 +33,8 @@ type Config struct {
 	CPUs                []int
 	ReservedCPUCount    int
 	ReservedMemoryBytes uint64
+	// StagingMemoryBytes is what the agent holds of checkpoints. The commodity zone does not get it.
+	StagingMemoryBytes uint64
 	// SharedCPUs means that ranks, of this host or of another on the machine, share cores.
 	SharedCPUs     bool
 	StateDirectory string

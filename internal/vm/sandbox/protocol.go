@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"syscall"
@@ -48,6 +49,7 @@ type spawnRequest struct {
 type reply struct {
 	Failure       string
 	CannotExecute bool
+	NotExist      bool
 	Exit          *ExitStatus
 }
 
@@ -55,7 +57,7 @@ func newReply(err error) reply {
 	if err == nil {
 		return reply{}
 	}
-	return reply{Failure: err.Error(), CannotExecute: errors.Is(err, ErrCannotExecute)}
+	return reply{Failure: err.Error(), CannotExecute: errors.Is(err, ErrCannotExecute), NotExist: errors.Is(err, fs.ErrNotExist)}
 }
 
 func (r reply) getError() error {
@@ -68,8 +70,10 @@ func (r reply) getError() error {
 // initError is an error that occurred in the init.
 type initError reply
 
-func (e initError) Error() string        { return e.Failure }
-func (e initError) Is(target error) bool { return e.CannotExecute && target == ErrCannotExecute }
+func (e initError) Error() string { return e.Failure }
+func (e initError) Is(target error) bool {
+	return e.CannotExecute && target == ErrCannotExecute || e.NotExist && target == fs.ErrNotExist
+}
 
 // attachments are the parts of a message that the kernel translates between namespaces.
 type attachments struct {
