@@ -14,7 +14,7 @@ const (
 	// cpusPerPoolCPU is the product's default ratio of a host's CPUs to its unreserved ones.
 	cpusPerPoolCPU = 4
 
-	minCPUCount      = 6
+	minCPUCount      = 5
 	maxRankMebibytes = 256
 	targetJobCount   = 4
 )
@@ -28,7 +28,6 @@ var imbalancePeriods = []int{200, 300, 150, 120, 100, 600}
 type layout struct {
 	// reservedCPUs is by host index.
 	reservedCPUs, poolCPUs             []int
-	controlCPU                         int
 	hostCount, hotHostCount            int
 	jobCount, rankCount, rankMebibytes int
 }
@@ -37,8 +36,7 @@ func newLayout(cpus []int, memoryBytes uint64) (layout, error) {
 	if len(cpus) < minCPUCount {
 		return layout{}, fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), minCPUCount)
 	}
-	l := layout{controlCPU: cpus[len(cpus)-1]}
-	cpus = cpus[:len(cpus)-1]
+	var l layout
 	maxHostCount := len(cpus) - len(cpus)/cpusPerPoolCPU
 	l.hotHostCount = max(1, int(math.Round(hotHostShare*float64(maxHostCount))))
 	spareCount := max(sparePerHotHost*l.hotHostCount, int(math.Ceil(sparePerHotHost*hotHostShare*float64(maxHostCount))))
@@ -76,6 +74,6 @@ func (l layout) listModelArguments(jobIndex, stepCount int) []string {
 		"--steps", strconv.Itoa(stepCount), "--step-ms", "43",
 		"--imbalance-percent", "10", "--imbalance-period", strconv.Itoa(imbalancePeriods[jobIndex%len(imbalancePeriods)]),
 		"--memory-mib", strconv.Itoa(l.rankMebibytes), "--dirty-percent", "40", "--sweep-mib", "6",
-		"--report-interval", "100", "--history-interval", "1200", "--timestamps",
+		"--report-interval", "100", "--history-interval", "1200", "--timestamps", "--work-times",
 	}
 }

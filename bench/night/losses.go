@@ -67,8 +67,6 @@ func (j jobResult) listOperations() (operations []operation) {
 // computeLosses charges each step's excess over the reference to one cause. The steps that a restart
 // repeats are not printed again, so the step that spans it holds the whole rollback.
 func (r runResult) computeLosses(job jobResult, ref reference) (result losses) {
-	// speedWindow is the time around a step over which the machine's speed is averaged.
-	const speedWindow = 2 * time.Second
 	operations, noise := job.listOperations(), plan{episodes: r.episodes}
 	for index := 1; index < len(job.steps); index++ {
 		start, end := job.steps[index-1], job.steps[index]
@@ -83,8 +81,8 @@ func (r runResult) computeLosses(job jobResult, ref reference) (result losses) {
 				stepCause = min(stepCause, o.cause)
 			}
 		}
-		result[stepCause] += end.Sub(start).Seconds() - ref.predictStepSeconds(start.Add(-speedWindow/2), end.Add(speedWindow/2))
+		result[stepCause] += end.Sub(start).Seconds() - ref.stepRatio*job.workSeconds[index-1]
 	}
-	result[causeLaunch] = job.getWallSeconds() - job.steps[len(job.steps)-1].Sub(job.steps[0]).Seconds() - ref.launchSeconds
+	result[causeLaunch] = job.getLaunchSeconds() - ref.launchSeconds
 	return result
 }

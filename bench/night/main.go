@@ -90,14 +90,9 @@ func (b *benchmark) runModes(ctx context.Context, names []string) error {
 		_, err := b.getExpectedDigests(ctx)
 		return err
 	}
-	control, err := b.startControl(ctx)
-	if err != nil {
-		return err
-	}
-	defer control.stop()
 	for _, name := range names {
 		fmt.Println("mode:", name)
-		if err := b.measureMode(ctx, name, control); err != nil {
+		if err := b.measureMode(ctx, name); err != nil {
 			return fmt.Errorf("mode %s: %w", name, err)
 		}
 	}
@@ -105,7 +100,7 @@ func (b *benchmark) runModes(ctx context.Context, names []string) error {
 }
 
 // measureMode runs the night between two calibrations, verifies its output, and prints its report.
-func (b *benchmark) measureMode(ctx context.Context, name string, control *control) error {
+func (b *benchmark) measureMode(ctx context.Context, name string) error {
 	before, err := b.runUnderMPIRun(ctx, "calibration", calibrationStepCount, nil)
 	if err != nil {
 		return err
@@ -118,18 +113,14 @@ func (b *benchmark) measureMode(ctx context.Context, name string, control *contr
 	if err != nil {
 		return err
 	}
-	controlSteps, err := control.readSteps()
-	if err != nil {
-		return err
-	}
 	expected, err := b.getExpectedDigests(ctx)
 	if err != nil {
 		return err
 	}
-	if err := result.verifyOutput(expected); err != nil {
+	if err := result.verifyOutput(expected, countSteps(b.duration)); err != nil {
 		return err
 	}
-	b.printReport(result, controlSteps, before, after)
+	result.printReport(before, after)
 	return nil
 }
 

@@ -22,7 +22,7 @@ func TestLayoutFitsTheMachineAndKeepsSpareHosts(t *testing.T) {
 	for cpuCount := minCPUCount; cpuCount <= 256; cpuCount++ {
 		l := createLayout(t, cpuCount)
 		spareCount := l.hostCount - l.jobCount*l.rankCount
-		if l.hostCount+len(l.poolCPUs)+1 != cpuCount || len(l.poolCPUs) == 0 || l.jobCount < 1 || 10*spareCount < l.hostCount {
+		if l.hostCount+len(l.poolCPUs) != cpuCount || len(l.poolCPUs) == 0 || l.jobCount < 1 || 10*spareCount < l.hostCount {
 			t.Errorf("%d CPUs: layout is %+v", cpuCount, l)
 		}
 	}

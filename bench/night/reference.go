@@ -8,86 +8,58 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
-	"time"
-
-	"github.com/gang-cluster/gang/bench/internal/harness"
+	"strings"
 )
 
 // calibrationStepCount is the length of the quiet mpirun runs before and after a night.
 const calibrationStepCount = 600
 
-// control measures the machine's speed, which can drift by more than the night costs. It is one
-// rank of the model under mpirun, on a CPU of its own. It only computes in registers, so that the
-// night's cache and disk load cannot slow it and thereby raise the goodput.
-type control struct {
-	daemon  daemon
-	logPath string
-}
-
-func (b *benchmark) startControl(ctx context.Context) (*control, error) {
-	directory, err := b.createOutputDirectory("control", 0)
-	if err != nil {
-		return nil, err
-	}
-	c := &control{logPath: filepath.Join(directory, "stderr")}
-	c.daemon, err = startDaemon(b.newMPIRunCommand(ctx, []int{b.layout.controlCPU}, directory, []string{
-		"--steps", "999999999", "--step-ms", "50", "--memory-mib", "1", "--dirty-percent", "1",
-		"--report-interval", "0", "--history-interval", "0", "--timestamps",
-	}), c.logPath)
-	if err != nil {
-		return nil, err
-	}
-	if err := retryUntilSuccess(ctx, func() error { _, err := c.readSteps(); return err }); err != nil {
-		c.stop()
-		return nil, err
-	}
-	return c, nil
-}
-
-func (c *control) readSteps() (harness.Steps, error) {
-	log, err := os.ReadFile(c.logPath)
-	steps := harness.ParseSteps(string(log))
-	if err == nil && (len(steps) == 0 || time.Since(steps[len(steps)-1]) > stopTimeout) {
-		err = fmt.Errorf("the control has stopped after %d steps: %s", len(steps), harness.GetTail(log))
-	}
-	return steps, err
-}
-
-func (c *control) stop() { c.daemon.stop(syscall.SIGTERM) }
-
 // reference predicts a job's times under plain mpirun on quiet hosts.
+//
+// Each virtual CPU of a cloud machine drifts in speed, by more than the night costs. So the prediction
+// follows the job's work: the CPU time of the fixed arithmetic in a step. That touches no memory, and
+// leaves out the time for which a rank is preempted, frozen or waiting.
 type reference struct {
-	control harness.Steps
 	// launchSeconds is the time before the first step and after the last.
 	launchSeconds float64
-	// stepSeconds is the mean step of the calibrations, and stepRatio that over the control's.
+	// stepSeconds is the mean step of the calibrations, and stepRatio that over their mean work.
 	stepSeconds, stepRatio float64
 }
 
-func newReference(control harness.Steps, calibrations ...jobResult) reference {
-	r := reference{control: control}
+func newReference(calibrations ...jobResult) (r reference) {
 	count := float64(len(calibrations))
 	for _, job := range calibrations {
-		first, last := job.steps[0], job.steps[len(job.steps)-1]
-		r.launchSeconds += (job.getWallSeconds() - last.Sub(first).Seconds()) / count
+		r.launchSeconds += job.getLaunchSeconds() / count
 		r.stepSeconds += job.steps.GetMeanSeconds() / count
-		r.stepRatio += job.steps.GetMeanSeconds() / control.GetRange(first, last).GetMeanSeconds() / count
+		r.stepRatio += job.steps.GetMeanSeconds() / getMean(job.workSeconds) / count
 	}
 	return r
 }
 
-// predictStepSeconds returns the mean step at the speed that the machine had from start to end.
-func (r reference) predictStepSeconds(start, end time.Time) float64 {
-	return r.stepRatio * r.control.GetRange(start, end).GetMeanSeconds()
+// getGoodputs returns the job's goodput, and its goodput if the speed of its CPUs is taken as constant.
+func (r reference) getGoodputs(job jobResult) (goodput, uncorrected float64) {
+	getGoodput := func(stepSeconds float64) float64 {
+		return (r.launchSeconds + float64(len(job.workSeconds))*stepSeconds) / job.getWallSeconds()
+	}
+	return getGoodput(r.stepRatio * getMean(job.workSeconds)), getGoodput(r.stepSeconds)
 }
 
-// getGoodputs returns the job's goodput, and its goodput if the machine's speed is taken as constant.
-func (r reference) getGoodputs(job jobResult, stepCount int) (goodput, uncorrected float64) {
-	getGoodput := func(stepSeconds float64) float64 {
-		return (r.launchSeconds + float64(stepCount)*stepSeconds) / job.getWallSeconds()
+// parseWorkSeconds returns the work of each step, from the lines of --work-times. A rank's CPU clock can
+// jump when it is restored, so a value that is implausible beside its predecessor repeats that.
+func parseWorkSeconds(stderr string) (workSeconds []float64) {
+	const maxFactor = 3
+	for line := range strings.Lines(stderr) {
+		var step int
+		var instant, seconds float64
+		if _, err := fmt.Sscanf(line, "step %d time %f work %g", &step, &instant, &seconds); err != nil || step == 0 {
+			continue
+		}
+		if last := len(workSeconds) - 1; last >= 0 && (seconds > maxFactor*workSeconds[last] || maxFactor*seconds < workSeconds[last]) {
+			seconds = workSeconds[last]
+		}
+		workSeconds = append(workSeconds, seconds)
 	}
-	return getGoodput(r.predictStepSeconds(job.start, job.end)), getGoodput(r.stepSeconds)
+	return workSeconds
 }
 
 // getExpectedDigests returns each job's output under plain mpirun. It is kept for later runs of the

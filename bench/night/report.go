@@ -8,18 +8,18 @@ import (
 )
 
 // printReport prints the mean goodput last.
-func (b *benchmark) printReport(result runResult, control harness.Steps, before, after runResult) {
+func (r runResult) printReport(before, after runResult) {
 	var goodputs, uncorrectedGoodputs []float64
 	var migrationSeconds, curedSeconds, storedBytes float64
 	eventCounts := map[string]int{}
-	for index, job := range result.jobs {
-		ref := newReference(control, before.jobs[index], after.jobs[index])
-		goodput, uncorrected := ref.getGoodputs(job, countSteps(b.duration))
+	for index, job := range r.jobs {
+		ref := newReference(before.jobs[index], after.jobs[index])
+		goodput, uncorrected := ref.getGoodputs(job)
 		goodputs, uncorrectedGoodputs = append(goodputs, goodput), append(uncorrectedGoodputs, uncorrected)
-		fmt.Printf("job %d: goodput %.4f, %.1f s against %.1f s, output identical; mpirun's step was %.4f of the control's before and %.4f after\n",
-			index, goodput, job.getWallSeconds(), goodput*job.getWallSeconds(),
-			newReference(control, before.jobs[index]).stepRatio, newReference(control, after.jobs[index]).stepRatio)
-		lost := result.computeLosses(job, ref)
+		fmt.Printf("job %d: goodput %.4f (uncorrected %.4f), %.1f s against %.1f s, output identical; mpirun's step was %.4f times the work before and %.4f after\n",
+			index, goodput, uncorrected, job.getWallSeconds(), goodput*job.getWallSeconds(),
+			newReference(before.jobs[index]).stepRatio, newReference(after.jobs[index]).stepRatio)
+		lost := r.computeLosses(job, ref)
 		fmt.Println("  seconds lost:", lost)
 		migrationSeconds, curedSeconds = migrationSeconds+lost[causeMigration], curedSeconds+job.curedSeconds
 		for _, event := range job.events {
@@ -34,9 +34,9 @@ func (b *benchmark) printReport(result runResult, control harness.Steps, before,
 			eventCounts["checkpoint_committed"], storedBytes/(1<<30), eventCounts["job_held"], eventCounts["straggler_detected"],
 			eventCounts["zone_throttled"], eventCounts["job_restarted"], eventCounts["migration_completed"], migrationSeconds, curedSeconds)
 	}
-	fmt.Printf("outside noise got %.4f of its CPU time; without the control, the mean would be %.4f\n",
-		getReceivedShare(result.noise.outside), getMean(uncorrectedGoodputs))
-	fmt.Printf("analytics %.4f, worst job %.4f, mean goodput %.4f\n", getReceivedShare(result.noise.analytics), slices.Min(goodputs), getMean(goodputs))
+	fmt.Printf("outside noise got %.4f of its CPU time; without the correction for CPU speed, the mean goodput is %.4f\n",
+		getReceivedShare(r.noise.outside), getMean(uncorrectedGoodputs))
+	fmt.Printf("analytics %.4f, worst job %.4f, mean goodput %.4f\n", getReceivedShare(r.noise.analytics), slices.Min(goodputs), getMean(goodputs))
 }
 
 func getReceivedShare(load harness.LoadResult) float64 {

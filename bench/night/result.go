@@ -26,7 +26,9 @@ type placement struct {
 type jobResult struct {
 	start, end time.Time
 	steps      harness.Steps
-	digests    digests
+	// workSeconds[i] belongs to the step that ends at steps[i+1].
+	workSeconds []float64
+	digests     digests
 	// events and placements are in order of time.
 	events     []harness.Event
 	placements []placement
@@ -53,6 +55,11 @@ func (b *benchmark) newRunResult(episodes []episode) runResult {
 
 func (j jobResult) getWallSeconds() float64 { return j.end.Sub(j.start).Seconds() }
 
+// getLaunchSeconds returns the time before the first step and after the last.
+func (j jobResult) getLaunchSeconds() float64 {
+	return j.getWallSeconds() - j.steps[len(j.steps)-1].Sub(j.steps[0]).Seconds()
+}
+
 // findHosts returns the host index of each rank at instant.
 func (j jobResult) findHosts(instant time.Time) []int {
 	for _, p := range slices.Backward(j.placements[1:]) {
@@ -69,6 +76,7 @@ func (j *jobResult) readOutput(stdout, stderr []byte, outputDirectory string) er
 		return err
 	}
 	j.steps, j.digests = harness.ParseSteps(string(stderr)), digests{"stdout": computeDigest(stdout)}
+	j.workSeconds = parseWorkSeconds(string(stderr))
 	entries, err := os.ReadDir(outputDirectory)
 	if err != nil {
 		return err
@@ -88,9 +96,12 @@ func computeDigest(contents []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// verifyOutput returns an error unless every job wrote the expected bytes.
-func (r runResult) verifyOutput(expected []digests) error {
+// verifyOutput returns an error unless every job wrote the expected bytes, and reported each step once.
+func (r runResult) verifyOutput(expected []digests, stepCount int) error {
 	for index, job := range r.jobs {
+		if len(job.workSeconds) != stepCount {
+			return fmt.Errorf("job %d reported %d steps, expected %d", index, len(job.workSeconds), stepCount)
+		}
 		if !maps.Equal(job.digests, expected[index]) {
 			return fmt.Errorf("job %d has digests %v, expected those of plain mpirun, %v", index, job.digests, expected[index])
 		}

@@ -12,7 +12,7 @@ program shallow_water
 !$ use omp_lib, only: omp_set_num_threads
   implicit none
   integer :: step, thread_level, variable_length
-  real(real64) :: wind
+  real(real64) :: wind, work_start = 0, work_end = 0
 
   ! OpenMP's default is a thread for every CPU, in every rank. Threads are used only on request.
   call get_environment_variable('OMP_NUM_THREADS', length=variable_length)
@@ -24,10 +24,12 @@ program shallow_water
   call initialize_dynamics()
   call initialize_physics()
   call open_output()
-  if (writes_timestamps) call write_timestamp(0)
+  if (writes_timestamps) call write_timestamp(0, 0d0)
 
   do step = 1, step_count
+    if (writes_work_times) call cpu_time(work_start)
     wind = compute_wind(step)
+    if (writes_work_times) call cpu_time(work_end)
     call rewrite_memory(wind + elevation(1, 1))
     call advance_dynamics(wind)
     if (is_due(report_interval)) call write_report(step)
@@ -35,7 +37,7 @@ program shallow_water
       call write_history(step)
       call write_restart()
     end if
-    if (writes_timestamps) call write_timestamp(step)
+    if (writes_timestamps) call write_timestamp(step, work_end - work_start)
   end do
 
   call close_output()

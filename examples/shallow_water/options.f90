@@ -18,7 +18,7 @@ module options
   integer, public, protected :: sweep_mebibytes = 64
   integer, public, protected :: report_interval = 10
   integer, public, protected :: history_interval = 50
-  logical, public, protected :: writes_timestamps = .false.
+  logical, public, protected :: writes_timestamps = .false., writes_work_times = .false.
 
   character(*), parameter :: usage(*) = [character(100) :: &
     'Usage: shallow_water [OPTION]...', &
@@ -34,7 +34,8 @@ module options
     '  --solver-iterations N  each has two Allreduces and one halo exchange (12)', &
     '  --report-interval N    steps between lines on stdout and in model.log; 0: none (10)', &
     '  --history-interval N   steps between history files and restart.dat; 0: none (50)', &
-    '  --timestamps           write "step N time UNIX_SECONDS" to stderr after each step']
+    '  --timestamps           write "step N time UNIX_SECONDS" to stderr after each step', &
+    '  --work-times           add "work SECONDS": the most CPU time of a rank for --step-ms']
 
   integer :: argument_index = 0
   character(:), allocatable :: name, inline_value
@@ -58,6 +59,7 @@ contains
       case ('--report-interval');   report_interval = read_integer(0, 999999999)
       case ('--history-interval');  history_interval = read_integer(0, 999999999)
       case ('--timestamps');        writes_timestamps = .true.
+      case ('--work-times');        writes_work_times = .true.
       case ('--help', '-h');        call stop_with_message(output_unit, usage, 0)
       case default;                 call reject_option('is unknown; see --help')
       end select

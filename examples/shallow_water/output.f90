@@ -9,7 +9,7 @@ module output
   use mpi_f08
   use domain
   use dynamics
-  use options, only: n => tile_size
+  use options, only: n => tile_size, writes_work_times
   use physics, only: get_memory_checksum, mix_bits
   use posix
   implicit none
@@ -97,12 +97,19 @@ contains
     call MPI_File_close(file)
   end subroutine
 
-  subroutine write_timestamp(step)
+  subroutine write_timestamp(step, work_seconds)
     integer, intent(in) :: step
+    real(real64), intent(in) :: work_seconds
     type(timespec) :: time
+    real(real64) :: max_work_seconds
+    character(20) :: work_text
+    if (writes_work_times) call MPI_Reduce(work_seconds, max_work_seconds, 1, MPI_DOUBLE_PRECISION, MPI_MAX, 0, MPI_COMM_WORLD)
     if (rank /= 0) return
     time = get_wall_time()
-    write (error_unit, '(a, i0, a, i0, a, i6.6)') 'step ', step, ' time ', time%seconds, '.', time%nanoseconds / 1000
+    work_text = ''
+    if (writes_work_times) write (work_text, '(a, es13.6)') ' work ', max_work_seconds
+    write (error_unit, '(a, i0, a, i0, a, i6.6, a)') &
+      'step ', step, ' time ', time%seconds, '.', time%nanoseconds / 1000, trim(work_text)
     flush (error_unit)
   end subroutine
 
