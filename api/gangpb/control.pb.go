@@ -555,7 +555,9 @@ type PlanCheckpointRequest struct {
 	// Time from freeze to commit, estimated from the job's recent cuts. Unset before the first.
 	ExpectedDuration *durationpb.Duration `protobuf:"bytes,3,opt,name=expected_duration,json=expectedDuration,proto3" json:"expected_duration,omitempty"`
 	// Hosts that recently failed to store a copy.
-	AvoidHosts    []string `protobuf:"bytes,4,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	AvoidHosts []string `protobuf:"bytes,4,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	// The cut would start now, but can wait for other jobs' cuts to end.
+	CanWait       bool `protobuf:"varint,5,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,9 +620,16 @@ func (x *PlanCheckpointRequest) GetAvoidHosts() []string {
 	return nil
 }
 
+func (x *PlanCheckpointRequest) GetCanWait() bool {
+	if x != nil {
+		return x.CanWait
+	}
+	return false
+}
+
 type CheckpointPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Time from now at which to freeze.
+	// Time from now at which to freeze. After can_wait, the time after which to ask again, or zero.
 	Delay *durationpb.Duration `protobuf:"bytes,1,opt,name=delay,proto3" json:"delay,omitempty"`
 	// Indexed by rank: the host of the second copy. The first copy is on the rank's host.
 	RankReplicas []string `protobuf:"bytes,2,rep,name=rank_replicas,json=rankReplicas,proto3" json:"rank_replicas,omitempty"`
@@ -1497,13 +1506,14 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\"U\n" +
 	"\x14ReportStartedRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x12\n" +
-	"\x04pids\x18\x02 \x03(\x05R\x04pids\"\xe2\x01\n" +
+	"\x04pids\x18\x02 \x03(\x05R\x04pids\"\xfd\x01\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
 	"\x11expected_duration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x10expectedDuration\x12\x1f\n" +
 	"\vavoid_hosts\x18\x04 \x03(\tR\n" +
-	"avoidHosts\"\xad\x02\n" +
+	"avoidHosts\x12\x19\n" +
+	"\bcan_wait\x18\x05 \x01(\bR\acanWait\"\xad\x02\n" +
 	"\x0eCheckpointPlan\x12/\n" +
 	"\x05delay\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12#\n" +
 	"\rrank_replicas\x18\x02 \x03(\tR\frankReplicas\x12+\n" +

@@ -44,11 +44,26 @@ func (c *Coordinator) startCut() {
 		t.tasks, t.continuation, c.queue = append(t.tasks, c.queue[0]), continuation, c.queue[1:]
 	}
 	c.beginOperation(true, t.end)
-	c.askLeader(c.newPlanRequest(), t.freeze)
+	t.requestPlan()
 }
 
-func (t *cut) freeze(plan proto.Message) {
-	t.plan = plan.(*gangpb.CheckpointPlan)
+func (t *cut) requestPlan() {
+	request, current := t.newPlanRequest(), t.active
+	request.CanWait = len(t.tasks) == 0 && t.canFirstCutWait()
+	t.askLeader(request, func(reply proto.Message) {
+		if t.plan = reply.(*gangpb.CheckpointPlan); !request.CanWait || t.plan.Delay.AsDuration() <= 0 {
+			t.freeze()
+			return
+		}
+		t.runAfter(t.plan.Delay.AsDuration(), func() {
+			if t.active == current {
+				t.requestPlan()
+			}
+		})
+	})
+}
+
+func (t *cut) freeze() {
 	t.freezeTime, t.wasHeld = t.now, t.isHeld()
 	t.emit(&gangpb.Event{
 		Type:    gangpb.EventCheckpointStarted,

@@ -9,13 +9,12 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/scheduler"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 const (
-	// durationHistoryLength is the number of recent cuts that predict the next one's duration.
-	durationHistoryLength = 4
 	// The wait after an aborted cut doubles from minCutBackoff to maxCutBackoff.
 	minCutBackoff = 25 * time.Millisecond
 	maxCutBackoff = 2 * time.Second
@@ -38,7 +37,7 @@ type cutSchedule struct {
 	heldAbortCount int
 	// timeoutCount counts saves that timed out since the last commit.
 	timeoutCount   int
-	durations      []time.Duration
+	history        scheduler.CutHistory
 	failedReplicas []failedReplica
 	// isRefusalReported is set once an event has said why the leader plans no cut.
 	isRefusalReported bool
@@ -61,14 +60,14 @@ func (c *Coordinator) isCutDue() bool {
 	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
 }
 
-// estimateCutDuration predicts the time from freeze to commit. It is pessimistic until two cuts
-// have committed, because the first may precede the program's use of its memory.
+// canFirstCutWait reports whether a due cut is the job's first, and can wait for those of other jobs.
+// Jobs that start together would otherwise cut together, and then have the same deadline.
+func (c *Coordinator) canFirstCutWait() bool {
+	return len(c.job.Checkpoint.GetRanks()) == 0 && len(c.queue) == 0 && c.now.Sub(c.schedule.startTime) < scheduler.GetFirstCutWaitLimit(c.getInterval())
+}
+
 func (c *Coordinator) estimateCutDuration() time.Duration {
-	estimate := slices.Max(append([]time.Duration{0}, c.schedule.durations...))
-	if len(c.schedule.durations) < 2 {
-		return max(estimate, c.getInterval()/8)
-	}
-	return estimate
+	return c.schedule.history.EstimateDuration(c.getInterval())
 }
 
 // scheduleCut asks the leader for a start time at which the next cut commits within one interval
@@ -106,8 +105,7 @@ func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
 func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s := &c.schedule
 	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
-	s.durations = append(s.durations, duration)
-	s.durations = s.durations[max(0, len(s.durations)-durationHistoryLength):]
+	s.history.Add(duration)
 }
 
 // backOffAfterAbort delays the next attempt and avoids the host that the failure blames.

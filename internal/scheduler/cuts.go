@@ -1,9 +1,40 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 )
+
+const (
+	// historyLength is the number of recent cuts that predict the next one's duration.
+	historyLength = 4
+	// earlinessWeight is the contention, as a share of a cut's duration, that is worth as much as
+	// taking the cut its whole delay earlier. Early cuts make cuts more frequent.
+	earlinessWeight = 0.25
+	// maxFirstCutLoad lets a first cut start beside cuts that only send a few copies to its hosts.
+	maxFirstCutLoad = 1.4
+)
+
+// CutHistory holds the durations of a job's recent cuts.
+type CutHistory struct {
+	durations []time.Duration
+}
+
+// Add records the time from a cut's freeze to its commit.
+func (h *CutHistory) Add(duration time.Duration) {
+	h.durations = append(h.durations[max(0, len(h.durations)+1-historyLength):], duration)
+}
+
+// EstimateDuration predicts the next cut's duration. It is pessimistic until two cuts have
+// committed, because the first may precede the program's use of its memory.
+func (h *CutHistory) EstimateDuration(interval time.Duration) time.Duration {
+	var minimum time.Duration
+	if len(h.durations) < 2 {
+		minimum = interval / 8
+	}
+	return slices.Max(append([]time.Duration{minimum}, h.durations...))
+}
 
 // Cut is the time from a job's freeze to its commit, and what it uses of each host meanwhile.
 type Cut struct {
@@ -21,56 +52,67 @@ func ComputeLatestDelay(deadline, expectedDuration time.Duration) time.Duration 
 	return max(deadline-expectedDuration-slack, 0)
 }
 
-// ScheduleCut returns the delay from now after which cut should start: the latest up to latestDelay
-// at which no host exceeds its budget beside the booked cuts, or else the one with the least excess.
-// It does not go below a quarter of latestDelay, because early cuts make cuts more frequent.
+// competitor is a booked cut that, beside another, exceeds some host's budget by excess.
+type competitor struct {
+	start, end time.Time
+	excess     float64
+}
+
+// ScheduleCut returns the delay from now after which cut should start: between a quarter of
+// latestDelay and all of it, the one at which contention with the booked cuts and earliness cost least.
 func ScheduleCut(now time.Time, latestDelay time.Duration, cut Cut, booked []Cut) time.Duration {
-	var competitors []Cut
+	var competitors []competitor
+	// The cost is linear between the delays at which the cut touches another.
 	delays := []time.Duration{latestDelay}
 	for _, other := range booked {
-		if !cut.sharesHost(other) {
-			continue
-		}
-		competitors = append(competitors, other)
-		if delay := other.Start.Sub(now) - cut.Duration; delay >= latestDelay/4 && delay < latestDelay {
-			delays = append(delays, delay)
+		if excess := cut.computePeakLoad([]Cut{other}) - 1; excess > 0 {
+			end := other.Start.Add(other.Duration)
+			competitors = append(competitors, competitor{other.Start, end, excess})
+			delays = append(delays, other.Start.Sub(now)-cut.Duration, end.Sub(now))
 		}
 	}
-	slices.Sort(delays)
-	var bestDelay time.Duration
-	var bestLoad float64
-	for index, delay := range slices.Backward(delays) {
-		cut.Start = now.Add(delay)
-		load := cut.computePeakLoad(competitors)
-		if load <= 1 {
-			return delay
+	bestDelay, bestCost := latestDelay, math.Inf(1)
+	for _, delay := range delays {
+		if delay < latestDelay/4 || delay > latestDelay {
+			continue
 		}
-		if index == len(delays)-1 || load < bestLoad {
-			bestDelay, bestLoad = delay, load
+		earliness := float64(latestDelay-delay) / float64(max(latestDelay, 1))
+		cost := computeContention(now.Add(delay), cut.Duration, competitors) + earlinessWeight*earliness*cut.Duration.Seconds()
+		if cost < bestCost {
+			bestDelay, bestCost = delay, cost
 		}
 	}
 	return bestDelay
 }
 
-func (c Cut) sharesHost(other Cut) bool {
-	for host := range c.Shares {
-		if other.Shares[host] > 0 {
-			return true
-		}
+// computeContention returns the seconds by which competitors prolong a cut, and it prolongs them.
+func computeContention(start time.Time, duration time.Duration, competitors []competitor) (seconds float64) {
+	for _, other := range competitors {
+		overlap := min(other.end.Sub(start), duration) - max(other.start.Sub(start), 0)
+		seconds += max(overlap.Seconds(), 0) * other.excess
 	}
-	return false
+	return seconds
 }
 
-func (c Cut) overlaps(other Cut) bool {
-	return c.Start.Before(other.Start.Add(other.Duration)) && other.Start.Before(c.Start.Add(c.Duration))
+// MustWait reports whether a job's first cut would contend with the booked cuts that have started.
+// Its duration is unknown, so it cannot be booked ahead.
+func (c Cut) MustWait(now time.Time, booked []Cut) bool {
+	started := slices.DeleteFunc(slices.Clone(booked), func(other Cut) bool { return other.Start.After(now) })
+	return c.computePeakLoad(started) > maxFirstCutLoad
 }
 
-// computePeakLoad returns an upper bound on the summed shares of any of the cut's hosts.
-func (c Cut) computePeakLoad(others []Cut) float64 {
-	overlapping := slices.DeleteFunc(slices.Clone(others), func(other Cut) bool { return !c.overlaps(other) })
-	var peak float64
+// GetFirstCutRetryDelay returns how long a first cut that must wait does so before it asks again.
+func GetFirstCutRetryDelay(interval time.Duration) time.Duration {
+	return min(interval/200, time.Second)
+}
+
+// GetFirstCutWaitLimit returns the time after a job's start from which its first cut waits no longer.
+func GetFirstCutWaitLimit(interval time.Duration) time.Duration { return interval / 3 * 2 }
+
+// computePeakLoad returns the largest sum of shares on any of the cut's hosts.
+func (c Cut) computePeakLoad(others []Cut) (peak float64) {
 	for host, load := range c.Shares {
-		for _, other := range overlapping {
+		for _, other := range others {
 			load += other.Shares[host]
 		}
 		peak = max(peak, load)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 )
@@ -149,36 +148,6 @@ func TestSurvivorsStayAfterHostLoss(t *testing.T) {
 			if (name == before[rank]) == (before[rank] == lost) {
 				t.Fatalf("rank %d went from %s to %s after the loss of %s", rank, before[rank], name, lost)
 			}
-		}
-	})
-}
-
-func TestCutsMeetDeadlinesAndAvoidOverlapWhenTheyCan(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		now := time.Unix(0, 0)
-		seconds := func(high int, label string) time.Duration {
-			return time.Duration(rapid.IntRange(1, high).Draw(t, label)) * time.Second
-		}
-		var booked []Cut
-		for range rapid.IntRange(1, 12).Draw(t, "job count") {
-			deadline := seconds(600, "deadline")
-			cut := Cut{Duration: seconds(60, "duration"), Shares: map[string]float64{formatHostName(rapid.IntRange(0, 2).Draw(t, "host")): 1}}
-			latest := ComputeLatestDelay(deadline, cut.Duration)
-			delay := ScheduleCut(now, latest, cut, booked)
-			if delay < 0 || delay > latest || delay > 0 && delay+cut.Duration*3/2 > deadline {
-				t.Fatalf("delay is %v for deadline %v and duration %v", delay, deadline, cut.Duration)
-			}
-			isFree := func(delay time.Duration) bool {
-				cut.Start = now.Add(delay)
-				return !slices.ContainsFunc(booked, func(other Cut) bool { return cut.sharesHost(other) && cut.overlaps(other) })
-			}
-			for other := latest; other >= latest/4 && other > 0; other -= time.Second {
-				if isFree(other) && (other > delay || !isFree(delay)) {
-					t.Fatalf("delay %v is better than %v", other, delay)
-				}
-			}
-			cut.Start = now.Add(delay)
-			booked = append(booked, cut)
 		}
 	})
 }

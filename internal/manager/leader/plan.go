@@ -109,13 +109,14 @@ func (c *Core) setReplicas(j *job, replicas []string) {
 }
 
 // bookCut reserves the time of the job's next cut, which writes one image for each entry of
-// writers, and returns the delay until it starts.
+// writers, and returns the delay until it starts. A cut that can wait and must is not booked.
 func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointRequest) time.Duration {
+	interval := j.GetSpec().GetCheckpointInterval().AsDuration()
 	deadline := min(max(request.GetDeadline().AsDuration(), 0), MaxDuration)
 	duration := min(request.GetExpectedDuration().AsDuration(), MaxDuration)
 	if duration <= 0 {
 		// With no measurement, assume the longest cut that can be repeated without holds.
-		duration = j.GetSpec().GetCheckpointInterval().AsDuration() / 2
+		duration = interval / 2
 	}
 	var booked []scheduler.Cut
 	for _, other := range c.jobs {
@@ -124,8 +125,12 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 		}
 	}
 	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration)}
+	if request.GetCanWait() && cut.MustWait(c.now, booked) {
+		j.cut = nil
+		return scheduler.GetFirstCutRetryDelay(interval)
+	}
 	// The deadline is one interval after the previous cut.
-	periodEnd := deadline - j.GetSpec().GetCheckpointInterval().AsDuration() + c.computeCutPeriod(j)
+	periodEnd := deadline - interval + c.computeCutPeriod(j)
 	delay := scheduler.ScheduleCut(c.now, min(scheduler.ComputeLatestDelay(deadline, duration), max(periodEnd, 0)), cut, booked)
 	cut.Start = c.now.Add(delay)
 	j.cut = &cut

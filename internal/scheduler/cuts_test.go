@@ -1,0 +1,134 @@
+package scheduler
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		now := time.Unix(0, 0)
+		seconds := func(high int, label string) time.Duration {
+			return time.Duration(rapid.IntRange(1, high).Draw(t, label)) * time.Second
+		}
+		var booked []Cut
+		for range rapid.IntRange(1, 12).Draw(t, "job count") {
+			deadline, host := seconds(600, "deadline"), formatHostName(rapid.IntRange(0, 2).Draw(t, "host"))
+			cut := Cut{Duration: seconds(60, "duration"), Shares: map[string]float64{host: 1}}
+			latest := ComputeLatestDelay(deadline, cut.Duration)
+			delay := ScheduleCut(now, latest, cut, booked)
+			if delay < 0 || delay > latest || delay > 0 && delay+cut.Duration*3/2 > deadline {
+				t.Fatalf("delay is %v for deadline %v and duration %v", delay, deadline, cut.Duration)
+			}
+			getOverlap := func(delay time.Duration) (overlap time.Duration) {
+				for _, other := range booked {
+					if start := other.Start.Sub(now); other.Shares[host] > 0 {
+						overlap += max(0, min(start+other.Duration, delay+cut.Duration)-max(start, delay))
+					}
+				}
+				return overlap
+			}
+			for other := latest; other >= latest/4 && other > 0; other -= time.Second {
+				if getOverlap(other) == 0 && (other > delay || getOverlap(delay) > cut.Duration/4) {
+					t.Fatalf("delay %v is better than %v, which overlaps others for %v", other, delay, getOverlap(delay))
+				}
+			}
+			cut.Start = now.Add(delay)
+			booked = append(booked, cut)
+		}
+	})
+}
+
+const (
+	modelInterval = time.Minute
+	modelTick     = 50 * time.Millisecond
+)
+
+// modelJob writes its images to disks that divide their time among the cuts in progress.
+type modelJob struct {
+	cut     Cut
+	history CutHistory
+	// seconds is the time for which a cut occupies its busiest disk, and remaining what is left of each disk's part.
+	seconds   float64
+	remaining map[string]float64
+	savedTime time.Time
+	cutCount  int
+}
+
+// createModelJobs returns 12 jobs that each write to one of 3 hosts, and half as much to the others.
+// If each cut once in an interval, the busiest disk would be in use for 45% of it.
+func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
+	totals := map[string]float64{}
+	for index, sizeIndex := range random.Perm(12) {
+		shares := map[string]float64{formatHostName(0): 0.5, formatHostName(1): 0.5, formatHostName(2): 0.5}
+		shares[formatHostName(index%3)] = 1
+		jobs = append(jobs, &modelJob{
+			cut: Cut{Start: origin.Add(2 * time.Second), Shares: shares}, seconds: []float64{0.5, 1, 2, 0.5}[sizeIndex%4], savedTime: origin,
+		})
+		for host, share := range shares {
+			totals[host] += share * jobs[index].seconds
+		}
+	}
+	for _, j := range jobs {
+		j.seconds *= 0.45 * modelInterval.Seconds() / slices.Max(slices.Collect(maps.Values(totals)))
+	}
+	return jobs
+}
+
+// advance does what a coordinator and the leader do in one tick. booked leaves out waiting first cuts.
+func (j *modelJob) advance(now time.Time, loads map[string]float64, booked []Cut) {
+	if j.remaining == nil {
+		canWait := j.cutCount == 0 && now.Sub(j.savedTime) < GetFirstCutWaitLimit(modelInterval)
+		if now.Before(j.cut.Start) || canWait && j.cut.MustWait(now, booked) {
+			return
+		}
+		j.cut.Start, j.cut.Duration, j.remaining = now, j.history.EstimateDuration(modelInterval), map[string]float64{}
+		for host, share := range j.cut.Shares {
+			j.remaining[host] = share * j.seconds
+		}
+		return
+	}
+	for host := range j.remaining {
+		if j.remaining[host] -= modelTick.Seconds() * j.cut.Shares[host] / loads[host]; j.remaining[host] <= 0 {
+			delete(j.remaining, host)
+		}
+	}
+	if len(j.remaining) == 0 {
+		j.history.Add(now.Sub(j.cut.Start))
+		j.remaining, j.savedTime, j.cut.Duration = nil, j.cut.Start, j.history.EstimateDuration(modelInterval)
+		j.cutCount++
+		j.cut.Start = now.Add(ScheduleCut(now, ComputeLatestDelay(j.savedTime.Add(modelInterval).Sub(now), j.cut.Duration), j.cut, booked))
+	}
+}
+
+func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
+	const intervalCount, maxCutCount = 10, 15
+	origin := time.Unix(0, 0)
+	for seed := range uint64(4) {
+		jobs := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0)))
+		for now := origin; now.Sub(origin) < intervalCount*modelInterval; now = now.Add(modelTick) {
+			loads := map[string]float64{}
+			for _, j := range jobs {
+				for host := range j.remaining {
+					loads[host] += j.cut.Shares[host]
+				}
+			}
+			for index, j := range jobs {
+				var booked []Cut
+				for _, other := range jobs {
+					if other != j && other.cut.Duration > 0 {
+						booked = append(booked, other.cut)
+					}
+				}
+				if j.advance(now, loads, booked); now.Sub(j.savedTime) > modelInterval || j.cutCount > maxCutCount {
+					t.Fatalf("seed %d, after %v: job %d has made %d cuts, and saved the last %v ago", seed, now.Sub(origin), index, j.cutCount, now.Sub(j.savedTime))
+				}
+			}
+		}
+	}
+}
