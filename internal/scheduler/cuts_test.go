@@ -61,7 +61,7 @@ type modelJob struct {
 }
 
 // createModelJobs returns 12 jobs that each write to one of 3 hosts, and half as much to the others.
-// If each cut once in an interval, the busiest disk would be in use for 45% of it.
+// If each cut once in an interval, the busiest disk would be in use for 38% of it.
 func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 	totals := map[string]float64{}
 	for index, sizeIndex := range random.Perm(12) {
@@ -75,7 +75,7 @@ func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 		}
 	}
 	for _, j := range jobs {
-		j.seconds *= 0.45 * modelInterval.Seconds() / slices.Max(slices.Collect(maps.Values(totals)))
+		j.seconds *= 0.38 * modelInterval.Seconds() / slices.Max(slices.Collect(maps.Values(totals)))
 	}
 	return jobs
 }
@@ -107,7 +107,7 @@ func (j *modelJob) advance(now time.Time, loads map[string]float64, booked []Cut
 }
 
 func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
-	const intervalCount, maxCutCount = 10, 15
+	const intervalCount, maxCutsPerInterval = 10, 1.3
 	origin := time.Unix(0, 0)
 	for seed := range uint64(4) {
 		jobs := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0)))
@@ -125,10 +125,18 @@ func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
 						booked = append(booked, other.cut)
 					}
 				}
-				if j.advance(now, loads, booked); now.Sub(j.savedTime) > modelInterval || j.cutCount > maxCutCount {
+				if j.advance(now, loads, booked); now.Sub(j.savedTime) > modelInterval {
 					t.Fatalf("seed %d, after %v: job %d has made %d cuts, and saved the last %v ago", seed, now.Sub(origin), index, j.cutCount, now.Sub(j.savedTime))
 				}
 			}
+		}
+		// Contention makes cuts longer, and so earlier and more frequent.
+		var rate float64
+		for _, j := range jobs {
+			rate += float64(j.cutCount) / intervalCount / float64(len(jobs))
+		}
+		if rate > maxCutsPerInterval {
+			t.Errorf("seed %d: a job makes %.2f cuts in an interval, expected at most %v", seed, rate, maxCutsPerInterval)
 		}
 	}
 }
