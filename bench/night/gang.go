@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nightplan"
 )
 
 // gangRun is one run of all jobs on a new cluster.
@@ -113,35 +114,35 @@ func (r *gangRun) findAgentIndex(name string) int {
 }
 
 func (r *gangRun) runLoad(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
-	name := r.hostNames[e.hostIndex]
+	name := r.hostNames[e.HostIndex]
 	load.CPU = r.layout.reservedCPUs[r.findAgentIndex(name)]
-	if !e.isCommodity {
+	if !e.IsCommodity {
 		return load.Run(ctx)
 	}
 	result, err := r.cluster.RunBatch(ctx, name, load)
 	if err != nil && ctx.Err() == nil {
 		// The crash can end a batch job. All of its work counts as lost.
-		fmt.Printf("the batch job on %s from %.0f s to %.0f s failed\n", name, e.start.Seconds(), e.end.Seconds())
+		fmt.Printf("the batch job on %s from %.0f s to %.0f s failed\n", name, e.Start.Seconds(), e.End.Seconds())
 	}
 	return result, nil
 }
 
 func (r *gangRun) crashHost(ctx context.Context) error {
-	if !harness.SleepUntil(ctx, r.result.origin.Add(r.plan.crashTime)) {
+	if !harness.SleepUntil(ctx, r.result.origin.Add(r.plan.crash.Time)) {
 		return nil
 	}
-	job, err := r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crashJob))
+	job, err := r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
 	if err != nil {
 		return err
 	}
-	agentIndex := r.findAgentIndex(job.Ranks[r.plan.crashRank].Host)
+	agentIndex := r.findAgentIndex(job.Ranks[r.plan.crash.RankIndex].Host)
 	r.cluster.agents[agentIndex].stop(syscall.SIGKILL)
-	harness.SleepUntil(ctx, time.Now().Add(min(rebootTime, r.duration/5)))
+	harness.SleepUntil(ctx, time.Now().Add(min(nightplan.RebootTime, r.duration/5)))
 	// The agent also starts after ctx has ended, because it removes its predecessor's cgroups.
 	if err := r.cluster.startAgent(agentIndex); err != nil {
 		return err
 	}
-	job, err = r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crashJob))
+	job, err = r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
 	for _, rank := range job.Ranks {
 		r.restartedHosts = append(r.restartedHosts, slices.Index(r.hostNames, rank.Host))
 	}
@@ -161,7 +162,7 @@ func (r *gangRun) addEvent(event harness.Event) {
 	case event.Type == "migration_completed":
 		hostIndexes[event.Rank] = slices.Index(r.hostNames, event.Host)
 		job.curedSeconds += r.plan.getCuredStall(slices.Index(r.hostNames, event.Source), event.Time.Sub(r.result.origin), job.end.Sub(r.result.origin))
-	case event.Type == "job_restarted" && jobIndex == r.plan.crashJob && r.restartedHosts != nil:
+	case event.Type == "job_restarted" && jobIndex == r.plan.crash.JobIndex && r.restartedHosts != nil:
 		hostIndexes = r.restartedHosts
 	default:
 		return

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// sparePerHotHost gives 10% spare capacity. Both shares are rounded up to whole hosts together.
-	sparePerHotHost = 2
+	spareShare = 0.1
+	// With one spare host, the hot one would soon be the only destination.
+	minSpareCount = 2
 	// cpusPerPoolCPU is the product's default ratio of a host's CPUs to its unreserved ones.
 	cpusPerPoolCPU = 4
 
@@ -28,7 +29,7 @@ var imbalancePeriods = []int{200, 300, 150, 120, 100, 600}
 type layout struct {
 	// reservedCPUs is by host index.
 	reservedCPUs, poolCPUs             []int
-	hostCount, hotHostCount            int
+	hostCount                          int
 	jobCount, rankCount, rankMebibytes int
 }
 
@@ -38,8 +39,7 @@ func newLayout(cpus []int, memoryBytes uint64) (layout, error) {
 	}
 	var l layout
 	maxHostCount := len(cpus) - len(cpus)/cpusPerPoolCPU
-	l.hotHostCount = max(1, int(math.Round(hotHostShare*float64(maxHostCount))))
-	spareCount := max(sparePerHotHost*l.hotHostCount, int(math.Ceil(sparePerHotHost*hotHostShare*float64(maxHostCount))))
+	spareCount := max(minSpareCount, int(math.Ceil(spareShare*float64(maxHostCount))))
 	l.rankCount = max(2, (maxHostCount-spareCount)/targetJobCount)
 	l.jobCount = (maxHostCount - spareCount) / l.rankCount
 	l.hostCount = l.jobCount*l.rankCount + spareCount

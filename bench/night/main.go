@@ -76,7 +76,7 @@ func (b *benchmark) prepare(seed uint64) (err error) {
 	l := b.layout
 	b.plan = newPlan(l, seed, b.duration, timeoutFactor*b.duration)
 	fmt.Printf("night of %s, seed %d: %d hosts that share %d unreserved CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
-		b.duration, seed, l.hostCount, len(l.poolCPUs), l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crashTime.Seconds())
+		b.duration, seed, l.hostCount, len(l.poolCPUs), l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crash.Time.Seconds())
 	return confineProcess(l.poolCPUs)
 }
 

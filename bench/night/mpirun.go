@@ -28,7 +28,7 @@ var tcpEnvironment = []string{
 func (b *benchmark) runUnderMPIRun(ctx context.Context, name string, stepCount int, episodes []episode) (result runResult, err error) {
 	result = b.newRunResult(episodes)
 	noise := startNoise(ctx, episodes, result.origin, func(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
-		load.CPU = b.layout.reservedCPUs[e.hostIndex]
+		load.CPU = b.layout.reservedCPUs[e.HostIndex]
 		return load.Run(ctx)
 	})
 	jobs, ctx := errgroup.WithContext(ctx)

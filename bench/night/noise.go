@@ -31,7 +31,7 @@ func startNoise(ctx context.Context, episodes []episode, origin time.Time, runLo
 	n := &noise{cancel: cancel}
 	for _, e := range episodes {
 		n.loads.Go(func() error {
-			load := harness.Load{Kind: e.kind, Slowdown: e.slowdown, Start: origin.Add(e.start), End: origin.Add(e.end)}
+			load := harness.Load{Kind: e.Kind, Slowdown: e.Slowdown, Start: origin.Add(e.Start), End: origin.Add(e.End)}
 			if !harness.SleepUntil(ctx, load.Start) {
 				return nil
 			}
@@ -50,11 +50,11 @@ func (n *noise) addLoad(e episode, load harness.Load, result harness.LoadResult)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	sum := &n.result.outside
-	if e.isCommodity {
+	if e.IsCommodity {
 		sum = &n.result.analytics
 	}
 	sum.ReceivedSeconds += result.ReceivedSeconds
-	sum.RequestedSeconds += load.GetShare() * (e.end - e.start).Seconds()
+	sum.RequestedSeconds += load.GetShare() * (e.End - e.Start).Seconds()
 }
 
 func (n *noise) stop() (noiseResult, error) {

@@ -56,7 +56,7 @@ func TestLossesAreChargedToTheirCauses(t *testing.T) {
 		{Type: "checkpoint_committed", Time: getTestTime(12), PauseSeconds: 0.5},
 		{Type: "job_restarted", Time: getTestTime(31)},
 	}
-	result := runResult{origin: testOrigin, episodes: []episode{{start: 19950 * time.Millisecond, end: 22 * time.Second}}}
+	result := runResult{origin: testOrigin, episodes: []episode{{Start: 19950 * time.Millisecond, End: 22 * time.Second}}}
 	actual := result.computeLosses(job, reference{stepRatio: 2})
 	for index, expected := range (losses{causePause: 0.5, causeOutsideNoise: 1, causeRestart: 7}) {
 		if math.Abs(actual[index]-expected) > 1e-3 {

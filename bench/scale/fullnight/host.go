@@ -1,20 +1,14 @@
 package main
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nightplan"
 	"github.com/gang-cluster/gang/internal/scheduler"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
-)
-
-// The noise of the night benchmark.
-const (
-	medianEpisodeDuration = 45 * time.Second
-	hotEpisodeShare       = 0.8
-	hotHostShare          = 0.05
 )
 
 const (
@@ -42,11 +36,9 @@ type slowdowns [noiseKindCount]float64
 func (s slowdowns) getFactor() float64 { return 1 + min(1, s[noiseCPU]+s[noiseCache]+s[noiseIO]) }
 
 type episode struct {
-	kind        noiseKind
-	isCommodity bool
-	slot        int
-	slowdown    float64
-	start, end  time.Duration
+	nightplan.Episode
+	kind noiseKind
+	slot int
 }
 
 type resource int
@@ -70,28 +62,24 @@ type host struct {
 	busyUntil              [resourceCount]time.Duration
 }
 
-func (n *night) drawEpisodes(random *rand.Rand) {
-	order, hotCount := random.Perm(n.hostCount), int(math.Ceil(hotHostShare*float64(n.hostCount)))
-	for start := time.Duration(0); start < 2*n.duration; {
-		start += time.Duration(random.ExpFloat64() * float64(n.episodeGap) / float64(n.jobCount))
-		candidates := order[hotCount:]
-		if random.Float64() < hotEpisodeShare {
-			candidates = order[:hotCount]
+// addEpisodes gives the hosts, which are in the order of the plan, their episodes.
+func (n *night) addEpisodes(hosts []*host, episodes []nightplan.Episode) {
+	random := rand.New(rand.NewPCG(n.seed, 2))
+	for _, e := range episodes {
+		kind := map[string]noiseKind{harness.KindCPU: noiseCPU, harness.KindCache: noiseCache, harness.KindIO: noiseIO}[e.Kind]
+		if n.isCPUNoiseOnly {
+			kind = noiseCPU
 		}
-		h := n.hosts[candidates[random.IntN(len(candidates))]]
-		h.episodes = append(h.episodes, episode{
-			kind: noiseKind(random.IntN(int(noiseKindCount))), isCommodity: random.IntN(2) == 0, slot: random.IntN(n.slotCount),
-			slowdown: []float64{0.2, 0.5, 1}[random.IntN(3)],
-			start:    start, end: start + time.Duration(math.Exp(random.NormFloat64())*float64(medianEpisodeDuration)),
-		})
+		h := hosts[e.HostIndex]
+		h.episodes = append(h.episodes, episode{Episode: e, kind: kind, slot: random.IntN(n.slotCount)})
 	}
 }
 
 // updateNoise is called once a second. As on a real host, the scheduler sees only CPU noise.
 func (h *host) updateNoise(now time.Duration) {
 	count := 0
-	for count < len(h.episodes) && h.episodes[count].start <= now {
-		if h.episodes[count].end <= now {
+	for count < len(h.episodes) && h.episodes[count].Start <= now {
+		if h.episodes[count].End <= now {
 			h.episodes = slices.Delete(h.episodes, count, count+1)
 		} else {
 			count++
@@ -111,19 +99,19 @@ func (h *host) updateNoise(now time.Duration) {
 }
 
 func (h *host) isNoiseNear(now time.Duration) bool {
-	return len(h.episodes) > 0 && h.episodes[0].start <= now+leadTime
+	return len(h.episodes) > 0 && h.episodes[0].Start <= now+leadTime
 }
 
 func (h *host) hasCommodityWork() bool {
-	return slices.ContainsFunc(h.current, func(e episode) bool { return e.isCommodity })
+	return slices.ContainsFunc(h.current, func(e episode) bool { return e.IsCommodity })
 }
 
 // getSlowdowns assumes that cpusets keep the commodity zone off the reserved CPUs.
 func (h *host) getSlowdowns(now time.Duration, slot int) (result slowdowns) {
 	for _, e := range h.current {
-		isHarmless := e.isCommodity && (e.kind == noiseCPU || now < h.throttleEnd+rampTime) || e.kind == noiseCPU && e.slot != slot
+		isHarmless := e.IsCommodity && (e.kind == noiseCPU || now < h.throttleEnd+rampTime) || e.kind == noiseCPU && e.slot != slot
 		if !isHarmless {
-			result[e.kind] = max(result[e.kind], e.slowdown)
+			result[e.kind] = max(result[e.kind], e.Slowdown)
 		}
 	}
 	return result

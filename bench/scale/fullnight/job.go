@@ -40,6 +40,8 @@ type job struct {
 	*night
 	ranks     []rank
 	mitigator *straggler.Mitigator
+	// coordinator does not move with a rank.
+	coordinator *host
 	// hosts are in the order of their first rank, and sampledHosts are some of them.
 	hosts, sampledHosts []*host
 	ranksByHost         map[*host][]int
@@ -56,7 +58,8 @@ type job struct {
 	finishOperation func()
 	operationEnd    time.Duration
 	nextCut         scheduler.Cut
-	cutDurations    []time.Duration
+	cutHistory      scheduler.CutHistory
+	cutCost         scheduler.CutCost
 	migration       *straggler.Action
 	destination     *host
 }

@@ -2,10 +2,10 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/bench/internal/nightplan"
 	"github.com/gang-cluster/gang/internal/scheduler"
 )
 
@@ -13,7 +13,6 @@ const (
 	// tick is the period of the ranks' samples.
 	tick         = 100 * time.Millisecond
 	hostsPerRack = 40
-	rebootTime   = 30 * time.Second
 )
 
 var origin = time.Unix(1<<30, 0)
@@ -21,21 +20,21 @@ var origin = time.Unix(1<<30, 0)
 type night struct {
 	*settings
 	now         time.Duration
-	random      *rand.Rand
 	cluster     *scheduler.Cluster
 	demand      scheduler.Resources
 	hosts       []*host
 	hostsByName map[string]*host
 	jobs        []*job
-	crashTimes  []time.Duration
+	crashes     []nightplan.Crash
+	failures    scheduler.FailureHistory
 
-	migrationCount, restartCount int
-	commodityTime, throttledTime time.Duration
+	cutCount, migrationCount, restartCount int
+	commodityTime, throttledTime           time.Duration
 }
 
 func newNight(s *settings) (*night, error) {
 	n := &night{
-		settings: s, random: rand.New(rand.NewPCG(s.seed, 0)), hostsByName: map[string]*host{},
+		settings: s, hostsByName: map[string]*host{},
 		demand: scheduler.ComputeRankDemand(1, uint64(s.rankBytes), s.interval),
 	}
 	hosts := make([]scheduler.Host, s.hostCount)
@@ -45,10 +44,7 @@ func newNight(s *settings) (*night, error) {
 		n.hosts, n.hostsByName[h.Name] = append(n.hosts, h), h
 	}
 	n.cluster = scheduler.NewCluster(hosts)
-	n.drawEpisodes(n.random)
-	for range s.crashCount {
-		n.crashTimes = append(n.crashTimes, time.Duration(n.random.Int64N(int64(s.duration))).Truncate(tick))
-	}
+	n.failures = scheduler.FailureHistory{HostCount: s.hostCount}
 	for range s.jobCount {
 		j := &job{night: n, ranks: make([]rank, s.rankCount)}
 		n.jobs = append(n.jobs, j)
@@ -56,7 +52,29 @@ func newNight(s *settings) (*night, error) {
 			return nil, err
 		}
 	}
+	n.drawPlan()
 	return n, nil
+}
+
+// drawPlan numbers the hosts by the first placement, as the night benchmark does.
+func (n *night) drawPlan() {
+	var hosts []*host
+	addHosts := func(candidates []*host) {
+		for _, h := range candidates {
+			if !slices.Contains(hosts, h) {
+				hosts = append(hosts, h)
+			}
+		}
+	}
+	for _, j := range n.jobs {
+		addHosts(j.hosts)
+	}
+	plan := nightplan.Night{
+		Seed: n.seed, HostCount: n.hostCount, BusyHostCount: len(hosts), JobCount: n.jobCount, RankCount: n.rankCount, EpisodeGap: n.episodeGap,
+	}
+	addHosts(n.hosts)
+	n.addEpisodes(hosts, plan.DrawEpisodes(2*n.duration))
+	n.crashes = plan.DrawCrashes(n.crashCount, n.duration)
 }
 
 func (n *night) getCapacity() scheduler.Resources {
@@ -78,8 +96,11 @@ func (n *night) run() error {
 			n.updateHosts()
 			running = n.listRunningJobs()
 		}
-		if slices.Contains(n.crashTimes, n.now) {
-			if err := n.crashHost(running); err != nil {
+		for _, crash := range n.crashes {
+			if crash.Time.Truncate(tick) != n.now {
+				continue
+			}
+			if err := n.crashHost(n.jobs[crash.JobIndex].ranks[crash.RankIndex].host, running); err != nil {
 				return err
 			}
 		}
@@ -93,6 +114,7 @@ func (n *night) run() error {
 }
 
 func (n *night) updateHosts() {
+	n.failures.ObservedTime = n.now
 	for _, h := range n.hosts {
 		h.updateNoise(n.now)
 		if h.hasCommodityWork() {
@@ -112,12 +134,11 @@ func (n *night) updateHosts() {
 	}
 }
 
-// crashHost crashes the host of a random rank.
-func (n *night) crashHost(running []*job) error {
-	victim := running[n.random.IntN(len(running))].ranks[n.random.IntN(n.rankCount)].host
-	victim.rebootEnd, victim.Capacity = n.now+rebootTime, scheduler.Resources{}
+func (n *night) crashHost(victim *host, running []*job) error {
+	n.failures.FailureCount++
+	victim.rebootEnd, victim.Capacity = n.now+nightplan.RebootTime, scheduler.Resources{}
 	for _, j := range running {
-		if slices.Contains(j.hosts, victim) {
+		if victim == j.coordinator || slices.Contains(j.hosts, victim) {
 			if err := j.restart(nil); err != nil {
 				return err
 			}

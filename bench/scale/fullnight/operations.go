@@ -9,12 +9,8 @@ import (
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
-const (
-	// fixedRestartTime covers detection, placement and new connections.
-	fixedRestartTime = 5 * time.Second
-	// The coordinator predicts a cut's duration from the last cutHistoryLength.
-	cutHistoryLength = 4
-)
+// firstCutDelay is that of package coordinator.
+const firstCutDelay = 2 * time.Second
 
 func (j *job) advanceOperations() {
 	if finish := j.finishOperation; finish != nil && j.now >= j.operationEnd {
@@ -38,6 +34,9 @@ func (j *job) place(avoidHosts []string) (transfer, error) {
 			request.PreviousHosts, request.Holders = append(request.PreviousHosts, r.host.Name), append(request.Holders, []string{r.replica.Name})
 		}
 	}
+	if j.isSpread && j.now == 0 {
+		request.PreviousHosts = j.listSpreadHosts()
+	}
 	names, err := j.cluster.Place(request)
 	if err != nil {
 		return nil, err
@@ -52,10 +51,22 @@ func (j *job) place(avoidHosts []string) (transfer, error) {
 		j.moveRank(index, h)
 	}
 	j.mitigator = straggler.NewMitigator(straggler.Config{RankCount: j.rankCount, Enabled: j.mitigates, MemoryBytesPerRank: uint64(j.rankBytes)})
-	j.signals, j.cutDurations = map[*host]*stragglerpb.HostSignals{}, nil
+	j.signals, j.cutHistory, j.coordinator = map[*host]*stragglerpb.HostSignals{}, scheduler.CutHistory{}, j.ranks[0].host
 	j.publishPlacement()
-	j.scheduleCut(j.interval, nil)
+	if j.nextCut = (scheduler.Cut{Start: j.getTime().Add(firstCutDelay)}); j.savedRunTime > 0 {
+		j.scheduleCut(j.interval, nil)
+	}
 	return fetches, nil
+}
+
+// listSpreadHosts deals the ranks of all jobs out over the hosts that packing would fill.
+func (j *job) listSpreadHosts() []string {
+	hostCount := (j.jobCount*j.rankCount + j.slotCount - 1) / j.slotCount
+	names := make([]string, j.rankCount)
+	for index := range names {
+		names[index] = j.night.hosts[(slices.Index(j.jobs, j)*j.rankCount+index)%hostCount].Name
+	}
+	return names
 }
 
 func (j *job) moveRank(index int, h *host) {
@@ -98,68 +109,8 @@ func (j *job) restart(avoidHosts []string) error {
 	j.restartCount++
 	j.lostSeconds[lossRestart] += (j.work - j.savedWork).Seconds()
 	j.work, j.runTime = j.savedWork, j.savedRunTime
-	j.pause(lossRestart, fixedRestartTime+max(j.startTransfer(fetches), j.getCopyTime(j.rankBytes)))
+	j.pause(lossRestart, j.restartTime+max(j.startTransfer(fetches), j.getCopyTime(j.rankBytes)))
 	return err
-}
-
-// scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator
-// and the leader do.
-func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
-	cut := scheduler.Cut{Duration: slices.Max(append(j.cutDurations, 0)), Shares: map[string]float64{}}
-	if len(j.cutDurations) < 2 {
-		cut.Duration = max(cut.Duration, j.interval/8)
-	}
-	for h, byteCounts := range previous {
-		cut.Shares[h.Name] = min(1, byteCounts[disk]/float64(j.getCapacity().StorageBytesPerSecond)/cut.Duration.Seconds())
-	}
-	var booked []scheduler.Cut
-	for _, other := range j.listRunningJobs() {
-		if other != j {
-			booked = append(booked, other.nextCut)
-		}
-	}
-	cut.Start = j.getTime().Add(scheduler.ScheduleCut(j.getTime(), scheduler.ComputeLatestDelay(deadline, cut.Duration), cut, booked))
-	// The first cut is early.
-	if j.runTime == 0 {
-		cut.Start = j.getTime().Add(time.Second)
-	}
-	j.nextCut = cut
-}
-
-// selectReplica returns the bytes that the rank's replica lacks.
-func (j *job) selectReplica(r *rank) float64 {
-	request, previous := scheduler.ReplicaRequest{SourceRack: r.host.Rack, ExcludedHosts: []string{r.host.Name}}, r.replica
-	if previous != nil {
-		previous.ReplicaCount--
-		request.PreferredHosts = []string{previous.Name}
-	}
-	if r.replica = j.hostsByName[j.cluster.SelectReplica(request).Name]; r.replica != previous {
-		return j.rankBytes
-	}
-	return j.dirtyShare * j.rankBytes
-}
-
-func (j *job) startCut() {
-	changedBytes, writes := j.dirtyShare*j.rankBytes, transfer{}
-	if j.savedRunTime == 0 {
-		changedBytes = j.rankBytes
-	}
-	for index := range j.ranks {
-		r := &j.ranks[index]
-		copiedBytes := j.selectReplica(r)
-		writes.add(r.host, disk, changedBytes)
-		writes.add(r.replica, disk, copiedBytes)
-		writes.addCopy(r.host, r.replica, copiedBytes)
-	}
-	pause, work, runTime := j.fixedPause+j.getCopyTime(changedBytes), j.work, j.runTime
-	duration := pause + j.startTransfer(writes)
-	j.pause(lossCut, pause)
-	j.operationEnd, j.finishOperation = j.now+duration, func() {
-		j.savedWork, j.savedRunTime = work, runTime
-		j.cutDurations = append(j.cutDurations[max(0, len(j.cutDurations)+1-cutHistoryLength):], duration)
-		j.mitigator.NoteCheckpoint(slices.Repeat([]uint64{uint64(j.rankBytes)}, j.rankCount), uint64(changedBytes)*uint64(j.rankCount), duration, pause)
-		j.scheduleCut(j.interval-(j.runTime-runTime), writes)
-	}
 }
 
 // startMigration copies the constant memory while the job runs, and the rest while it is stopped.

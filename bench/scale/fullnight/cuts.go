@@ -1,0 +1,91 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/scheduler"
+)
+
+// scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator
+// and the leader do.
+func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
+	cut := j.describeCut(previous)
+	period := scheduler.ComputeCutPeriod(j.interval, j.cutCost, len(j.hosts), j.failures)
+	latestDelay := min(scheduler.ComputeLatestDelay(deadline, cut.Duration), max(deadline-j.interval+period, 0))
+	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), latestDelay, cut, j.listBookedCuts())))
+	j.nextCut = cut
+}
+
+// describeCut returns a cut that starts now. As by default, the hosts' bandwidth is not stated, so
+// the busiest disk counts as saturated.
+func (j *job) describeCut(writes transfer) scheduler.Cut {
+	cut := scheduler.Cut{Start: j.getTime(), Duration: j.cutHistory.EstimateDuration(j.interval), Shares: map[string]float64{}}
+	var maxBytes float64
+	for _, byteCounts := range writes {
+		maxBytes = max(maxBytes, byteCounts[disk])
+	}
+	for h, byteCounts := range writes {
+		cut.Shares[h.Name] = byteCounts[disk] / maxBytes
+	}
+	return cut
+}
+
+func (j *job) listBookedCuts() (booked []scheduler.Cut) {
+	for _, other := range j.listRunningJobs() {
+		if other != j {
+			booked = append(booked, other.nextCut)
+		}
+	}
+	return booked
+}
+
+// selectReplica returns the bytes that the rank's replica lacks.
+func (j *job) selectReplica(r *rank) float64 {
+	request, previous := scheduler.ReplicaRequest{SourceRack: r.host.Rack, ExcludedHosts: []string{r.host.Name}}, r.replica
+	if previous != nil {
+		previous.ReplicaCount--
+		request.PreferredHosts = []string{previous.Name}
+	}
+	if r.replica = j.hostsByName[j.cluster.SelectReplica(request).Name]; r.replica != previous || j.savedRunTime == 0 {
+		return j.rankBytes
+	}
+	return j.dirtyShare * j.rankBytes
+}
+
+// planWrites selects the replicas of a cut in which each rank captures changedBytes.
+func (j *job) planWrites(changedBytes float64) transfer {
+	writes := transfer{}
+	for index := range j.ranks {
+		r := &j.ranks[index]
+		copiedBytes := j.selectReplica(r)
+		writes.add(r.host, disk, changedBytes)
+		writes.add(r.replica, disk, copiedBytes)
+		writes.addCopy(r.host, r.replica, copiedBytes)
+	}
+	return writes
+}
+
+func (j *job) startCut() {
+	changedBytes, isFirst := j.dirtyShare*j.rankBytes, j.savedRunTime == 0
+	if isFirst {
+		changedBytes = j.rankBytes
+	}
+	writes := j.planWrites(changedBytes)
+	cut := j.describeCut(writes)
+	if isFirst && j.runTime < scheduler.GetFirstCutWaitLimit(j.interval) && cut.MustWait(j.getTime(), j.listBookedCuts()) {
+		j.nextCut = scheduler.Cut{Start: j.getTime().Add(scheduler.GetFirstCutRetryDelay(j.interval))}
+		return
+	}
+	pause, work, runTime := j.fixedPause+j.getCopyTime(changedBytes), j.work, j.runTime
+	duration := pause + j.startTransfer(writes)
+	j.pause(lossCut, pause)
+	j.cutCount++
+	j.nextCut, j.operationEnd = cut, j.now+duration
+	j.finishOperation = func() {
+		j.savedWork, j.savedRunTime, j.cutCost = work, runTime, scheduler.CutCost{Pause: pause, Duration: duration}
+		j.cutHistory.Add(duration)
+		j.mitigator.NoteCheckpoint(slices.Repeat([]uint64{uint64(j.rankBytes)}, j.rankCount), uint64(changedBytes)*uint64(j.rankCount), duration, pause)
+		j.scheduleCut(j.interval-(j.runTime-runTime), writes)
+	}
+}
