@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // calibrationStepCount is the length of the quiet mpirun runs before and after a night.
@@ -42,24 +41,6 @@ func (r reference) getGoodputs(job jobResult) (goodput, uncorrected float64) {
 		return (r.launchSeconds + float64(len(job.workSeconds))*stepSeconds) / job.getWallSeconds()
 	}
 	return getGoodput(r.stepRatio * getMean(job.workSeconds)), getGoodput(r.stepSeconds)
-}
-
-// parseWorkSeconds returns the work of each step, from the lines of --work-times. A rank's CPU clock can
-// jump when it is restored, so a value that is implausible beside its predecessor repeats that.
-func parseWorkSeconds(stderr string) (workSeconds []float64) {
-	const maxFactor = 3
-	for line := range strings.Lines(stderr) {
-		var step int
-		var instant, seconds float64
-		if _, err := fmt.Sscanf(line, "step %d time %f work %g", &step, &instant, &seconds); err != nil || step == 0 {
-			continue
-		}
-		if last := len(workSeconds) - 1; last >= 0 && (seconds > maxFactor*workSeconds[last] || maxFactor*seconds < workSeconds[last]) {
-			seconds = workSeconds[last]
-		}
-		workSeconds = append(workSeconds, seconds)
-	}
-	return workSeconds
 }
 
 // getExpectedDigests returns each job's output under plain mpirun. It is kept for later runs of the

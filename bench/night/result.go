@@ -76,7 +76,7 @@ func (j *jobResult) readOutput(stdout, stderr []byte, outputDirectory string) er
 		return err
 	}
 	j.steps, j.digests = harness.ParseSteps(string(stderr)), digests{"stdout": computeDigest(stdout)}
-	j.workSeconds = parseWorkSeconds(string(stderr))
+	j.workSeconds = harness.ParseWorkSeconds(string(stderr))
 	entries, err := os.ReadDir(outputDirectory)
 	if err != nil {
 		return err

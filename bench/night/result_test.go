@@ -39,7 +39,7 @@ func TestSlowerCPUIsNoLoss(t *testing.T) {
 }
 
 func TestJumpOfTheCPUClockIsIgnored(t *testing.T) {
-	actual := parseWorkSeconds("step 0 time 1.0 work 0.0E+00\nstep 1 time 1.1 work 4.0E-02\nnotice\nstep 2 time 1.2 work -9.0E+01\nstep 3 time 1.3 work 5.0E-02\n")
+	actual := harness.ParseWorkSeconds("step 0 time 1.0 work 0.0E+00\nstep 1 time 1.1 work 4.0E-02\nnotice\nstep 2 time 1.2 work -9.0E+01\nstep 3 time 1.3 work 5.0E-02\n")
 	if expected := []float64{0.04, 0.04, 0.05}; !slices.Equal(actual, expected) {
 		t.Errorf("work is %v, expected %v", actual, expected)
 	}

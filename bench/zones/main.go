@@ -31,6 +31,8 @@ type benchmark struct {
 	// host runs all ranks of the job, and the storms.
 	host     harness.Host
 	stepPath string
+	// The steps of all quiet windows, and those that ran while their checkpoints were being saved.
+	quiet, saving stepSum
 	// work is the model's --step-ms.
 	work float64
 }
@@ -84,6 +86,8 @@ func (b *benchmark) run(ctx context.Context, storms, origins []string) (err erro
 			}
 		}
 	}
+	fmt.Printf("%-25s step time x %.3f, or %.3f at equal CPU speed, over %d steps\n", "saving a checkpoint:",
+		b.saving.getMean()/b.quiet.getMean(), b.saving.getWorkRatio()/b.quiet.getWorkRatio(), b.saving.count)
 	return nil
 }
 
@@ -100,7 +104,7 @@ func (b *benchmark) startJob(ctx context.Context, rankCount int) error {
 	}
 	defer stderr.Close()
 	command := b.cluster.NewCommand(ctx, "run", "-n", strconv.Itoa(rankCount), "--name", jobName, "--mitigation", "off", "--checkpoint-interval", "24h",
-		"--", b.model, "--steps", "999999999", "--step-ms", fmt.Sprint(b.work), "--memory-mib", "128", "--sweep-mib", "16", "--history-interval", "20", "--timestamps")
+		"--", b.model, "--steps", "999999999", "--step-ms", fmt.Sprint(b.work), "--memory-mib", "128", "--sweep-mib", "16", "--history-interval", "20", "--timestamps", "--work-times")
 	command.Dir, command.Stderr = directory, stderr
 	if err := command.Start(); err != nil {
 		return err
@@ -119,7 +123,7 @@ func (b *benchmark) startJob(ctx context.Context, rankCount int) error {
 
 // measure alternates quiet windows and windows with a storm, and prints the ratios of each pair.
 func (b *benchmark) measure(ctx context.Context, name string, runStorm func(context.Context) error) error {
-	var stepRatios, saveRatios, checkpointRatios []float64
+	var stepRatios, correctedRatios, checkpointRatios []float64
 	for range b.repeatCount {
 		quiet, err := b.measureWindow(ctx)
 		if err != nil {
@@ -133,10 +137,11 @@ func (b *benchmark) measure(ctx context.Context, name string, runStorm func(cont
 		if err := errors.Join(err, <-stormError); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		stepRatios = append(stepRatios, disturbed.stepSeconds/quiet.stepSeconds)
+		stepRatios = append(stepRatios, disturbed.running.getMean()/quiet.running.getMean())
+		correctedRatios = append(correctedRatios, disturbed.running.getWorkRatio()/quiet.running.getWorkRatio())
 		checkpointRatios = append(checkpointRatios, disturbed.checkpointSeconds/quiet.checkpointSeconds)
-		saveRatios = append(saveRatios, quiet.savingStepSeconds/quiet.stepSeconds)
+		b.quiet, b.saving = b.quiet.add(quiet.running), b.saving.add(quiet.saving)
 	}
-	fmt.Printf("%-25s step time x %.3f, checkpoint time x %.2f; without the storm, step time while saving x %.3f\n", name+":", stepRatios, checkpointRatios, saveRatios)
+	fmt.Printf("%-25s step time x %.3f, or %.3f at equal CPU speed; checkpoint time x %.2f\n", name+":", stepRatios, correctedRatios, checkpointRatios)
 	return nil
 }

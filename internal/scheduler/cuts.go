@@ -44,12 +44,21 @@ type Cut struct {
 	Shares map[string]float64
 }
 
-// ComputeLatestDelay returns how long a cut can wait and still commit within deadline. The slack
+// ComputeLatestDelay returns how long the cut can wait and still commit within deadline. The slack
 // covers variance in the duration, the hosts' early hold, and a late timer. It is small because a
 // late commit only holds the job for the excess, whereas every early cut costs a whole pause.
-func ComputeLatestDelay(deadline, expectedDuration time.Duration) time.Duration {
-	slack := expectedDuration/2 + deadline/40 + 50*time.Millisecond
-	return max(deadline-expectedDuration-slack, 0)
+//
+// A disk completes a sync only after the writes before it, so a short cut that meets a long one takes
+// as long. It therefore allows for the longest of the booked cuts on its hosts, up to a third of deadline.
+func (c Cut) ComputeLatestDelay(deadline time.Duration, booked []Cut) time.Duration {
+	var blocking time.Duration
+	for _, other := range booked {
+		for host := range c.Shares {
+			blocking = max(blocking, time.Duration(other.Shares[host]*float64(other.Duration)))
+		}
+	}
+	slack := c.Duration/2 + deadline/40 + 50*time.Millisecond
+	return max(deadline-max(c.Duration, min(blocking, deadline/3))-slack, 0)
 }
 
 // competitor is a booked cut that, beside another, exceeds some host's budget by excess.

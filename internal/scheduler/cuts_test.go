@@ -20,7 +20,7 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "job count") {
 			deadline, host := seconds(600, "deadline"), formatHostName(rapid.IntRange(0, 2).Draw(t, "host"))
 			cut := Cut{Duration: seconds(60, "duration"), Shares: map[string]float64{host: 1}}
-			latest := ComputeLatestDelay(deadline, cut.Duration)
+			latest := cut.ComputeLatestDelay(deadline, booked)
 			delay := ScheduleCut(now, latest, cut, booked)
 			if delay < 0 || delay > latest || delay > 0 && delay+cut.Duration*3/2 > deadline {
 				t.Fatalf("delay is %v for deadline %v and duration %v", delay, deadline, cut.Duration)
@@ -49,15 +49,17 @@ const (
 	modelTick     = 50 * time.Millisecond
 )
 
-// modelJob writes its images to disks that divide their time among the cuts in progress.
+// modelJob writes its images to disks that serve requests in order of arrival. A cut is two of them
+// on each disk: the data, and then a small record.
 type modelJob struct {
 	cut     Cut
 	history CutHistory
-	// seconds is the time for which a cut occupies its busiest disk, and remaining what is left of each disk's part.
-	seconds   float64
-	remaining map[string]float64
-	savedTime time.Time
-	cutCount  int
+	// seconds is the time for which a cut occupies its busiest disk.
+	seconds float64
+	// requestCount requests of the cut in progress have been made, and the last ends at requestEnd.
+	requestCount          int
+	requestEnd, savedTime time.Time
+	cutCount              int
 }
 
 // createModelJobs returns 12 jobs that each write to one of 3 hosts, and half as much to the others.
@@ -80,44 +82,40 @@ func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 	return jobs
 }
 
-// advance does what a coordinator and the leader do in one tick. booked leaves out waiting first cuts.
-func (j *modelJob) advance(now time.Time, loads map[string]float64, booked []Cut) {
-	if j.remaining == nil {
-		canWait := j.cutCount == 0 && now.Sub(j.savedTime) < GetFirstCutWaitLimit(modelInterval)
-		if now.Before(j.cut.Start) || canWait && j.cut.MustWait(now, booked) {
-			return
-		}
-		j.cut.Start, j.cut.Duration, j.remaining = now, j.history.EstimateDuration(modelInterval), map[string]float64{}
-		for host, share := range j.cut.Shares {
-			j.remaining[host] = share * j.seconds
-		}
-		return
-	}
-	for host := range j.remaining {
-		if j.remaining[host] -= modelTick.Seconds() * j.cut.Shares[host] / loads[host]; j.remaining[host] <= 0 {
-			delete(j.remaining, host)
-		}
-	}
-	if len(j.remaining) == 0 {
+// advance does what a coordinator and the leader do in one tick. idleTimes says when each disk becomes idle.
+func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, booked []Cut) {
+	canWait := j.cutCount == 0 && now.Sub(j.savedTime) < GetFirstCutWaitLimit(modelInterval)
+	switch {
+	case now.Before(j.cut.Start) || now.Before(j.requestEnd):
+	case j.requestCount == 0 && canWait && j.cut.MustWait(now, booked):
+	case j.requestCount == 0:
+		j.cut.Start, j.cut.Duration = now, j.history.EstimateDuration(modelInterval)
+		j.write(now, idleTimes, j.seconds)
+	case j.requestCount == 1:
+		j.write(now, idleTimes, 0)
+	default:
 		j.history.Add(now.Sub(j.cut.Start))
-		j.remaining, j.savedTime, j.cut.Duration = nil, j.cut.Start, j.history.EstimateDuration(modelInterval)
+		j.requestCount, j.savedTime, j.cut.Duration = 0, j.cut.Start, j.history.EstimateDuration(modelInterval)
 		j.cutCount++
-		j.cut.Start = now.Add(ScheduleCut(now, ComputeLatestDelay(j.savedTime.Add(modelInterval).Sub(now), j.cut.Duration), j.cut, booked))
+		j.cut.Start = now.Add(ScheduleCut(now, j.cut.ComputeLatestDelay(j.savedTime.Add(modelInterval).Sub(now), booked), j.cut, booked))
+	}
+}
+
+func (j *modelJob) write(now time.Time, idleTimes map[string]time.Time, seconds float64) {
+	j.requestCount++
+	for host, share := range j.cut.Shares {
+		start := slices.MaxFunc([]time.Time{now, idleTimes[host]}, time.Time.Compare)
+		idleTimes[host] = start.Add(time.Duration(share * seconds * float64(time.Second)))
+		j.requestEnd = slices.MaxFunc([]time.Time{j.requestEnd, idleTimes[host]}, time.Time.Compare)
 	}
 }
 
 func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
-	const intervalCount, maxCutsPerInterval = 10, 1.3
+	const intervalCount, maxCutsPerInterval = 10, 1.5
 	origin := time.Unix(0, 0)
 	for seed := range uint64(4) {
-		jobs := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0)))
+		jobs, idleTimes := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0))), map[string]time.Time{}
 		for now := origin; now.Sub(origin) < intervalCount*modelInterval; now = now.Add(modelTick) {
-			loads := map[string]float64{}
-			for _, j := range jobs {
-				for host := range j.remaining {
-					loads[host] += j.cut.Shares[host]
-				}
-			}
 			for index, j := range jobs {
 				var booked []Cut
 				for _, other := range jobs {
@@ -125,7 +123,7 @@ func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
 						booked = append(booked, other.cut)
 					}
 				}
-				if j.advance(now, loads, booked); now.Sub(j.savedTime) > modelInterval {
+				if j.advance(now, idleTimes, booked); now.Sub(j.savedTime) > modelInterval {
 					t.Fatalf("seed %d, after %v: job %d has made %d cuts, and saved the last %v ago", seed, now.Sub(origin), index, j.cutCount, now.Sub(j.savedTime))
 				}
 			}

@@ -25,6 +25,24 @@ func ParseSteps(stderr string) Steps {
 	return steps
 }
 
+// ParseWorkSeconds returns the work of each step after step 0, from the lines of --work-times. A rank's CPU clock can
+// jump when it is restored, so a value that is implausible beside its predecessor repeats that.
+func ParseWorkSeconds(stderr string) (workSeconds []float64) {
+	const maxFactor = 3
+	for line := range strings.Lines(stderr) {
+		var step int
+		var instant, seconds float64
+		if _, err := fmt.Sscanf(line, "step %d time %f work %g", &step, &instant, &seconds); err != nil || step == 0 {
+			continue
+		}
+		if last := len(workSeconds) - 1; last >= 0 && (seconds > maxFactor*workSeconds[last] || maxFactor*seconds < workSeconds[last]) {
+			seconds = workSeconds[last]
+		}
+		workSeconds = append(workSeconds, seconds)
+	}
+	return workSeconds
+}
+
 // GetRange returns the steps that ended from start to end.
 func (s Steps) GetRange(start, end time.Time) Steps {
 	first := s.findIndex(start)

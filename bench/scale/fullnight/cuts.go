@@ -10,10 +10,10 @@ import (
 // scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator
 // and the leader do.
 func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
-	cut := j.describeCut(previous)
+	cut, booked := j.describeCut(previous), j.listBookedCuts()
 	period := scheduler.ComputeCutPeriod(j.interval, j.cutCost, len(j.hosts), j.failures)
-	latestDelay := min(scheduler.ComputeLatestDelay(deadline, cut.Duration), max(deadline-j.interval+period, 0))
-	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), latestDelay, cut, j.listBookedCuts())))
+	latestDelay := min(cut.ComputeLatestDelay(deadline, booked), max(deadline-j.interval+period, 0))
+	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), latestDelay, cut, booked)))
 	j.nextCut = cut
 }
 
