@@ -3,6 +3,7 @@ package vnet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -114,7 +115,7 @@ func (j *Job) dialSession(ctx context.Context, location Location) (s *session, e
 		return nil, fmt.Errorf("connect to host %s: %w", location.Host, err)
 	}
 	s = &session{conn: conn.(*net.TCPConn), isDialer: true, secret: j.config.Secret}
-	if err = j.host.buffers.limitTCP(s.conn); err == nil {
+	if err = errors.Join(markConnected(s.conn), j.host.buffers.limitTCP(s.conn)); err == nil {
 		err = s.exchange(ctx, j.buildHello(), &vnetpb.Hello{}, maxHelloBytes)
 	}
 	if err != nil {
@@ -123,6 +124,25 @@ func (j *Job) dialSession(ctx context.Context, location Location) (s *session, e
 	}
 	resolvedAddress = conn.RemoteAddr().String()
 	return s, nil
+}
+
+// markConnected repeats a non-blocking connect that has succeeded. Until then Linux counts the socket
+// as connecting, and after a reset a send with MSG_FASTOPEN could connect it anew, in the host's
+// network namespace. From then on that fails with EISCONN, as on an accepted socket.
+func markConnected(conn *net.TCPConn) error {
+	descriptor, err := duplicateDescriptor(conn)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(descriptor)
+	peer, err := unix.Getpeername(descriptor)
+	if err == nil {
+		err = unix.Connect(descriptor, peer)
+	}
+	if err != nil && !errors.Is(err, unix.EISCONN) {
+		return fmt.Errorf("complete the connect to %s: %w", conn.RemoteAddr(), err)
+	}
+	return nil
 }
 
 // acquireStreamSession returns a session for a set-up request. An idle one saves two of three round trips.

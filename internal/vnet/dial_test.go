@@ -2,7 +2,10 @@ package vnet
 
 import (
 	"net"
+	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func (p *sessionPool) countIdle(location Location) int {
@@ -62,4 +65,34 @@ func TestFailedDialResolvesNameAgain(t *testing.T) {
 		t.Fatal("the dial of an outdated address succeeded")
 	}
 	must(job.dialSession(t.Context(), location)).conn.Close()
+}
+
+func TestFastOpenConnectsNoSocket(t *testing.T) {
+	c := newCluster(t, 2, 0, 1)
+	listener := must(net.Listen("tcp4", "127.0.0.1:0"))
+	defer listener.Close()
+	address := formatSockaddr(listener.Addr().(*net.TCPAddr).AddrPort())
+	expectFailure := func(g *guest, descriptor int, expected ...error) {
+		t.Helper()
+		_, err := g.call(unix.SYS_SENDTO, descriptor, []byte{0}, 1, unix.MSG_FASTOPEN|unix.MSG_NOSIGNAL, address, len(address))
+		if !slices.Contains(expected, err) {
+			t.Errorf("sendto with MSG_FASTOPEN on descriptor %d of rank %d returned %v, expected one of %v", descriptor, g.rank, err, expected)
+		}
+	}
+	expectFailure(c.guests[0], c.guests[0].createSocket(0), unix.EOPNOTSUPP)
+	for _, resetsDialer := range []bool{true, false} {
+		dialer, acceptor := c.connectRanks(0, 1)
+		survivor, closing := dialer, acceptor
+		if !resetsDialer {
+			survivor, closing = acceptor, dialer
+		}
+		survivor.write(2)
+		closing.readUpTo(1)
+		closing.close()
+		survivor.expectEnd(unix.ECONNRESET)
+		for range 2 { // A failed attempt must not leave the socket unconnected.
+			// EOPNOTSUPP means that the host has disabled Fast Open.
+			expectFailure(survivor.getGuest(), survivor.descriptor, unix.EISCONN, unix.EOPNOTSUPP)
+		}
+	}
 }

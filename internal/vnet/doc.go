@@ -16,7 +16,7 @@
 //   - A failure of the real network never makes a set-up call fail. The call waits, or the job is
 //     poisoned.
 //   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used
-//     in the host's network namespace.
+//     in the host's network namespace. Neither can Fast Open reconnect it: see markConnected.
 //   - Every request between hosts is authenticated with the job's secret and its incarnation.
 //
 // Lock order: Endpoint.mu, then monitor.mu. Host.mu and Job.mu are leaves. At most one Endpoint.mu

@@ -40,8 +40,6 @@ func TestFilterDecisions(t *testing.T) {
 		{unix.SYS_SETSOCKOPT, [4]uint32{3, unix.SOL_SOCKET, unix.TCP_FASTOPEN_CONNECT}, notified},
 		{unix.SYS_SETSOCKOPT, [4]uint32{3, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT}, denied},
 		{unix.SYS_SENDTO, [4]uint32{3: unix.MSG_NOSIGNAL}, allowed},
-		{unix.SYS_SENDTO, [4]uint32{3: unix.MSG_NOSIGNAL | unix.MSG_FASTOPEN}, denied},
-		{unix.SYS_SENDMSG, [4]uint32{2: unix.MSG_FASTOPEN}, denied},
 		{unix.SYS_SOCKET, [4]uint32{unix.AF_INET6}, allowed},
 		{unix.SYS_SOCKET, [4]uint32{unix.AF_VSOCK}, denied},
 		{unix.SYS_UNSHARE, [4]uint32{unix.CLONE_NEWTIME}, allowed},

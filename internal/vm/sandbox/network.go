@@ -27,6 +27,10 @@ func configureNetwork(config *Config) error {
 	if err := unix.Sethostname([]byte(config.Hostname)); err != nil {
 		return fmt.Errorf("set hostname %q: %w", config.Hostname, err)
 	}
+	// A send with MSG_FASTOPEN would connect a socket without the agent's knowledge.
+	if err := writeSysctl("net/ipv4/tcp_fastopen", "0"); err != nil {
+		return err
+	}
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("create socket for interface configuration: %w", err)
