@@ -12,6 +12,7 @@ import (
 type Stat struct {
 	// State is a letter, such as R for running or D for an uninterruptible wait.
 	State                 byte
+	ParentPID             int
 	Flags, PendingSignals uint64
 	// CPUTicks includes the time of reaped children.
 	CPUTicks, StartTicks   int64
@@ -58,7 +59,7 @@ func parseStat(text string) (Stat, error) {
 		return value
 	}
 	stat := Stat{
-		State: fields[0][0], Flags: parseUnsigned(9), PendingSignals: parseUnsigned(31),
+		State: fields[0][0], ParentPID: int(parseSigned(4)), Flags: parseUnsigned(9), PendingSignals: parseUnsigned(31),
 		CPUTicks: parseSigned(14) + parseSigned(15) + parseSigned(16) + parseSigned(17), StartTicks: parseSigned(22),
 		ExitSignal: int(parseSigned(38)), WaitStatus: int(parseSigned(52)),
 		CodeStart: parseUnsigned(26), CodeEnd: parseUnsigned(27),

@@ -10,7 +10,7 @@ const statSample = "7 (a) b (\n) S 1 7 7 0 -1 4194560 0 0 0 0 1 2 3 4 20 0 1 0 9
 
 func TestParseStatIgnoresName(t *testing.T) {
 	expected := Stat{
-		State: 'S', Flags: 4194560, PendingSignals: 256, CPUTicks: 10, StartTicks: 999, ExitSignal: 17, WaitStatus: 9,
+		State: 'S', ParentPID: 1, Flags: 4194560, PendingSignals: 256, CPUTicks: 10, StartTicks: 999, ExitSignal: 17, WaitStatus: 9,
 		CodeStart: 26, CodeEnd: 27, StackStart: 28, DataStart: 45, DataEnd: 46, HeapStart: 47,
 		ArgumentsStart: 48, ArgumentsEnd: 49, EnvironmentStart: 50, EnvironmentEnd: 51,
 	}

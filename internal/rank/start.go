@@ -100,6 +100,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.endpoint.SetGuestPID(machine.GetPID())
 	r.slot.ReclaimCPUs()
 	r.adoptMachine(machine)
 	return nil

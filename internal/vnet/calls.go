@@ -39,6 +39,8 @@ func (j *Job) answerQuery(request *vnetpb.Request) *vnetpb.Response {
 		return j.answerProbe(kind.Probe)
 	case *vnetpb.Request_SendQueues:
 		return j.answerSendQueues(kind.SendQueues)
+	case *vnetpb.Request_SocketState:
+		return answerSocketState(kind.SocketState)
 	}
 	return &vnetpb.Response{Status: vnetpb.Status_STATUS_UNSPECIFIED}
 }

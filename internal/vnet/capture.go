@@ -139,7 +139,7 @@ func (j *Job) fetchPeerSendQueues(ctx context.Context, streams []stream) ([]*vne
 }
 
 func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueue *vnetpb.SendQueue) (*vnetpb.Stream, *vnetpb.StreamCounters, error) {
-	descriptor, err := e.fetchStreamSocket(c, s)
+	descriptor, err := e.fetchStreamSocket(c.files, s)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -166,9 +166,9 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 	return saved, counters, nil
 }
 
-func (e *Endpoint) fetchStreamSocket(c *cut, s stream) (int, error) {
+func (e *Endpoint) fetchStreamSocket(files map[uint64]ExternalFile, s stream) (int, error) {
 	if !s.isInBacklog {
-		return c.files[s.fileID].fetch()
+		return files[s.fileID].fetch()
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -30,7 +30,8 @@ type Endpoint struct {
 	listeners     map[uint64]*listener // By file ID.
 	sockets       socketStore
 	freezeCount   int
-	changed       chan struct{} // Closed and replaced when a blocked accept must look again.
+	stopDraining  context.CancelFunc // Ends startDrainingLocked.
+	changed       chan struct{}      // Closed and replaced when a blocked accept must look again.
 	cut           *cut
 	rewiring      *rewiring
 }
@@ -90,6 +91,7 @@ func (j *Job) newEndpoint(rank int) *Endpoint {
 		streamsByFile: map[uint64]*stream{},
 		listeners:     map[uint64]*listener{},
 		sockets:       newSocketStore(),
+		stopDraining:  func() {},
 		changed:       make(chan struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancel(j.ctx)
@@ -103,7 +105,8 @@ func (j *Job) registerEndpoint(e *Endpoint) {
 }
 
 // SetGuestPID names a process of the rank's VM by its host PID. A restored endpoint needs it before
-// Reconnect, to recreate UDP and unconnected sockets in the VM's network namespace.
+// Reconnect, to recreate UDP and unconnected sockets in the VM's network namespace. Any
+// endpoint needs it before a long freeze.
 func (e *Endpoint) SetGuestPID(pid int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -116,7 +119,9 @@ func (e *Endpoint) SetGuestPID(pid int) {
 func (e *Endpoint) BeginFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.freezeCount++
+	if e.freezeCount++; e.freezeCount == 1 {
+		e.stopDraining = e.startDrainingLocked()
+	}
 	e.broadcastChangeLocked()
 }
 
@@ -128,6 +133,7 @@ func (e *Endpoint) EndFreeze() {
 	if e.freezeCount = max(e.freezeCount-1, 0); e.freezeCount > 0 {
 		return
 	}
+	e.stopDraining()
 	e.cut = nil
 	if e.rewiring != nil && !e.rewiring.isRestore {
 		e.rewiring = nil

@@ -26,6 +26,7 @@ type Host struct {
 	logger        *slog.Logger
 	buffers       bufferPolicy
 	monitor       *monitor
+	drainPeriod   time.Duration
 	installBudget *semaphore.Weighted
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -54,6 +55,7 @@ func newHost(listener net.Listener, logger *slog.Logger, buffers bufferPolicy) *
 		logger:        logger,
 		buffers:       buffers,
 		monitor:       newMonitor(logger),
+		drainPeriod:   defaultDrainPeriod,
 		installBudget: semaphore.NewWeighted(installDescriptorBudget),
 		jobs:          map[jobKey]*Job{},
 	}

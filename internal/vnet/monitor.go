@@ -147,7 +147,7 @@ func (m *monitor) wasClosedByGuest(end connectionEnd) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// The state comes first: a reset between the two steps must not look like a close.
-	if w := m.armed[end]; w != nil && isEstablished(w.local, w.remote) {
+	if w := m.armed[end]; w != nil && getTCPState(w.local, w.remote) == unix.BPF_TCP_ESTABLISHED {
 		return false
 	}
 	m.collectLocked()

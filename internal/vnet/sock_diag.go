@@ -20,9 +20,9 @@ type diagRequest struct {
 	Cookie                      uint64
 }
 
-// isEstablished reports whether a TCP socket with these addresses is in the state ESTABLISHED. It
-// returns false if the kernel lacks sock_diag.
-func isEstablished(local, remote netip.AddrPort) bool {
+// getTCPState returns the state of the TCP socket with these addresses, or 0 if there is none or the
+// kernel lacks sock_diag.
+func getTCPState(local, remote netip.AddrPort) uint8 {
 	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: math.MaxUint32, Cookie: math.MaxUint64}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if local.Addr().Unmap().Is4() {
@@ -34,22 +34,25 @@ func isEstablished(local, remote netip.AddrPort) bool {
 	copy(request.RemoteAddress[:], remote.Addr().Unmap().AsSlice())
 	message, err := binary.Append(nil, binary.NativeEndian, request)
 	if err != nil {
-		return false
+		return 0
 	}
 
 	netlink, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer closeDescriptors(netlink)
 	if _, err := unix.Write(netlink, message); err != nil {
-		return false
+		return 0
 	}
 	// The kernel answers within the write. Only the type and idiag_state matter.
 	const typeOffset, stateOffset = 4, unix.SizeofNlMsghdr + 1
 	var response [stateOffset + 1]byte
 	if _, err := unix.Read(netlink, response[:]); err != nil {
-		return false
+		return 0
 	}
-	return binary.NativeEndian.Uint16(response[typeOffset:]) == unix.SOCK_DIAG_BY_FAMILY && response[stateOffset] == unix.BPF_TCP_ESTABLISHED
+	if binary.NativeEndian.Uint16(response[typeOffset:]) != unix.SOCK_DIAG_BY_FAMILY {
+		return 0
+	}
+	return response[stateOffset]
 }

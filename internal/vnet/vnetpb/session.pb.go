@@ -162,6 +162,7 @@ type Request struct {
 	//	*Request_Reconnect
 	//	*Request_SendQueues
 	//	*Request_Probe
+	//	*Request_SocketState
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,6 +262,15 @@ func (x *Request) GetProbe() *ProbeRequest {
 	return nil
 }
 
+func (x *Request) GetSocketState() *SocketStateRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SocketState); ok {
+			return x.SocketState
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -281,6 +291,10 @@ type Request_Probe struct {
 	Probe *ProbeRequest `protobuf:"bytes,7,opt,name=probe,proto3,oneof"`
 }
 
+type Request_SocketState struct {
+	SocketState *SocketStateRequest `protobuf:"bytes,12,opt,name=socket_state,json=socketState,proto3,oneof"`
+}
+
 func (*Request_Connect) isRequest_Kind() {}
 
 func (*Request_Reconnect) isRequest_Kind() {}
@@ -288,6 +302,8 @@ func (*Request_Reconnect) isRequest_Kind() {}
 func (*Request_SendQueues) isRequest_Kind() {}
 
 func (*Request_Probe) isRequest_Kind() {}
+
+func (*Request_SocketState) isRequest_Kind() {}
 
 type ConnectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -509,6 +525,60 @@ func (x *ProbeRequest) GetEnds() []*ConnectionEnd {
 	return nil
 }
 
+// SocketStateRequest asks for the state of one of the callee's TCP sockets.
+type SocketStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Addresses and ports in the hosts' network, as the callee sees them.
+	LocalAddress  string `protobuf:"bytes,1,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
+	RemoteAddress string `protobuf:"bytes,2,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SocketStateRequest) Reset() {
+	*x = SocketStateRequest{}
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SocketStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SocketStateRequest) ProtoMessage() {}
+
+func (x *SocketStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SocketStateRequest.ProtoReflect.Descriptor instead.
+func (*SocketStateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SocketStateRequest) GetLocalAddress() string {
+	if x != nil {
+		return x.LocalAddress
+	}
+	return ""
+}
+
+func (x *SocketStateRequest) GetRemoteAddress() string {
+	if x != nil {
+		return x.RemoteAddress
+	}
+	return ""
+}
+
 type ConnectionEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ConnectionId  uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
@@ -519,7 +589,7 @@ type ConnectionEnd struct {
 
 func (x *ConnectionEnd) Reset() {
 	*x = ConnectionEnd{}
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[6]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +601,7 @@ func (x *ConnectionEnd) String() string {
 func (*ConnectionEnd) ProtoMessage() {}
 
 func (x *ConnectionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[6]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +614,7 @@ func (x *ConnectionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionEnd.ProtoReflect.Descriptor instead.
 func (*ConnectionEnd) Descriptor() ([]byte, []int) {
-	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{6}
+	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConnectionEnd) GetConnectionId() uint64 {
@@ -569,14 +639,16 @@ type Response struct {
 	// For send_queues: the results for a non-empty prefix of the entries.
 	SendQueues []*SendQueue `protobuf:"bytes,3,rep,name=send_queues,json=sendQueues,proto3" json:"send_queues,omitempty"`
 	// For probe: the requested ends that the callee's guest did not close or shut down first.
-	FailedEnds    []*ConnectionEnd `protobuf:"bytes,4,rep,name=failed_ends,json=failedEnds,proto3" json:"failed_ends,omitempty"`
+	FailedEnds []*ConnectionEnd `protobuf:"bytes,4,rep,name=failed_ends,json=failedEnds,proto3" json:"failed_ends,omitempty"`
+	// For socket_state: the guest has closed or shut down the socket, and its FIN is not acknowledged.
+	IsClosing     bool `protobuf:"varint,12,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[7]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +660,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[7]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +673,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{7}
+	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetStatus() Status {
@@ -632,6 +704,13 @@ func (x *Response) GetFailedEnds() []*ConnectionEnd {
 	return nil
 }
 
+func (x *Response) GetIsClosing() bool {
+	if x != nil {
+		return x.IsClosing
+	}
+	return false
+}
+
 // SendQueue is the sending side of one stream end at a cut.
 type SendQueue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -647,7 +726,7 @@ type SendQueue struct {
 
 func (x *SendQueue) Reset() {
 	*x = SendQueue{}
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[8]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +738,7 @@ func (x *SendQueue) String() string {
 func (*SendQueue) ProtoMessage() {}
 
 func (x *SendQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[8]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +751,7 @@ func (x *SendQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueue.ProtoReflect.Descriptor instead.
 func (*SendQueue) Descriptor() ([]byte, []int) {
-	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{8}
+	return file_internal_vnet_vnetpb_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SendQueue) GetClosed() bool {
@@ -713,7 +792,7 @@ type SendQueueRequest_Entry struct {
 
 func (x *SendQueueRequest_Entry) Reset() {
 	*x = SendQueueRequest_Entry{}
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[9]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +804,7 @@ func (x *SendQueueRequest_Entry) String() string {
 func (*SendQueueRequest_Entry) ProtoMessage() {}
 
 func (x *SendQueueRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[9]
+	mi := &file_internal_vnet_vnetpb_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +843,7 @@ const file_internal_vnet_vnetpb_session_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xcf\x02\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\x96\x03\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12#\n" +
@@ -773,7 +852,8 @@ const file_internal_vnet_vnetpb_session_proto_rawDesc = "" +
 	"\treconnect\x18\x05 \x01(\v2\x1e.gang.vnet.v1.ReconnectRequestH\x00R\treconnect\x12A\n" +
 	"\vsend_queues\x18\x06 \x01(\v2\x1e.gang.vnet.v1.SendQueueRequestH\x00R\n" +
 	"sendQueues\x122\n" +
-	"\x05probe\x18\a \x01(\v2\x1a.gang.vnet.v1.ProbeRequestH\x00R\x05probeB\x06\n" +
+	"\x05probe\x18\a \x01(\v2\x1a.gang.vnet.v1.ProbeRequestH\x00R\x05probe\x12E\n" +
+	"\fsocket_state\x18\f \x01(\v2 .gang.vnet.v1.SocketStateRequestH\x00R\vsocketStateB\x06\n" +
 	"\x04kind\"\xb6\x01\n" +
 	"\x0eConnectRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
@@ -791,17 +871,22 @@ const file_internal_vnet_vnetpb_session_proto_rawDesc = "" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\"?\n" +
 	"\fProbeRequest\x12/\n" +
-	"\x04ends\x18\x01 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\x04ends\"Q\n" +
+	"\x04ends\x18\x01 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\x04ends\"`\n" +
+	"\x12SocketStateRequest\x12#\n" +
+	"\rlocal_address\x18\x01 \x01(\tR\flocalAddress\x12%\n" +
+	"\x0eremote_address\x18\x02 \x01(\tR\rremoteAddress\"Q\n" +
 	"\rConnectionEnd\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x1b\n" +
-	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xca\x01\n" +
+	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xe9\x01\n" +
 	"\bResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.gang.vnet.v1.StatusR\x06status\x12\x18\n" +
 	"\apreload\x18\x02 \x01(\fR\apreload\x128\n" +
 	"\vsend_queues\x18\x03 \x03(\v2\x17.gang.vnet.v1.SendQueueR\n" +
 	"sendQueues\x12<\n" +
 	"\vfailed_ends\x18\x04 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\n" +
-	"failedEnds\"\x87\x01\n" +
+	"failedEnds\x12\x1d\n" +
+	"\n" +
+	"is_closing\x18\f \x01(\bR\tisClosing\"\x87\x01\n" +
 	"\tSendQueue\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ewrite_shutdown\x18\x02 \x01(\bR\rwriteShutdown\x12#\n" +
@@ -827,7 +912,7 @@ func file_internal_vnet_vnetpb_session_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vnet_vnetpb_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_vnet_vnetpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_vnet_vnetpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_vnet_vnetpb_session_proto_goTypes = []any{
 	(Status)(0),                    // 0: gang.vnet.v1.Status
 	(*Hello)(nil),                  // 1: gang.vnet.v1.Hello
@@ -836,31 +921,33 @@ var file_internal_vnet_vnetpb_session_proto_goTypes = []any{
 	(*ReconnectRequest)(nil),       // 4: gang.vnet.v1.ReconnectRequest
 	(*SendQueueRequest)(nil),       // 5: gang.vnet.v1.SendQueueRequest
 	(*ProbeRequest)(nil),           // 6: gang.vnet.v1.ProbeRequest
-	(*ConnectionEnd)(nil),          // 7: gang.vnet.v1.ConnectionEnd
-	(*Response)(nil),               // 8: gang.vnet.v1.Response
-	(*SendQueue)(nil),              // 9: gang.vnet.v1.SendQueue
-	(*SendQueueRequest_Entry)(nil), // 10: gang.vnet.v1.SendQueueRequest.Entry
-	(*Address)(nil),                // 11: gang.vnet.v1.Address
-	(*StreamEnd)(nil),              // 12: gang.vnet.v1.StreamEnd
+	(*SocketStateRequest)(nil),     // 7: gang.vnet.v1.SocketStateRequest
+	(*ConnectionEnd)(nil),          // 8: gang.vnet.v1.ConnectionEnd
+	(*Response)(nil),               // 9: gang.vnet.v1.Response
+	(*SendQueue)(nil),              // 10: gang.vnet.v1.SendQueue
+	(*SendQueueRequest_Entry)(nil), // 11: gang.vnet.v1.SendQueueRequest.Entry
+	(*Address)(nil),                // 12: gang.vnet.v1.Address
+	(*StreamEnd)(nil),              // 13: gang.vnet.v1.StreamEnd
 }
 var file_internal_vnet_vnetpb_session_proto_depIdxs = []int32{
 	3,  // 0: gang.vnet.v1.Request.connect:type_name -> gang.vnet.v1.ConnectRequest
 	4,  // 1: gang.vnet.v1.Request.reconnect:type_name -> gang.vnet.v1.ReconnectRequest
 	5,  // 2: gang.vnet.v1.Request.send_queues:type_name -> gang.vnet.v1.SendQueueRequest
 	6,  // 3: gang.vnet.v1.Request.probe:type_name -> gang.vnet.v1.ProbeRequest
-	11, // 4: gang.vnet.v1.ConnectRequest.source:type_name -> gang.vnet.v1.Address
-	11, // 5: gang.vnet.v1.ConnectRequest.destination:type_name -> gang.vnet.v1.Address
-	10, // 6: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
-	7,  // 7: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
-	0,  // 8: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
-	9,  // 9: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
-	7,  // 10: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
-	12, // 11: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 4: gang.vnet.v1.Request.socket_state:type_name -> gang.vnet.v1.SocketStateRequest
+	12, // 5: gang.vnet.v1.ConnectRequest.source:type_name -> gang.vnet.v1.Address
+	12, // 6: gang.vnet.v1.ConnectRequest.destination:type_name -> gang.vnet.v1.Address
+	11, // 7: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
+	8,  // 8: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
+	0,  // 9: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
+	10, // 10: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
+	8,  // 11: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
+	13, // 12: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_vnet_vnetpb_session_proto_init() }
@@ -874,6 +961,7 @@ func file_internal_vnet_vnetpb_session_proto_init() {
 		(*Request_Reconnect)(nil),
 		(*Request_SendQueues)(nil),
 		(*Request_Probe)(nil),
+		(*Request_SocketState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -881,7 +969,7 @@ func file_internal_vnet_vnetpb_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vnet_vnetpb_session_proto_rawDesc), len(file_internal_vnet_vnetpb_session_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

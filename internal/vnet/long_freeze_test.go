@@ -1,0 +1,44 @@
+package vnet
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func (e *end) countUnreadBytes() (count int) {
+	e.getGuest().useSocket(e.descriptor, func(descriptor int) { count = must(unix.IoctlGetInt(descriptor, unix.SIOCINQ)) })
+	return count
+}
+
+func TestLongFreezeReceivesLastBytesOfClosedPeer(t *testing.T) {
+	for name, closeWriter := range map[string]func(writer, reader *end){
+		"close": func(writer, _ *end) { writer.close() },
+		"exit":  func(writer, _ *end) { writer.getGuest().exit() },
+		"close after the reader's shutdown": func(writer, reader *end) {
+			reader.getGuest().mustCall(unix.SYS_SHUTDOWN, reader.descriptor, unix.SHUT_WR)
+			writer.expectEnd(nil)
+			writer.close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2, 0, 1)
+			c.hosts[1].drainPeriod = time.Millisecond
+			writer, reader := c.connectRanks(0, 1)
+			openWriter, openReader := c.connectRanks(0, 1)
+			writer.fill()
+			openWriter.fill()
+			reader.getGuest().endpoint.BeginFreeze()
+			closeWriter(writer, reader)
+			waitUntil(t, "the closed socket's send queue has arrived", func() bool { return reader.countUnreadBytes() == writer.writtenBytes })
+			if name != "exit" && openReader.countUnreadBytes() == openWriter.writtenBytes {
+				t.Error("the receive buffer of a stream with an open peer has grown")
+			}
+			reader.getGuest().endpoint.EndFreeze()
+			reader.readUpTo(writer.writtenBytes)
+			reader.expectEnd(nil)
+			checkNoError(t, c.checkStreams())
+		})
+	}
+}
