@@ -38,6 +38,8 @@ var mpichSettings = []string{
 	"UCX_LOG_FILE=stderr",
 	"FI_PROVIDER=tcp",
 	"FI_TCP_IFACE=eth0",
+	// MPICH waits for the receiver's acknowledgement of each message above this size, 128 by default.
+	"FI_TCP_MAX_INJECT=1024",
 }
 
 var openMPISettings = []string{
