@@ -203,7 +203,7 @@ func (a *agent) openWorker() error {
 		ranks := &rank.Host{
 			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging,
 			HiddenPaths:   a.config.HiddenPaths,
-			ConnectShared: a.connectShared, Dial: a.dial, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
 		a.onClose(ranks.Network.Close)
 		openGroup = ranks.OpenGroup
@@ -282,6 +282,20 @@ func (a *agent) serve(tasks *errgroup.Group) {
 
 func (a *agent) dial(ctx context.Context, address, protocol string) (net.Conn, error) {
 	return transport.Dial(ctx, a.config.Credentials, address, protocol)
+}
+
+// dialDirectory reaches this agent's own server without TLS and the network stack.
+func (a *agent) dialDirectory(ctx context.Context, address string) (net.Conn, error) {
+	if address == a.description.Address.Control {
+		client, server := net.Pipe()
+		go a.worker.ServeDirectory(server)
+		return client, nil
+	}
+	conn, err := a.dial(ctx, address, worker.DirectoryProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewBatchedConn(conn), nil
 }
 
 func (a *agent) connectShared(address string) (workerpb.SharedClient, error) {

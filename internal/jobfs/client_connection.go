@@ -39,6 +39,7 @@ type connection struct {
 	lastRequestID uint64
 	pending       map[uint64]pendingRequest
 	leases        leaseCache
+	writeBatches  map[uint64]*writeBatch // By inode.
 	mounts        map[uint64]*Mount
 	// pendingRemovalCount is the number of pending requests that may delete an inode.
 	pendingRemovalCount int
@@ -46,13 +47,14 @@ type connection struct {
 
 func startConnection(conn net.Conn, cacheDirectory string, onFailure func(error)) *connection {
 	c := &connection{
-		conn:      conn,
-		queue:     wire.NewSendQueue(),
-		onFailure: onFailure,
-		blocks:    newBlockCache(cacheDirectory),
-		pending:   map[uint64]pendingRequest{},
-		leases:    newLeaseCache(),
-		mounts:    map[uint64]*Mount{},
+		conn:         conn,
+		queue:        wire.NewSendQueue(),
+		onFailure:    onFailure,
+		blocks:       newBlockCache(cacheDirectory),
+		pending:      map[uint64]pendingRequest{},
+		leases:       newLeaseCache(),
+		writeBatches: map[uint64]*writeBatch{},
+		mounts:       map[uint64]*Mount{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	go func() {
@@ -93,6 +95,11 @@ func (c *connection) send(request *jobfspb.Request, payload *wire.Buffer, handle
 }
 
 func (c *connection) sendLocked(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
+	c.sendBatchesLocked()
+	return c.queueLocked(request, payload, handler)
+}
+
+func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
 	c.lastRequestID++
 	request.Id, request.OneWay = c.lastRequestID, handler == nil
 	if handler != nil {
@@ -148,6 +155,8 @@ func (c *connection) receiveResponses() error {
 func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// A batch gets its request ID, which shows that response does not reflect it.
+	c.sendBatchesLocked()
 	if recall := response.Recall; recall != nil {
 		c.leases.dropLease(recall.Inode)
 		if recall.NeedsAcknowledgement {

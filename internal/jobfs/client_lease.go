@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
-	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
 
 // maxLeaseCacheSize bounds the number of cached inodes and names. A full cache is emptied, which
@@ -107,28 +106,5 @@ func (c *connection) openLeased(request *jobfspb.Request, isSuperuser bool) bool
 		return false
 	}
 	c.sendLocked(request, nil, nil)
-	return true
-}
-
-// writeLeased sends a write request one-way if the client has an exclusive lease, and then takes
-// ownership of payload.
-func (c *connection) writeLeased(request *jobfspb.Request, payload *wire.Buffer) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	leased, write, length := c.leases.inodes[request.Inode], request.GetWrite(), len(payload.Bytes())
-	if leased == nil || !leased.isExclusive {
-		return false
-	}
-	previous := leased.attributes
-	offset, isWithinLimit := getWriteOffset(write, length, previous.Size)
-	if !isWithinLimit {
-		return false
-	}
-	leased.attributes = &jobfspb.Attributes{
-		Inode: previous.Inode, Mode: previous.Mode, LinkCount: previous.LinkCount, AccessTime: previous.AccessTime,
-		Size: max(previous.Size, offset+uint64(length)), Version: previous.Version + 1,
-		ModificationTime: write.Time, ChangeTime: write.Time,
-	}
-	c.leases.unconfirmedWrites[previous.Inode] = c.sendLocked(request, payload, nil)
 	return true
 }

@@ -14,6 +14,8 @@
 //   - A client queues a one-way request under the same lock that it checks the lease with, and the
 //     server applies one-way requests in order. So the acknowledgement of a recall follows every
 //     request that relied on the lease.
+//   - Small writes under an exclusive lease collect in one batch for each file. Every batch is queued
+//     before any request that is not such a write, and before any response is applied.
 //   - Leases do not expire. If a client is unreachable, conflicting operations wait until the job
 //     restarts. Time only decides whether a new lease is granted.
 //   - A guest sees only the errors that a local file system would return. After any other failure

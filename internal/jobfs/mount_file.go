@@ -129,21 +129,19 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 func (m *Mount) writeFile(request fusedev.Request, message []byte) {
 	input, data := fusedev.Decode[fuse.WriteIn](message)
 	isWriteback := input.WriteFlags&fuse.WRITE_CACHE != 0
-	remote := m.newRequest(request)
-	remote.Operation = &jobfspb.Request_Write{Write: &jobfspb.Write{
-		Offset: input.Offset, Append: input.Flags&unix.O_APPEND != 0 && !isWriteback, IsWriteback: isWriteback, Time: time.Now().UnixNano(),
-	}}
-	payload := wire.NewBuffer(len(data))
-	copy(payload.Bytes(), data)
+	write := fileWrite{
+		mount: m.id, inode: request.NodeId, offset: input.Offset, data: data, time: time.Now().UnixNano(),
+		isAppend: input.Flags&unix.O_APPEND != 0 && !isWriteback, isWriteback: isWriteback,
+	}
 	output := &fuse.WriteOut{Size: uint32(len(data))}
-	if m.connection.writeLeased(remote, payload) {
+	if m.connection.writeLeased(write) {
 		fusedev.Reply(request, output)
 		return
 	}
 	if m.transferSlots.Acquire(m.ctx, 1) != nil {
 		return
 	}
-	m.connection.send(remote, payload, func(response *jobfspb.Response, _ []byte) {
+	m.connection.send(write.encode(), wire.Append(nil, data), func(response *jobfspb.Response, _ []byte) {
 		defer m.transferSlots.Release(1)
 		if response.Errno != 0 {
 			request.ReplyStatus(unix.Errno(response.Errno))

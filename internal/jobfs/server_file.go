@@ -57,9 +57,9 @@ func (s *Server) readLayers(c *call, request *jobfspb.Range) (*wire.Buffer, []bl
 }
 
 // getWriteOffset returns where a write of length bytes begins in a file of the given size.
-func getWriteOffset(write *jobfspb.Write, length int, size uint64) (offset uint64, isWithinLimit bool) {
-	offset = write.Offset
-	if write.Append {
+func getWriteOffset(requestedOffset uint64, isAppend bool, length int, size uint64) (offset uint64, isWithinLimit bool) {
+	offset = requestedOffset
+	if isAppend {
 		offset = size
 	}
 	return offset, offset <= MaxFileSize-uint64(length)
@@ -76,7 +76,7 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 			return err
 		}
 	}
-	offset, isWithinLimit := getWriteOffset(write, len(data), node.size)
+	offset, isWithinLimit := getWriteOffset(write.Offset, write.Append, len(data), node.size)
 	if !isWithinLimit {
 		return guestError(unix.EFBIG)
 	}

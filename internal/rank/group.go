@@ -39,8 +39,8 @@ type Host struct {
 	HiddenPaths []string
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
-	// Dial opens a connection for protocol to the agent at address.
-	Dial           func(ctx context.Context, address, protocol string) (net.Conn, error)
+	// DialDirectory opens a connection for worker.DirectoryProtocol to the agent at address.
+	DialDirectory  func(ctx context.Context, address string) (net.Conn, error)
 	FailureTimeout *liveness.Timeout
 	Logger         *slog.Logger
 

@@ -11,7 +11,6 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
 	"github.com/gang-cluster/gang/internal/retry"
-	"github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -61,7 +60,7 @@ func (c *sharedClient) readStdin(ctx context.Context, offset uint64) (data []byt
 }
 
 func (c *sharedClient) dialDirectory(ctx context.Context) (net.Conn, error) {
-	conn, err := c.host.Dial(ctx, c.address, worker.DirectoryProtocol)
+	conn, err := c.host.DialDirectory(ctx, c.address)
 	if err != nil {
 		return nil, err
 	}

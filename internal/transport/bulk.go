@@ -59,12 +59,16 @@ type bulkConn struct {
 	writeMu sync.Mutex
 }
 
-// NewBulkConn adapts a connection from Dial or from a Mux to checkpoint traffic. Its packets yield to
-// those of ranks, and each Write is buffered whole and sent with one system call. After an error of
-// Write, the connection must be closed.
-func NewBulkConn(conn net.Conn) net.Conn {
+// NewBatchedConn adapts a connection from Dial or from a Mux to large writes: each Write is buffered
+// whole and sent with one system call. After an error of Write, the connection must be closed.
+func NewBatchedConn(conn net.Conn) net.Conn {
 	secure := conn.(*tls.Conn)
-	raw := secure.NetConn().(*batchingConn)
+	return &bulkConn{Conn: secure, raw: secure.NetConn().(*batchingConn)}
+}
+
+// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks.
+func NewBulkConn(conn net.Conn) net.Conn {
+	raw := conn.(*tls.Conn).NetConn().(*batchingConn)
 	if socket, err := raw.Conn.(syscall.Conn).SyscallConn(); err == nil {
 		// The options affect only speed, and one of the first two fails, depending on the address family.
 		_ = socket.Control(func(descriptor uintptr) {
@@ -73,7 +77,7 @@ func NewBulkConn(conn net.Conn) net.Conn {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
 		})
 	}
-	return &bulkConn{Conn: secure, raw: raw}
+	return NewBatchedConn(conn)
 }
 
 func (c *bulkConn) Write(data []byte) (int, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
+	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -91,19 +92,22 @@ func (h *Host) ReadStdin(ctx context.Context, request *workerpb.ReadStdinRequest
 	return &gangpb.Chunk{Data: data}, err
 }
 
-// ServeDirectories serves DirectoryProtocol until listener is closed.
+// ServeDirectories serves DirectoryProtocol until listener, which comes from a transport.Mux, is closed.
 func (h *Host) ServeDirectories(listener net.Listener) error {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
 		}
-		go func() {
-			defer conn.Close()
-			if err := h.serveDirectory(conn); err != nil {
-				h.config.Logger.Debug("job directory connection rejected", "peer", conn.RemoteAddr(), "error", err)
-			}
-		}()
+		go h.ServeDirectory(transport.NewBatchedConn(conn))
+	}
+}
+
+// ServeDirectory serves DirectoryProtocol on one connection, and closes it.
+func (h *Host) ServeDirectory(conn net.Conn) {
+	defer conn.Close()
+	if err := h.serveDirectory(conn); err != nil {
+		h.config.Logger.Debug("job directory connection rejected", "peer", conn.RemoteAddr(), "error", err)
 	}
 }
 

@@ -8,7 +8,6 @@ package fusedev
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -44,10 +43,14 @@ type Handler func(request Request, message []byte)
 
 // Device is the user-space end of one mount.
 type Device struct {
-	file     *os.File
+	// descriptor is used only inside the callbacks of conn, for which Close waits.
+	descriptor int
+	// epoll stands for descriptor in the runtime's poller, from which a file cannot be withdrawn for a time.
+	epoll    *os.File
 	conn     syscall.RawConn
 	handler  Handler
 	isClosed atomic.Bool
+	burst    burstState
 	// readMu is held from reading a request until its handler returns.
 	readMu sync.Mutex
 }
@@ -64,12 +67,28 @@ func Mount(path string, handler Handler) (*Device, error) {
 	if err := unix.Mount("gang", path, fileSystemType, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("mount FUSE file system at %s: %w", path, err), unix.Close(descriptor))
 	}
-	// The descriptor joins the runtime's poller only now, because it reports EPOLLERR before the mount.
-	device := &Device{file: os.NewFile(uintptr(descriptor), "/dev/fuse"), handler: handler}
-	if device.conn, err = device.file.SyscallConn(); err != nil {
-		return nil, errors.Join(err, device.file.Close(), Unmount(path))
+	// The descriptor is watched only now, because it reports EPOLLERR before the mount.
+	device := &Device{descriptor: descriptor, handler: handler}
+	if err := device.createEpoll(); err != nil {
+		return nil, errors.Join(fmt.Errorf("watch /dev/fuse: %w", err), unix.Close(descriptor), Unmount(path))
 	}
 	return device, nil
+}
+
+func (d *Device) createEpoll() error {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	d.epoll = os.NewFile(uintptr(epoll), "epoll of /dev/fuse")
+	if err == nil {
+		d.conn, err = d.epoll.SyscallConn()
+	}
+	if err != nil {
+		return errors.Join(err, d.epoll.Close())
+	}
+	return nil
 }
 
 // Unmount detaches the mount at path. Close its Device first, so that this sends no request.
@@ -83,8 +102,8 @@ func Unmount(path string) error {
 // Serve handles requests. It returns nil after Close.
 func (d *Device) Serve() error {
 	var readErr error
-	pollErr := d.conn.Read(func(descriptor uintptr) bool {
-		readErr = d.handleQueued(int(descriptor), math.MaxInt)
+	pollErr := d.conn.Read(func(epoll uintptr) bool {
+		readErr = d.handleBurst(int(epoll))
 		return readErr != nil
 	})
 	if d.isClosed.Load() {
@@ -97,24 +116,26 @@ func (d *Device) Serve() error {
 // The kernel queues RELEASE and writeback requests without waiting for their replies.
 func (d *Device) Drain() error {
 	var readErr error
-	controlErr := d.conn.Control(func(descriptor uintptr) { readErr = d.handleQueued(int(descriptor), maxDrainCount) })
+	controlErr := d.conn.Control(func(uintptr) { readErr = d.handleQueued(maxDrainCount) })
 	return errors.Join(controlErr, readErr)
 }
 
 // Close aborts the connection, so that pending and later requests fail. It waits for the handler.
 func (d *Device) Close() error {
-	d.isClosed.Store(true)
-	return d.file.Close()
+	if d.isClosed.Swap(true) {
+		return os.ErrClosed
+	}
+	return errors.Join(d.epoll.Close(), unix.Close(d.descriptor))
 }
 
-func (d *Device) handleQueued(descriptor, maxCount int) error {
+func (d *Device) handleQueued(maxCount int) error {
 	buffer := messageBuffers.Get().(*messageBuffer)
 	defer messageBuffers.Put(buffer)
 	for range maxCount {
 		if d.isClosed.Load() {
 			return os.ErrClosed
 		}
-		switch err := d.handleNext(descriptor, buffer); {
+		switch err := d.handleNext(buffer); {
 		case errors.Is(err, unix.EAGAIN):
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT):
@@ -124,13 +145,14 @@ func (d *Device) handleQueued(descriptor, maxCount int) error {
 	return nil
 }
 
-func (d *Device) handleNext(descriptor int, buffer *messageBuffer) error {
+func (d *Device) handleNext(buffer *messageBuffer) error {
 	d.readMu.Lock()
 	defer d.readMu.Unlock()
-	length, err := unix.Read(descriptor, buffer[:])
+	length, err := unix.Read(d.descriptor, buffer[:])
 	if err != nil {
 		return err
 	}
+	d.burst.noteTransfer(length)
 	message := buffer[:length]
 	header, _ := Decode[fuse.InHeader](message)
 	request := Request{InHeader: header, device: d}
@@ -166,7 +188,9 @@ func negotiateProtocol(request Request, message []byte) {
 func (d *Device) writeReply(unique uint64, errno unix.Errno, data []byte) {
 	header := fuse.OutHeader{Status: -int32(errno), Unique: unique}
 	header.Length = uint32(unsafe.Sizeof(header)) + uint32(len(data))
-	_ = d.conn.Control(func(descriptor uintptr) {
-		_, _ = unix.Writev(int(descriptor), [][]byte{getBytes(&header), data})
+	d.burst.replyCount.Add(1)
+	d.burst.noteTransfer(len(data))
+	_ = d.conn.Control(func(uintptr) {
+		_, _ = unix.Writev(d.descriptor, [][]byte{getBytes(&header), data})
 	})
 }

@@ -27,6 +27,18 @@ func NewBuffer(length int) *Buffer {
 	return buffer
 }
 
+// Append returns a buffer with the contents of b followed by data. It takes ownership of b.
+func Append(b *Buffer, data []byte) *Buffer {
+	if b != nil && len(b.data)+len(data) <= cap(b.data) {
+		b.data = append(b.data, data...)
+		return b
+	}
+	larger := NewBuffer(len(b.Bytes()) + len(data))
+	copy(larger.Bytes()[copy(larger.Bytes(), b.Bytes()):], data)
+	b.Release()
+	return larger
+}
+
 // Bytes returns the contents, which are valid until Release.
 func (b *Buffer) Bytes() []byte {
 	if b == nil {

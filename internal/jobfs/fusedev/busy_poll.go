@@ -1,0 +1,68 @@
+package fusedev
+
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// busyPollTimeout is how long a Device polls for the next request of a burst. It exceeds the time
+	// that two idle virtual CPUs take to wake each other.
+	busyPollTimeout = 200 * time.Microsecond
+	// maxSmallTransferBytes ends polling. Larger reads and writes need the CPU for their data.
+	maxSmallTransferBytes = 16 << 10
+)
+
+// isAnyDevicePolling admits one polling Device for each process, which is enough to keep a CPU awake.
+var isAnyDevicePolling atomic.Bool
+
+// burstState is what a Device knows about its latest requests.
+type burstState struct {
+	replyCount          atomic.Uint64
+	hasTransferredLarge atomic.Bool
+	// lastReplyTime is when Serve last answered a small request at once. Only Serve uses it.
+	lastReplyTime time.Time
+}
+
+// handleBurst handles the queued requests. If they followed the previous reply within busyPollTimeout,
+// it keeps polling for as long as further ones do, because waking this thread takes most of the time
+// of a small call. See journal/job-directory-speed.md.
+func (d *Device) handleBurst(epoll int) error {
+	isBurst := time.Since(d.burst.lastReplyTime) < busyPollTimeout
+	if err := d.handleQueuedAndNoteReply(); err != nil {
+		return err
+	}
+	if !isBurst || d.burst.lastReplyTime.IsZero() || !isAnyDevicePolling.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer isAnyDevicePolling.Store(false)
+	// Otherwise each request would still wake the thread of the runtime's poller.
+	err := unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, d.descriptor, nil)
+	for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout {
+		// This thread may share its CPU with the caller, or with the threads that send the caller's data.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		err = d.handleQueuedAndNoteReply()
+	}
+	return errors.Join(err, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+}
+
+func (d *Device) handleQueuedAndNoteReply() error {
+	previousCount := d.burst.replyCount.Load()
+	err := d.handleQueued(math.MaxInt)
+	if d.burst.hasTransferredLarge.Swap(false) {
+		d.burst.lastReplyTime = time.Time{}
+	} else if d.burst.replyCount.Load() != previousCount {
+		d.burst.lastReplyTime = time.Now()
+	}
+	return err
+}
+
+func (b *burstState) noteTransfer(byteCount int) {
+	if byteCount > maxSmallTransferBytes {
+		b.hasTransferredLarge.Store(true)
+	}
+}
