@@ -76,16 +76,19 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.hostCPUCount, "host-cpus", 2, "CPUs of each of the memory command's 3 hosts, one of which is reserved for a rank")
 	flags.StringVar(&b.clusterDirectory, "cluster", "", "a directory with the client.yaml of 3 running hosts, for the checkpoint and migration phases")
 	flags.Float64Var(&b.linkMegabits, "link-megabits", 0, "the rate between hosts in Mbit/s (default: measured on the loopback interface)")
-	addCommand := func(name, summary string, run func(context.Context) error) {
-		root.AddCommand(&cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-			return b.runInDirectory(command.Context(), run)
-		}})
-	}
-	addCommand("memory", "Checkpoint, migrate and restart a rank", b.measureMemoryCases)
-	addCommand("quiet", "Compare step time, launch time and file output with mpirun", b.measureQuietRunning)
-	addCommand("criu", "Checkpoint the memory guest with the criu in PATH", b.measureCRIU)
-	addCommand("dmtcp", "Checkpoint the memory guest with the DMTCP in PATH", b.measureDMTCP)
+	root.AddCommand(
+		b.newMeasuringCommand("memory", "Checkpoint, migrate and restart a rank", b.measureMemoryCases),
+		b.newQuietCommand(),
+		b.newMeasuringCommand("criu", "Checkpoint the memory guest with the criu in PATH", b.measureCRIU),
+		b.newMeasuringCommand("dmtcp", "Checkpoint the memory guest with the DMTCP in PATH", b.measureDMTCP),
+	)
 	return root
+}
+
+func (b *benchmark) newMeasuringCommand(name, summary string, run func(context.Context) error) *cobra.Command {
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return b.runInDirectory(command.Context(), run)
+	}}
 }
 
 func (b *benchmark) runInDirectory(ctx context.Context, run func(context.Context) error) (err error) {

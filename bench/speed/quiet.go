@@ -12,70 +12,55 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/mpitest"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
 
-// quietCase is a guest that runs alternately under gang and under mpirun over TCP.
-type quietCase struct {
-	name      string
-	guest     string
-	arguments []string
-	// measuresLaunch selects the time until the guest's result, instead of the time that it prints.
-	measuresLaunch bool
+// quietBenchmark holds the settings of the commands that measure undisturbed jobs.
+type quietBenchmark struct {
+	*benchmark
+	launchCount      int
+	largeRankCount   int
+	networkDirectory string
 }
 
-var quietCases = []quietCase{
-	{name: "step", guest: "latency", arguments: []string{"1000"}},
-	{name: "launch", guest: "latency", arguments: []string{"1"}, measuresLaunch: true},
-	{name: "20000 writes of 100 B", guest: "files", arguments: []string{"20000", "100"}},
-	{name: "256 writes of 1 MiB", guest: "files", arguments: []string{"256", "1048576"}},
+func (b *benchmark) newQuietCommand() *cobra.Command {
+	q := &quietBenchmark{benchmark: b}
+	parent := &cobra.Command{Use: "quiet", Short: "Measure jobs that nothing disturbs"}
+	flags := parent.PersistentFlags()
+	flags.IntVar(&q.launchCount, "launches", 30, "pairs of jobs that the step command compares")
+	flags.IntVar(&q.largeRankCount, "ranks", 256, "ranks of the large command")
+	flags.StringVar(&q.networkDirectory, "network-directory", "", "a directory of a network file system, in which the files command also runs mpirun")
+	parent.AddCommand(
+		b.newMeasuringCommand("step", "Compare step time and launch time with mpirun", q.measureSteps),
+		b.newMeasuringCommand("files", "Compare the job directory with mpirun on the page cache", q.measureFiles),
+		b.newMeasuringCommand("large", "Launch, checkpoint and restart many ranks, and let all write files", q.measureLargeJob),
+	)
+	return parent
 }
 
-func (b *benchmark) measureQuietRunning(ctx context.Context) error {
-	for _, ranksPerHost := range []int{1, 2} {
-		subject := map[int]string{1: "across hosts", 2: "within a host"}[ranksPerHost]
-		options := testcluster.Options{HostCount: 4 - ranksPerHost, HostCPUCount: ranksPerHost + 1, ReservedCPUCount: ranksPerHost}
-		if err := b.runOnCluster(ctx, options, func(cluster *testcluster.Cluster) error {
-			cpus, err := b.findRankCPUs(ctx, cluster)
-			if err != nil {
-				return err
-			}
-			for _, c := range quietCases {
-				if err := b.measureQuietCase(ctx, cluster, cpus, subject, c); err != nil {
-					return fmt.Errorf("%s %s: %w", c.name, subject, err)
-				}
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
+// rankPair starts jobs of 2 ranks on the same 2 CPUs, under gang or under mpirun over TCP.
+type rankPair struct {
+	*quietBenchmark
+	cluster  *testcluster.Cluster
+	rankCPUs []string
+	// subject describes the placement.
+	subject string
 }
 
-func (b *benchmark) measureQuietCase(ctx context.Context, cluster *testcluster.Cluster, cpus []string, subject string, c quietCase) error {
-	program, err := b.compileGuest(ctx, "mpicc"+b.mpiSuffix, c.guest)
-	if err != nil {
-		return err
-	}
-	guest := append([]string{program}, c.arguments...)
-	var gangTimes, mpirunTimes []float64
-	for range b.repeatCount {
-		gangTime, err := b.runUnderGang(ctx, cluster, c, guest)
-		if err != nil {
+// runWithRankPair calls run with a new cluster of 2 hosts, each with one CPU besides those of ranksPerHost ranks.
+func (q *quietBenchmark) runWithRankPair(ctx context.Context, ranksPerHost int, run func(context.Context, rankPair) error) error {
+	options := testcluster.Options{HostCount: 2, HostCPUCount: ranksPerHost + 1, ReservedCPUCount: ranksPerHost}
+	return q.runOnCluster(ctx, options, func(cluster *testcluster.Cluster) (err error) {
+		pair := rankPair{quietBenchmark: q, cluster: cluster, subject: map[int]string{1: "across hosts", 2: "within a host"}[ranksPerHost]}
+		if pair.rankCPUs, err = q.findRankCPUs(ctx, cluster); err != nil {
 			return err
 		}
-		mpirunTime, err := b.runUnderMpirun(ctx, cpus, c, guest)
-		if err != nil {
-			return err
-		}
-		gangTimes, mpirunTimes = append(gangTimes, gangTime), append(mpirunTimes, mpirunTime)
-	}
-	comparison := fmt.Sprintf("mpirun %.5g, ratio of medians %.3f", mpirunTimes, computeMedian(gangTimes)/computeMedian(mpirunTimes))
-	printFigure(subject, c.name, "ms", gangTimes, comparison)
-	return nil
+		return run(ctx, pair)
+	})
 }
 
 // findRankCPUs returns the CPUs that a job of 2 ranks gets on the idle cluster.
@@ -103,28 +88,73 @@ func (b *benchmark) findRankCPUs(ctx context.Context, cluster *testcluster.Clust
 	return cpus, nil
 }
 
-func (b *benchmark) runUnderGang(ctx context.Context, cluster *testcluster.Cluster, c quietCase, guest []string) (milliseconds float64, err error) {
-	process, milliseconds, err := b.waitForResult(ctx, cluster.NewCommand(ctx, append([]string{"run", "-n", "2", "--"}, guest...)...), c)
-	if err == nil {
-		_, err = process.WaitForSuccess()
-	}
-	return milliseconds, err
+// guestRun is a started job whose rank 0 prints "seconds" and its measurements on one line.
+type guestRun struct {
+	process   *testcluster.Process
+	startTime time.Time
+	clock     firstWriteClock
+	// isMpirun jobs are ended after that line, because MPICH 4.0.2 can hang in MPI_Finalize over TCP.
+	isMpirun bool
 }
 
-func (b *benchmark) runUnderMpirun(ctx context.Context, cpus []string, c quietCase, guest []string) (milliseconds float64, err error) {
-	// MPICH 4.0.2 can hang in MPI_Finalize over TCP, so mpirun is ended once it has printed the result.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	arguments := []string{"--cpu-list", config.CPUList(b.cpus).String(), "mpirun" + b.mpiSuffix, "-n", "2", "-bind-to", "user:" + strings.Join(cpus, ",")}
+// guestResult holds the times that a guest printed, and how long after its start it did, in milliseconds.
+type guestResult struct {
+	printed []float64
+	latency float64
+}
+
+func startUnderGang(ctx context.Context, cluster *testcluster.Cluster, directory string, arguments ...string) (*guestRun, error) {
+	return startGuest(cluster.NewCommand(ctx, append([]string{"run", "--mitigation", "off"}, arguments...)...), directory, false)
+}
+
+func (p rankPair) startUnderGang(ctx context.Context, directory string, guest []string) (*guestRun, error) {
+	return startUnderGang(ctx, p.cluster, directory, append([]string{"-n", "2", "--"}, guest...)...)
+}
+
+func (p rankPair) startUnderMpirun(ctx context.Context, directory string, guest []string) (*guestRun, error) {
+	arguments := []string{"--cpu-list", config.CPUList(p.cpus).String(), "mpirun" + p.mpiSuffix, "-n", "2", "-bind-to", "user:" + strings.Join(p.rankCPUs, ",")}
 	command := exec.CommandContext(ctx, "taskset", append(arguments, guest...)...)
-	command.Env = append(os.Environ(), mpitest.ListTCPEnvironment()...)
+	command.Env = slices.Concat(os.Environ(), mpitest.ListTCPEnvironment(), []string{"MPIR_CVAR_CH4_NETMOD=ofi"})
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	process, milliseconds, err := b.waitForResult(ctx, command, c)
-	if err == nil {
-		cancel()
-		process.Wait()
+	return startGuest(command, directory, true)
+}
+
+func startGuest(command *exec.Cmd, directory string, isMpirun bool) (run *guestRun, err error) {
+	run = &guestRun{startTime: time.Now(), clock: make(firstWriteClock, 1), isMpirun: isMpirun}
+	command.Dir, command.Stdout = directory, run.clock
+	run.process, err = testcluster.StartProcess(command)
+	return run, err
+}
+
+// waitForResult also waits for the job's end.
+func (r *guestRun) waitForResult(ctx context.Context) (result guestResult, err error) {
+	if err := r.process.WaitForStdout(ctx, "\n"); err != nil {
+		return result, err
 	}
-	return milliseconds, err
+	result.latency = 1e3 * (<-r.clock).Sub(r.startTime).Seconds()
+	line, _, _ := strings.Cut(r.process.GetStdout(), "\n")
+	for word := range strings.FieldsSeq(strings.TrimPrefix(line, "seconds")) {
+		seconds, parseErr := strconv.ParseFloat(word, 64)
+		result.printed, err = append(result.printed, 1e3*seconds), errors.Join(err, parseErr)
+	}
+	if r.isMpirun {
+		_ = r.process.Signal(syscall.SIGTERM) // It may have exited.
+		r.process.Wait()
+		return result, err
+	}
+	_, exitErr := r.process.WaitForSuccess()
+	return result, errors.Join(err, exitErr)
+}
+
+// guestStarter is startUnderGang or startUnderMpirun of a rankPair.
+type guestStarter func(ctx context.Context, directory string, guest []string) (*guestRun, error)
+
+func runGuest(ctx context.Context, start guestStarter, directory string, guest []string) (guestResult, error) {
+	run, err := start(ctx, directory, guest)
+	if err != nil {
+		return guestResult{}, err
+	}
+	return run.waitForResult(ctx)
 }
 
 // firstWriteClock is an io.Writer that records when it is first written to.
@@ -136,25 +166,6 @@ func (c firstWriteClock) Write(data []byte) (int, error) {
 	default:
 	}
 	return len(data), nil
-}
-
-func (b *benchmark) waitForResult(ctx context.Context, command *exec.Cmd, c quietCase) (process *testcluster.Process, milliseconds float64, err error) {
-	clock, start := make(firstWriteClock, 1), time.Now()
-	command.Dir, command.Stdout = b.getJobDirectory(), clock
-	if process, err = testcluster.StartProcess(command); err != nil {
-		return nil, 0, err
-	}
-	if err := process.WaitForStdout(ctx, "\n"); err != nil {
-		return nil, 0, err
-	}
-	var seconds float64
-	if _, err := fmt.Sscanf(process.GetStdout(), "seconds %g", &seconds); err != nil {
-		return nil, 0, fmt.Errorf("parse the guest's output %q: %w", process.GetStdout(), err)
-	}
-	if c.measuresLaunch {
-		seconds = (<-clock).Sub(start).Seconds()
-	}
-	return process, 1e3 * seconds, nil
 }
 
 func computeMedian(values []float64) float64 {
