@@ -42,8 +42,12 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 		return result
 	}
 	consider := func(cause Cause, ratio float64) {
+		work := rates.getWork()
+		if cause == CauseMemory {
+			work = min(work, rates[onCPU])
+		}
 		// A later cause has weaker evidence, so it counts only if the earlier ones make no straggler.
-		if share := getLostShare(rates.getWork(), ratio); share > result.share && result.share < minStallShare {
+		if share := getLostShare(work, ratio); share > result.share && result.share < minStallShare {
 			result = loss{share, cause}
 		}
 	}
@@ -54,8 +58,9 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 	if rise := rates[steal] - quiet[steal]; rise >= minStealRise {
 		consider(CauseCPU, limitToSteal(workRatio, rise))
 	}
-	// A phase of the program that needs more bandwidth slows the probes of all hosts.
-	if probeRatio >= minProbeRatio*b.probeRatio {
+	// A phase of the program that needs more bandwidth slows the probes of all hosts. Some of them
+	// may have taken it into their history already.
+	if probeRatio >= minProbeRatio*b.probeRatio && rates.getProbeSeconds() >= minNeighborProbeRatio*b.probeSeconds {
 		consider(CauseMemory, b.limitToProbe(workRatio/b.workRatio, probeRatio/b.probeRatio))
 	}
 	consider(r.compareWithFasterHosts(rates, b))

@@ -174,9 +174,7 @@ func (d *detector) evaluate(now time.Time) (findings []finding) {
 // getQuietPace returns the busy share of the rank that would set the job's pace without noise.
 func getQuietPace(ranks []*rankHistory) (pace float64) {
 	for _, rank := range ranks {
-		// A rank that mostly sleeps outside MPI, such as an idle writer, does not set the pace.
-		rates := &rank.window
-		pace = max(pace, min(rates.getBusy(), rates[onCPU]+rates[runDelay]+rates[steal])-rank.loss.share)
+		pace = max(pace, rank.paceShare-rank.loss.share)
 	}
 	return pace
 }

@@ -274,10 +274,18 @@ func TestArbitrarySamplesGiveFiniteEvidence(t *testing.T) {
 	})
 }
 
-func BenchmarkDecide256Ranks(b *testing.B) {
+// BenchmarkReportInterval256Ranks includes the simulated hosts' reports, but not their steps.
+func BenchmarkReportInterval256Ranks(b *testing.B) {
 	s := newSimulation(1, 32, 8, true)
 	s.run(15 * time.Second)
 	for b.Loop() {
-		s.mitigator.Decide(traceStart.Add(s.now), 0)
+		for _, rank := range s.ranks {
+			rank.sample.ElapsedNanoseconds += int64(sampleInterval)
+			rank.sample.CallTimeNanoseconds += int64(sampleInterval)
+			rank.sample.CallCount += 200
+		}
+		s.report(make([]disturbance, len(s.ranks)))
+		s.decide()
+		s.decide()
 	}
 }

@@ -39,6 +39,8 @@ type episode struct {
 	proofStall time.Duration
 	// lacksDestination: no spare host was quiet enough.
 	lacksDestination bool
+	// hadTrial: a move to a host that seemed noisy was requested. The first does not wait for a back-off.
+	hadTrial bool
 	// refusal is the reason for not moving that was last reported.
 	refusal string
 }

@@ -13,10 +13,14 @@ const (
 	minSpanShare = 0.75
 	// windowSpanCount spans measure the size and the cause of a loss.
 	windowSpanCount = 6
+	// paceSpanCount spans are about those that an alarm rests on.
+	paceSpanCount = 4
 	// quietMemory is the time constant of the quiet history.
 	quietMemory = 10
 	// Slower work that nothing explains for this long is the program's own, and becomes the history.
 	maxUnexplainedTime = 10
+	// Work is compared with its history only from this age on. Before it, programs start up.
+	minWorkHistoryAge = 15
 	// progressMemory is the time constant of the step time.
 	progressMemory = 20
 
@@ -54,6 +58,9 @@ type rankHistory struct {
 	// loss has a cause while the rank is disturbed. It is measured over window, which holds rates.
 	loss   loss
 	window usage
+	// paceShare is the busy share of the newest spans, as far as the rank was runnable in them. A rank
+	// that sleeps outside MPI, such as an idle writer, does not set the job's pace.
+	paceShare float64
 	// isOngoing: the newest span has a loss too.
 	isOngoing bool
 }
@@ -121,7 +128,9 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 	cpuShare, workShare := r.estimateCPULoss(rates, b), 0.0
 	r.contentionTest.add(cpuShare, weight)
 	if span[callCount] > 0 {
-		workShare = getLostShare(rates.getWork(), rates.getWorkRatio(r.quiet.getRates()))
+		if r.ageSeconds >= minWorkHistoryAge*nominalSeconds {
+			workShare = getLostShare(rates.getWork(), rates.getWorkRatio(r.quiet.getRates()))
+		}
 		if _, ratio := r.compareWithFasterHosts(rates, b); ratio > 1 {
 			workShare = max(workShare, getLostShare(rates.getWork(), ratio))
 		}
@@ -130,6 +139,8 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 	r.suspicion.total = r.suspicion.total.addScaled(span, 1)
 	r.suspicion.spanCount++
 	r.updateLoss(b)
+	newest := r.sumSpans(paceSpanCount).getRates()
+	r.paceShare = min(newest.getBusy(), newest[onCPU]+newest[runDelay]+newest[steal])
 	r.isOngoing = max(cpuShare, workShare) >= max(driftShare, r.loss.share/2)
 	if r.loss.cause == "" {
 		decay := math.Exp(-weight / deviationMemory)

@@ -3,7 +3,7 @@
 // The package performs no I/O and reads no clock. docs/stragglers.md describes its rules.
 //
 // Invariants:
-//   - At most one Migrate or Restart action awaits its outcome.
+//   - At most one Migrate action awaits its outcome. Only a Restart can supersede it.
 //   - An action that moves ranks is issued only after the noise has cost as much as that action is
 //     predicted to, which is the ski-rental rule, or if the job's credit covers the difference.
 //     The credit grows by creditRate of the running time, which bounds the loss to early moves.

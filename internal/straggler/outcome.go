@@ -21,7 +21,7 @@ func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome)
 		host.throttle = nil
 		host.throttleBackoff.extend(now, uselessThrottleDelay)
 		m.reportAssessment(now, action, resultFailed, fmt.Sprintf("could not throttle %s: %v", action.Host, outcome.Err), nil)
-	case action.Kind == Throttle || m.move == nil:
+	case m.move == nil || m.move.action.Kind != action.Kind:
 	case outcome.Err != nil:
 		m.noteFailedMove(now, host, outcome)
 	default:

@@ -79,38 +79,53 @@ func (m *Mitigator) chooseActions(now time.Time, host *hostState, workAtRisk tim
 // chooseMove returns a migration or a restart, once the noise and the credit have paid for it.
 func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAtRisk time.Duration) []Action {
 	e := host.episode
-	if m.move != nil || host.moveBackoff.isActive(now) {
-		return nil
-	}
 	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
-	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), e.worst.lostShare)
+	// The agent outranks whatever takes a rank's CPU, so only other noise slows the copy.
+	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), max(0, e.worst.lostShare-e.worst.rates.getLostCPU()))
 	isTrial := e.lacksDestination && e.stall >= trialStallRatio*action.PredictedCost && !m.trialBackoff.isActive(now)
 	// Hosts that share CPUs measure each other's ranks as noise.
 	if e.worst.isDedicated && !isTrial {
 		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
 	}
-	if refusal := m.findRefusal(now, host); refusal != "" {
-		m.reportRefusal(now, e, action, refusal)
-		return nil
-	}
-	if restartCost := m.costs.predictRestart(len(action.Ranks), workAtRisk); m.costs.imageBytes > 0 &&
-		(host.failedMoveCount >= maxFailedMoves && costSoFar >= restartCost || 2*restartCost < action.PredictedCost) {
+	// The running time that the noise has stalled holds no work.
+	lostWork := workAtRisk - min(e.stall, toDuration(e.worst.stallShare*workAtRisk.Seconds()))
+	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(host, restartCost, action.PredictedCost) {
 		action.Kind, action.PredictedCost = Restart, restartCost
 	}
-	if action.Kind == Restart && costSoFar < action.PredictedCost || !m.budget.approve(e, costSoFar, action.PredictedCost) {
-		m.reportRefusal(now, e, action, "the noise has not yet cost enough to justify it")
+	if m.move != nil && action.Kind != Restart || host.moveBackoff.isActive(now) && (!isTrial || e.hadTrial) {
+		return nil
+	}
+	refusal := m.findRefusal(now, host)
+	if refusal == "" && (action.Kind == Restart && costSoFar < action.PredictedCost || action.Kind == Migrate && !m.budget.approve(e, costSoFar, action.PredictedCost)) {
+		refusal = "the noise has not yet cost enough to justify it"
+	}
+	if refusal != "" {
+		m.reportRefusal(now, e, action, refusal)
 		return nil
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
 	m.nameRank(now, e, e.worst)
+	e.hadTrial = e.hadTrial || isTrial
 	m.move, m.summary = &move{action: action, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
 	if action.Kind == Restart {
 		// The restart ends this Mitigator, so only the lost work is known.
-		m.move.actualCost = workAtRisk
+		m.move.actualCost = lostWork
 		m.reportAssessment(now, action, resultStarted, action.Reason, m.move)
 	}
 	return []Action{action}
+}
+
+// isRestartBetter reports whether host is too slow, or too broken, to move from.
+func (m *Mitigator) isRestartBetter(host *hostState, restartCost, migrationCost time.Duration) bool {
+	switch current := m.move; {
+	case m.costs.imageBytes == 0:
+		return false
+	case current != nil:
+		isCopying := current.action.Kind == Migrate && current.action.Host == host.name && current.endTime.IsZero()
+		return isCopying && host.episode.stall-current.stall >= restartCost
+	}
+	return host.failedMoveCount >= maxFailedMoves && host.episode.stall >= restartCost || 2*restartCost < migrationCost
 }
 
 // HasNoiseEnded reports whether the migration in progress has lost its reason. The caller should then

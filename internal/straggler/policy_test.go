@@ -348,3 +348,16 @@ func TestMigrationLosesItsReasonWhenTheNoiseEnds(t *testing.T) {
 	s.run(time.Second)
 	checkResults(t, s, "migrate skipped")
 }
+
+func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {
+	for slowdown, expectedCount := range map[float64]int{0.2: 0, 9: 1} {
+		s := newSimulation(22, 4, 1, true)
+		s.isMoveSlow = true
+		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second, 0)
+		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
+		s.run(onset + 15*time.Second)
+		if restarts := s.listActions(Restart); len(restarts) != expectedCount || len(s.listActions(Migrate)) != 1 {
+			t.Errorf("slowdown %v: actions are %v, expected 1 migration and %d restarts", slowdown, s.actions, expectedCount)
+		}
+	}
+}

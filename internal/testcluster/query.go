@@ -56,7 +56,9 @@ type Host struct {
 	State    string `json:"state"`
 	AgentPID int    `json:"agent_pid"`
 	CPUs     []int  `json:"cpus"`
-	Reserved struct {
+	// CommodityShare is below 1 during a throttle.
+	CommodityShare float64 `json:"commodity_share"`
+	Reserved       struct {
 		CPUsTotal        int    `json:"cpus_total"`
 		CPUsUsed         int    `json:"cpus_used"`
 		MemoryBytesTotal uint64 `json:"memory_bytes_total"`
