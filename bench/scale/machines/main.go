@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,12 +21,18 @@ import (
 func main() {
 	shape := fault.Shape{Seed: 1}
 	var stepperPath, gangPath string
-	var jobCount int
+	var jobCount, roundCount int
+	var disturbances schedule
+	var duration time.Duration
 	root := &cobra.Command{Use: "machines", SilenceUsage: true}
 	flags := root.PersistentFlags()
 	flags.StringVar(&stepperPath, "stepper", "", "absolute `path` of the compiled test/fault/testdata/stepper.c")
 	flags.StringVar(&gangPath, "gang", "gang", "`path` of the gang binary")
 	flags.IntVar(&jobCount, "jobs", 3, "number of simultaneous jobs")
+	flags.IntVar(&roundCount, "rounds", 1, "number of times that the jobs run")
+	flags.DurationVar(&disturbances.period, "period", 10*time.Second, "time between two disturbances")
+	flags.StringSliceVar(&disturbances.kinds, "kinds", []string{"crash", "pause", "partition"}, "kinds of disturbances")
+	flags.DurationVar(&duration, "duration", time.Minute, "how long to inject disturbances")
 	flags.IntVar(&shape.RankCount, "ranks", 256, "ranks of each job")
 	flags.IntVar(&shape.StepCount, "steps", 3000, "steps of each job")
 	flags.DurationVar(&shape.StepDuration, "step", 50*time.Millisecond, "work in each step")
@@ -45,7 +51,15 @@ func main() {
 		Use: "run HISTORY", Short: "Run the jobs on the cluster in $GANG_CONFIG", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			workload := &fault.Workload{GangPath: gangPath, StepperPath: stepperPath}
-			return runJobs(command.Context(), workload, arguments[0], shape, jobCount)
+			return runJobs(command.Context(), workload, arguments[0], shape, jobCount, roundCount)
+		},
+	}, &cobra.Command{
+		Use: "inject HOST SCRIPT HISTORY", Short: "Run `SCRIPT KIND` whenever this host has the schedule's next victim", Args: cobra.ExactArgs(3),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), duration)
+			defer cancel()
+			disturbances.jobCount, disturbances.rankCount = jobCount, shape.RankCount
+			return injectDisturbances(ctx, disturbances, arguments[0], arguments[1], arguments[2])
 		},
 	}, &cobra.Command{
 		Use: "thin HISTORY", Short: "Print a host's history without most of its regular steps", Args: cobra.ExactArgs(1),
@@ -61,22 +75,27 @@ func main() {
 	}
 }
 
-func runJobs(ctx context.Context, workload *fault.Workload, historyPath string, shape fault.Shape, jobCount int) (err error) {
-	workload.Directory = filepath.Join(filepath.Dir(historyPath), "jobs")
+// runJobs gives each of a round's jobs another seed, so that no two exchange the same messages.
+func runJobs(ctx context.Context, workload *fault.Workload, historyPath string, shape fault.Shape, jobCount, roundCount int) (err error) {
+	workload.Directory = strings.TrimSuffix(historyPath, ".jsonl") + "-jobs"
 	if workload.Client, err = client.Open(""); err != nil {
 		return err
 	}
 	defer workload.Client.Close()
-	workload.History, err = fault.OpenHistory(historyPath, func() time.Duration { return time.Duration(time.Now().UnixNano()) })
-	if err != nil {
+	if workload.History, err = openHistory(historyPath); err != nil {
 		return err
 	}
-	var jobs errgroup.Group
-	for range jobCount {
-		jobs.Go(func() error {
-			_, err := workload.RunJob(ctx, shape)
-			return err
-		})
+	for round := 0; round < roundCount && err == nil; round++ {
+		var jobs errgroup.Group
+		for index := range jobCount {
+			jobShape := shape
+			jobShape.Seed = index + 1
+			jobs.Go(func() error {
+				_, err := workload.RunJob(ctx, jobShape)
+				return err
+			})
+		}
+		err = jobs.Wait()
 	}
-	return errors.Join(jobs.Wait(), workload.History.Close())
+	return errors.Join(err, workload.History.Close())
 }
