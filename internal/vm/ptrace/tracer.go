@@ -77,15 +77,20 @@ func StartDisposableThread(function func()) {
 	}()
 }
 
+// serveRequests wakes periodically only while it has tracees, which a running VM's tracer has not.
 func (t *Tracer) serveRequests() {
-	ticker := time.NewTicker(reapInterval)
-	defer ticker.Stop()
+	var reapDue <-chan time.Time
 	for {
 		select {
 		case request := <-t.requests:
 			request()
-		case <-ticker.C:
-			t.CollectEvents()
+			if reapDue == nil {
+				reapDue = time.After(reapInterval)
+			}
+		case <-reapDue:
+			if reapDue = nil; t.CollectEvents() {
+				reapDue = time.After(reapInterval)
+			}
 		case <-t.closing:
 			return
 		}
@@ -196,11 +201,11 @@ func (t *Tracer) WaitForClones(count int) ([]*Thread, error) {
 }
 
 // CollectEvents records the stops and exits that have already happened.
-func (t *Tracer) CollectEvents() {
+func (t *Tracer) CollectEvents() (hasTracees bool) {
 	for {
 		// The only possible error is that no tracee is left.
-		if received, _ := t.receiveEvent(unix.WNOHANG); !received {
-			return
+		if received, err := t.receiveEvent(unix.WNOHANG); !received {
+			return err == nil
 		}
 	}
 }
