@@ -103,13 +103,19 @@ func (g cgroup) apply(c controller, legacy, unified setting) error {
 
 // read returns the contents of the file for the version of the hierarchy that has controller c.
 func (g cgroup) read(c controller, legacyFile, unifiedFile string) (contents string, isUnified bool) {
+	path, isUnified := g.getPath(c, legacyFile, unifiedFile)
+	return readSetting(path), isUnified
+}
+
+// getPath returns "" if g lacks the controller.
+func (g cgroup) getPath(c controller, legacyFile, unifiedFile string) (path string, isUnified bool) {
 	for _, h := range g.selectControllers(c) {
 		if h.isUnified {
-			return readSetting(filepath.Join(h.directory, unifiedFile)), true
+			return filepath.Join(h.directory, unifiedFile), true
 		}
-		contents = readSetting(filepath.Join(h.directory, legacyFile))
+		path = filepath.Join(h.directory, legacyFile)
 	}
-	return contents, false
+	return path, false
 }
 
 func (g cgroup) has(c controller) bool { return len(g.selectControllers(c)) > 0 }
@@ -212,9 +218,10 @@ func listIOSettings(isUnified bool, disk string, bytesPerSecond, operationsPerSe
 	return []setting{{"io.max", fmt.Sprintf("%s rbps=%s wbps=%[2]s riops=%s wiops=%[3]s", disk, bytes, operations)}}
 }
 
-// getCPUTime includes descendants and processes that have exited.
-func (g cgroup) getCPUTime() time.Duration {
-	contents, isUnified := g.read(controllerAccounting, "cpuacct.usage", "cpu.stat")
+// getCPUTime includes descendants and processes that have exited. counter belongs to g alone.
+func (g cgroup) getCPUTime(counter *counterFile) time.Duration {
+	path, isUnified := g.getPath(controllerAccounting, "cpuacct.usage", "cpu.stat")
+	contents := counter.read(path)
 	if isUnified {
 		return time.Duration(findNumber(contents, "usage_usec")) * time.Microsecond
 	}

@@ -88,7 +88,7 @@ func TestUnifiedControlFiles(t *testing.T) {
 		"cpuset.cpus": "0-2,5", "memory.max": "1073741824", "memory.swap.max": "0", "cpu.max": "25000 50000", "pids.max": "9",
 		"cpu.idle": "1", "io.max": "8:0 rbps=1000 wbps=1000 riops=10 wiops=10",
 	})
-	if cpuTime, kills := group.getCPUTime(), group.countOOMKills(); cpuTime != 1500*time.Microsecond || kills != 2 {
+	if cpuTime, kills := group.getCPUTime(&counterFile{}), group.countOOMKills(); cpuTime != 1500*time.Microsecond || kills != 2 {
 		t.Errorf("CPU time is %s and OOM kills are %d, expected 1.5ms and 2", cpuTime, kills)
 	}
 	if err := group.setCPUs([]int{7}); err == nil {

@@ -17,7 +17,8 @@ const clockTick = 10 * time.Millisecond
 // processGroup is the processes of a slot or a batch job. Its cgroup tracks them if it can, and
 // otherwise they are the descendants of the attached processes.
 type processGroup struct {
-	cgroup cgroup
+	cgroup     cgroup
+	cpuCounter counterFile
 
 	mu       sync.Mutex
 	roots    []rootProcess
@@ -63,7 +64,7 @@ func (g *processGroup) listProcesses() []int {
 
 // getCPUTime never decreases.
 func (g *processGroup) getCPUTime() time.Duration {
-	total := g.cgroup.getCPUTime()
+	total := g.cgroup.getCPUTime(&g.cpuCounter)
 	if !g.cgroup.has(controllerAccounting) {
 		for _, pid := range g.listProcesses() {
 			stat, _ := proctree.ReadStat(pid)
@@ -87,6 +88,7 @@ func (g *processGroup) countOOMKills() int64 {
 // remove keeps the final counters, kills the processes that remain in the cgroup and removes it.
 func (g *processGroup) remove() (err error) {
 	g.getCPUTime()
+	g.cpuCounter.close()
 	g.countOOMKills()
 	for _, h := range g.cgroup {
 		if isOwnedGroup(h.directory) {

@@ -42,6 +42,9 @@ type loadMonitor struct {
 	zones *Zones
 	// diskPaths is the directories in /sys/block of the physical disks.
 	diskPaths []string
+	// diskFiles has an element for each of diskPaths.
+	diskFiles               []counterFile
+	statFile, commodityFile counterFile
 
 	mu       sync.Mutex
 	previous loadReading
@@ -103,6 +106,21 @@ func (z *Zones) GetSignals() *stragglerpb.HostSignals {
 	return signals
 }
 
+// open takes the first reading.
+func (m *loadMonitor) open(zones *Zones) {
+	m.zones, m.diskPaths = zones, listDiskPaths()
+	m.diskFiles = make([]counterFile, len(m.diskPaths))
+	m.update()
+}
+
+func (m *loadMonitor) close() {
+	m.statFile.close()
+	m.commodityFile.close()
+	for index := range m.diskFiles {
+		m.diskFiles[index].close()
+	}
+}
+
 func (m *loadMonitor) getNoiseByCPU() map[int]float64 {
 	m.update()
 	m.mu.Lock()
@@ -131,7 +149,7 @@ func (z *Zones) readLoad() loadReading {
 	var agent unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &agent) // The clock always exists.
 	reading := loadReading{
-		cpus: parseCPUTimes(readSetting("/proc/stat")), time: time.Now(), slots: map[*Slot]time.Duration{},
+		cpus: parseCPUTimes(z.monitor.statFile.read("/proc/stat")), time: time.Now(), slots: map[*Slot]time.Duration{},
 		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(), lentCPUs: z.agent.takeLentCPUs(),
 	}
 	for _, slot := range slots {
@@ -218,8 +236,8 @@ func parseCPUTimes(text string) map[int]cpuTimes {
 // readDiskRequestTime returns the sum of the durations of all completed requests to the disks.
 func (m *loadMonitor) readDiskRequestTime() (total time.Duration) {
 	const timeInQueueField = 10
-	for _, path := range m.diskPaths {
-		if numbers := parseNumbers(readSetting(path + "/stat")); len(numbers) > timeInQueueField {
+	for index, path := range m.diskPaths {
+		if numbers := parseNumbers(m.diskFiles[index].read(path + "/stat")); len(numbers) > timeInQueueField {
 			total += time.Duration(numbers[timeInQueueField]) * time.Millisecond
 		}
 	}

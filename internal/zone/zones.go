@@ -88,9 +88,9 @@ func openZones(config Config, hierarchies []hierarchy, resctrlDirectory string) 
 	if z.cgroups, err = createCgroupTree(config, layout, hierarchies); err != nil {
 		return nil, fmt.Errorf("open zones of host %s: %w", config.Name, err)
 	}
-	z.throttle.zones, z.monitor.zones, z.monitor.diskPaths = z, z, listDiskPaths()
+	z.throttle.zones = z
 	z.isolation = z.probeIsolation(resctrlDirectory)
-	z.monitor.update()
+	z.monitor.open(z)
 	return z, nil
 }
 
@@ -98,6 +98,7 @@ func openZones(config Config, hierarchies []hierarchy, resctrlDirectory string) 
 // Processes of other schedulers leave the commodity zone and keep running.
 func (z *Zones) Close() {
 	z.throttle.stop()
+	z.monitor.close()
 	if err := RemoveLeftovers(z.config.StateDirectory); err != nil {
 		z.config.Logger.Warn("cannot remove cgroups", "error", err)
 	}

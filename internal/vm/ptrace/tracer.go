@@ -200,7 +200,8 @@ func (t *Tracer) WaitForClones(count int) ([]*Thread, error) {
 	return threads, nil
 }
 
-// CollectEvents records the stops and exits that have already happened.
+// CollectEvents records the stops and exits that have already happened, and reports whether a
+// tracee is left.
 func (t *Tracer) CollectEvents() (hasTracees bool) {
 	for {
 		// The only possible error is that no tracee is left.
