@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/batch"
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/store"
 )
 
@@ -59,15 +59,15 @@ func (q *retentionQueue) refreshInventory() {
 
 // run retries an entry that failed at each refresh, until a newer list replaces it.
 func (q *retentionQueue) run(ctx context.Context) error {
-	ticker := time.NewTicker(inventoryInterval)
-	defer ticker.Stop()
+	refreshDue := cadence.After(inventoryInterval)
 	var pending []*gangpb.Retention
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case pending = <-q.latest:
-		case <-ticker.C:
+		case <-refreshDue:
+			refreshDue = cadence.After(inventoryInterval)
 			q.refreshInventory()
 		}
 		pending = slices.DeleteFunc(pending, func(entry *gangpb.Retention) bool {

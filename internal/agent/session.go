@@ -14,6 +14,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/atomicfile"
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/timedcall"
@@ -82,8 +83,6 @@ func (a *agent) runSession() error {
 // sendReports ends with the stream, whose error Recv returns. It touches no disk and does not
 // wait long for cgroup files, so that a busy host is not taken for a dead one.
 func (a *agent) sendReports(ctx context.Context, stream session, cancel context.CancelCauseFunc) {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
 	var reportedJobs []string
 	description := proto.CloneOf(a.description)
 	var loadReading timedcall.Call[*gangpb.HostLoad]
@@ -113,7 +112,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-cadence.After(heartbeatInterval):
 		}
 	}
 }

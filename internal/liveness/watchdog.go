@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/cadence"
 )
 
-const watchdogInterval = 150 * time.Millisecond
+const watchdogInterval = 2 * cadence.Quantum
 
 // Watchdog times the silence of one peer by the uptime of this process. Its zero value is ready for use.
 type Watchdog struct {
@@ -20,14 +22,12 @@ func (w *Watchdog) NoteAnswer() {
 
 // WaitForSilence returns true once the silence has lasted getTimeout, or false when ctx ends.
 func (w *Watchdog) WaitForSilence(ctx context.Context, getTimeout func() time.Duration) bool {
-	ticker := time.NewTicker(watchdogInterval)
-	defer ticker.Stop()
 	clock := NewClock(time.Now())
 	for {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-ticker.C:
+		case <-cadence.After(watchdogInterval):
 		}
 		if now := time.Now(); w.hasAnswer.Swap(false) {
 			clock = NewClock(now)

@@ -3,6 +3,7 @@ package rank
 import (
 	"time"
 
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 )
@@ -40,7 +41,7 @@ func (r *Rank) prepareForCaptures(pid int) {
 			}
 		}
 		select {
-		case <-time.After(interval):
+		case <-cadence.After(interval):
 		case <-r.exited:
 			return
 		}

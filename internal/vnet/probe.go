@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
 const (
 	// The probe interval grows with the number of probed hosts, to bound the agent's CPU time.
-	minProbeInterval     = 250 * time.Millisecond
+	minProbeInterval     = 300 * time.Millisecond
 	maxProbeInterval     = time.Second
 	probeIntervalPerHost = 15 * time.Millisecond
 	// A host is silent after probeTimeout, but a busy one may still answer within the failure timeout.
@@ -100,7 +101,12 @@ func (j *Job) selectProbeTargets(endsByHost map[string][]connectionEnd) map[stri
 func (j *Job) probePeriodically() {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for interval := minProbeInterval; sleep(j.ctx, interval) == nil; {
+	for interval := minProbeInterval; ; {
+		select {
+		case <-j.ctx.Done():
+			return
+		case <-cadence.After(interval):
+		}
 		endsByHost := j.host.monitor.listEnded(j)
 		locations := j.selectProbeTargets(endsByHost)
 		var round sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -22,8 +23,6 @@ const samplingTimeout = 400 * time.Millisecond
 // Watch implements workerpb.WorkerServer. It sends empty reports while the previous incarnation is
 // still being killed, because the host is alive.
 func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingServer[workerpb.Report]) error {
-	ticker := time.NewTicker(reportInterval)
-	defer ticker.Stop()
 	for {
 		j, isAssigned, changed := h.findOrCreateJob(target)
 		report := &workerpb.Report{}
@@ -39,7 +38,7 @@ func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingS
 		select {
 		case <-stream.Context().Done():
 			return status.Error(codes.Canceled, "the coordinator stopped watching")
-		case <-ticker.C:
+		case <-cadence.After(reportInterval):
 		case <-reportDue:
 		case <-changed:
 		}
