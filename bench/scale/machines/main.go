@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,7 +20,7 @@ import (
 )
 
 func main() {
-	shape := fault.Shape{Seed: 1}
+	var shape fault.Shape
 	var stepperPath, gangPath string
 	var jobCount, roundCount int
 	var disturbances schedule
@@ -33,19 +34,21 @@ func main() {
 	flags.DurationVar(&disturbances.period, "period", 10*time.Second, "time between two disturbances")
 	flags.StringSliceVar(&disturbances.kinds, "kinds", []string{"crash", "pause", "partition"}, "kinds of disturbances")
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to inject disturbances")
+	flags.IntVar(&shape.Seed, "seed", 1, "seed of the reference; the jobs of a round have the seeds from 1 to their number")
 	flags.IntVar(&shape.RankCount, "ranks", 256, "ranks of each job")
 	flags.IntVar(&shape.StepCount, "steps", 3000, "steps of each job")
 	flags.DurationVar(&shape.StepDuration, "step", 50*time.Millisecond, "work in each step")
 	flags.DurationVar(&shape.Interval, "interval", 15*time.Second, "checkpoint interval")
 	flags.BoolVar(&shape.IsComputing, "compute", true, "spend CPU time in each step; otherwise sleep")
 	root.AddCommand(&cobra.Command{
-		Use: "reference MPIRUN", Short: "Print the digests of a job's output under mpirun", Args: cobra.ExactArgs(1),
+		Use: "reference MPIRUN DIRECTORY", Short: "Store the digests of a job's output under mpirun", Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			output, err := fault.RunReference(command.Context(), arguments[0], stepperPath, shape)
 			if err != nil {
 				return err
 			}
-			return json.NewEncoder(os.Stdout).Encode(output)
+			contents, err := json.Marshal(output)
+			return cmp.Or(err, os.WriteFile(getReferencePath(arguments[1], shape), contents, 0o644))
 		},
 	}, &cobra.Command{
 		Use: "run HISTORY", Short: "Run the jobs on the cluster in $GANG_CONFIG", Args: cobra.ExactArgs(1),
@@ -65,7 +68,7 @@ func main() {
 		Use: "thin HISTORY", Short: "Print a host's history without most of its regular steps", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error { return printThinnedHistory(arguments[0]) },
 	}, &cobra.Command{
-		Use: "report REFERENCE EVENTS HISTORY...", Short: "Check the merged histories, and print the measurements", Args: cobra.MinimumNArgs(3),
+		Use: "report REFERENCE_DIRECTORY EVENTS CLIENT_HISTORY HISTORY...", Short: "Check the merged histories, and print the measurements", Args: cobra.MinimumNArgs(3),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			return printReport(arguments[0], arguments[1], arguments[2:])
 		},
