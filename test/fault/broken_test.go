@@ -1,9 +1,11 @@
 package fault
 
 import (
+	"cmp"
 	"flag"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,7 +124,7 @@ func TestBrokenBuilds(t *testing.T) {
 				requireNoViolations(t, report)
 			})
 			t.Run("broken", func(t *testing.T) {
-				report, _ := runScenario(t, buildWithDefect(t, d), scenarioShape, d.inject)
+				report, _ := runScenario(t, d.prepareExecutable(t), scenarioShape, d.inject)
 				index := slices.IndexFunc(report.Violations, func(v Violation) bool { return v.Promise == d.promise })
 				if index < 0 {
 					t.Fatalf("the violations are %v, expected one of %s", report.Violations, d.promise)
@@ -133,11 +135,22 @@ func TestBrokenBuilds(t *testing.T) {
 	}
 }
 
-func buildWithDefect(t *testing.T, d defect) string {
-	directory := t.TempDir()
-	overlayPath, err := mutation.WriteOverlay(directory, d.substitutions)
+func (d defect) getPath(directory string) string {
+	return filepath.Join(directory, "broken", strings.ReplaceAll(d.name, " ", "-"))
+}
+
+func (d defect) build(t *testing.T, path string) {
+	overlayPath, err := mutation.WriteOverlay(t.TempDir(), d.substitutions)
 	requireSuccess(t, err)
-	gangPath := filepath.Join(directory, "gang")
-	requireSuccess(t, buildGang(gangPath, "-overlay", overlayPath))
-	return gangPath
+	requireSuccess(t, buildCommand("cmd/gang", path, "-overlay", overlayPath, "-ldflags=-s -w"))
+}
+
+// prepareExecutable returns the path of an executable with the defect.
+func (d defect) prepareExecutable(t *testing.T) string {
+	path, err := filepath.Abs(d.getPath(cmp.Or(*preparedFlag, t.TempDir())))
+	requireSuccess(t, err)
+	if *preparedFlag == "" {
+		d.build(t, path)
+	}
+	return path
 }

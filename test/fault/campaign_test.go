@@ -21,10 +21,13 @@ var (
 	roundCountFlag  = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
 	roundFaultsFlag = flag.Int("faults", 8, "faults in each round")
 	reportFlag      = flag.String("report", "", "`file` that receives the campaign's report as JSON")
-	lightFlag       = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else")
+	lightFlag       = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else; -kind defaults to the faults of one host or link")
 	keepFlag        = flag.Bool("keep", false, "keep the history and logs of a test that passes")
 	kindFlag        = flag.String("kind", "", "inject only the kinds of faults that match this `regexp`")
 )
+
+// recoveryKindPattern matches the kinds of faults for which the recovery time has a target.
+const recoveryKindPattern = `^(agent (crash|pause)|host (pause.*|power loss)|(full|one-way) partition|partition .*)$`
 
 // TestCampaign injects seeded faults into loaded clusters. A seed fixes the sequence of faults, but
 // not their timing.
@@ -56,8 +59,12 @@ func TestCampaign(t *testing.T) {
 
 // listRoundKinds returns a shuffled cycle of the fault kinds.
 func listRoundKinds(random *rand.Rand) (kinds []faultKind) {
+	pattern := *kindFlag
+	if pattern == "" && *lightFlag {
+		pattern = recoveryKindPattern
+	}
 	for _, kind := range faultKinds {
-		if regexp.MustCompile(*kindFlag).MatchString(kind.name) {
+		if regexp.MustCompile(pattern).MatchString(kind.name) {
 			kinds = append(kinds, slices.Repeat([]faultKind{kind}, kind.weight)...)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,7 +21,7 @@ const sharedDirectoryVariable = "GANG_FAULT_DIRECTORY"
 
 var (
 	gangFlag     = flag.String("gang", "", "gang `executable` to test (default: build one)")
-	preparedFlag = flag.String("prepared", "", "`directory` from 'recorder prepare', for a campaign on a machine without MPI's compiler")
+	preparedFlag = flag.String("prepared", "", "`directory` from -export, for a machine without Go or MPI's compiler")
 )
 
 // TestMain re-executes the tests in their own PID, mount and network namespaces, so that no node,
@@ -69,12 +70,12 @@ func requireRoot(t *testing.T) {
 	}
 }
 
-// buildGang builds the gang command with additional flags for `go build`.
-func buildGang(path string, flags ...string) error {
-	command := exec.Command("go", append(append([]string{"build", "-trimpath", "-o", path}, flags...), "github.com/gang-cluster/gang/cmd/gang")...)
+// buildCommand builds a package of this module, with additional flags for `go build`.
+func buildCommand(packagePath, path string, flags ...string) error {
+	command := exec.Command("go", append(append([]string{"build", "-trimpath", "-o", path}, flags...), "github.com/gang-cluster/gang/"+packagePath)...)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("build gang: %w: %s", err, output)
+		return fmt.Errorf("build %s: %w: %s", packagePath, err, output)
 	}
 	return nil
 }
@@ -83,7 +84,10 @@ var buildGangOnce = sync.OnceValues(func() (string, error) {
 	if *gangFlag != "" {
 		return filepath.Abs(*gangFlag)
 	}
-	return getSharedPath("gang"), buildGang(getSharedPath("gang"))
+	if *preparedFlag != "" {
+		return filepath.Abs(filepath.Join(*preparedFlag, gangName))
+	}
+	return getSharedPath("gang"), buildCommand("cmd/gang", getSharedPath("gang"))
 })
 
 // getGangPath returns the unmodified executable.
@@ -98,33 +102,45 @@ func getGangPath(t *testing.T) string {
 var references struct {
 	sync.Mutex
 	stepperPath string
-	outputs     map[string]Output
+	shapes      []Shape
 }
 
 // prepareShapes returns the stepper executable, and shapes with their expected outputs.
 func prepareShapes(t *testing.T, shapes []Shape) (stepperPath string, prepared []Shape) {
-	if *preparedFlag != "" {
-		prepared, err := ReadShapes(*preparedFlag)
-		requireSuccess(t, err)
-		return filepath.Join(*preparedFlag, StepperName), prepared
-	}
-	mpi := mpitest.FindMPICH(t)
 	references.Lock()
 	defer references.Unlock()
 	if references.stepperPath == "" {
-		path := getSharedPath("programs/stepper")
-		requireSuccess(t, runCommand("install", "-D", mpi.Compile(t, "testdata/stepper.c", "-O2"), path))
-		references.stepperPath, references.outputs = path, map[string]Output{}
+		references.stepperPath, references.shapes = openReferences(t)
 	}
 	for _, shape := range shapes {
-		key := fmt.Sprint(shape.RankCount, shape.Seed, shape.StepCount)
-		if references.outputs[key] == nil {
-			output, err := RunReference(context.Background(), mpi.Launcher, references.stepperPath, shape)
+		if index := slices.IndexFunc(references.shapes, shape.hasSameOutput); index >= 0 {
+			shape.Expected = references.shapes[index].Expected
+		} else {
+			var err error
+			shape.Expected, err = RunReference(context.Background(), mpitest.FindMPICH(t).Launcher, references.stepperPath, shape)
 			requireSuccess(t, err)
-			references.outputs[key] = output
+			references.shapes = append(references.shapes, shape)
 		}
-		shape.Expected = references.outputs[key]
 		prepared = append(prepared, shape)
 	}
 	return references.stepperPath, prepared
+}
+
+func (s Shape) hasSameOutput(other Shape) bool {
+	return s.RankCount == other.RankCount && s.Seed == other.Seed && s.StepCount == other.StepCount
+}
+
+func openReferences(t *testing.T) (stepperPath string, shapes []Shape) {
+	if *preparedFlag == "" {
+		stepperPath = getSharedPath("programs/stepper")
+		requireSuccess(t, runCommand("install", "-D", mpitest.FindMPICH(t).Compile(t, "testdata/stepper.c", "-O2"), stepperPath))
+		return stepperPath, nil
+	}
+	shapes, err := ReadShapes(*preparedFlag)
+	requireSuccess(t, err)
+	scenarios, err := ReadShapes(filepath.Join(*preparedFlag, scenarioDirectoryName))
+	requireSuccess(t, err)
+	stepperPath, err = filepath.Abs(filepath.Join(*preparedFlag, StepperName))
+	requireSuccess(t, err)
+	return stepperPath, append(shapes, scenarios...)
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -108,19 +107,13 @@ func digestOutput(stdout []byte, directory string) Output {
 	return output
 }
 
-// WriteShapes runs the references of CampaignShapes with the stepper in directory, and stores them there.
-func WriteShapes(ctx context.Context, launcher, directory string) (err error) {
-	shapes := slices.Clone(CampaignShapes)
-	for index, shape := range shapes {
-		if shapes[index].Expected, err = RunReference(ctx, launcher, filepath.Join(directory, StepperName), shape); err != nil {
-			return err
-		}
-	}
+// WriteShapes stores shapes in directory.
+func WriteShapes(directory string, shapes []Shape) error {
 	contents, err := json.Marshal(shapes)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, shapesName), contents, 0o644)
+	return errors.Join(os.MkdirAll(directory, 0o755), os.WriteFile(filepath.Join(directory, shapesName), contents, 0o644))
 }
 
 // ReadShapes returns what WriteShapes stored in directory.

@@ -3,7 +3,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,11 +25,6 @@ import (
 func main() {
 	root := &cobra.Command{Use: "recorder", SilenceUsage: true}
 	root.AddCommand(&cobra.Command{
-		Use: "prepare MPIRUN DIRECTORY", Short: "Store the expected outputs of DIRECTORY/stepper", Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return fault.WriteShapes(command.Context(), arguments[0], arguments[1])
-		},
-	}, &cobra.Command{
 		Use: "observe HISTORY HOST SLOT_COUNT STORE_DIRECTORY", Short: "Record this host's steps and usage until killed", Args: cobra.ExactArgs(4),
 		RunE: observeHost,
 	}, &cobra.Command{
@@ -36,6 +33,9 @@ func main() {
 	}, &cobra.Command{
 		Use: "check HISTORY...", Short: "Judge the merged histories, one of which lists the faults", Args: cobra.MinimumNArgs(1),
 		RunE: checkHistories,
+	}, &cobra.Command{
+		Use: "merge REPORT...", Short: "Print the sum of the files that campaigns wrote with -report", Args: cobra.MinimumNArgs(1),
+		RunE: mergeReports,
 	})
 	if root.Execute() != nil {
 		os.Exit(1)
@@ -112,7 +112,23 @@ func checkHistories(_ *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	report := fault.Check(records)
+	return printReport(fault.Check(records))
+}
+
+func mergeReports(_ *cobra.Command, paths []string) error {
+	total := fault.Check(nil)
+	for _, path := range paths {
+		var report fault.Report
+		contents, err := os.ReadFile(path)
+		if err = cmp.Or(err, json.Unmarshal(contents, &report)); err != nil {
+			return fmt.Errorf("read report %s: %w", path, err)
+		}
+		total.Add(&report)
+	}
+	return printReport(total)
+}
+
+func printReport(report *fault.Report) error {
 	fmt.Println(report)
 	for _, violation := range report.Violations {
 		fmt.Println(violation)
