@@ -78,3 +78,16 @@ func TestEarlierSuspectIsReadBeforeAFailedHolder(t *testing.T) {
 		t.Errorf("the addresses are %v, expected only %s to be suspect", addresses, holders[0].GetHost())
 	}
 }
+
+func TestRestartAfterAHostFailureDoesNotBackOff(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(1))
+	for range 8 {
+		failed := job.GetCoordinator()
+		h.crash(failed)
+		h.advance(200 * time.Millisecond)
+		job = h.expectJob(job, "recovering", job.GetIncarnation()+1, "")
+		h.restart(failed, false)
+		h.advance(time.Second)
+	}
+}

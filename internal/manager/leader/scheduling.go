@@ -64,6 +64,10 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 		cluster.Reserve(listHeldSlots(j), j.getDemand())
 	}
 	for _, j := range jobs {
+		if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostDown) {
+			// The back-off is for failures that may repeat, and the next incarnation will not use that host.
+			j.startAt = min(j.startAt, j.waitingSince+coalescingDelay)
+		}
 		if !c.hasReached(j.startAt) {
 			firstBlocked = cmp.Or(firstBlocked, j)
 			continue
@@ -202,6 +206,11 @@ func checkHostCount(cluster *scheduler.Cluster) string {
 func (c *Core) isHostLive(name string) bool {
 	h := c.hostsByName[name]
 	return h != nil && h.isLive()
+}
+
+func (c *Core) isHostDown(name string) bool {
+	h := c.hostsByName[name]
+	return h != nil && h.isDown()
 }
 
 // failIfLost fails a job that holds no hosts if some image has no copy left, and reports if it did.
