@@ -65,8 +65,11 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 	}
 	consider(r.compareWithFasterHosts(rates, b))
 	switch {
+	case hasBecomeBusy(rates, quiet, commodityCPU) && b.memorySensitivity >= minSensitivity:
+		// Hosts can share a memory, so the other hosts may be slow for the same reason.
+		consider(CauseCommodity, workRatio)
 	case hasBecomeBusy(rates, quiet, commodityCPU):
-		consider(CauseCommodity, max(workRatio/b.workRatio, b.limitToProbe(workRatio, probeRatio)))
+		consider(CauseCommodity, workRatio/b.workRatio)
 	case rates[commodityThrottled] > 0 && r.loss.cause != "":
 		// A throttle removes the signals. Whether it also removes the slowdown is the test.
 		consider(CauseCommodity, workRatio/b.workRatio)

@@ -64,6 +64,11 @@ func (c *costModel) predictMigration(rankCount int, lostShare float64) time.Dura
 	return toDuration(c.correction * (fixedMigrationCost.Seconds() + copySeconds))
 }
 
+// predictBlackout returns the time for the changing bytes, at the rate of a pre-copy of whole images.
+func (c *costModel) predictBlackout(precopyTime time.Duration) time.Duration {
+	return toDuration(precopyTime.Seconds() * c.changingBytes / c.imageBytes)
+}
+
 // predictRestart returns the cost of a restart that fetches the images of rankCount ranks.
 func (c *costModel) predictRestart(rankCount int, workAtRisk time.Duration) time.Duration {
 	return fixedRestartCost + workAtRisk + toDuration(float64(rankCount)*c.imageBytes/c.bytesPerSecond)

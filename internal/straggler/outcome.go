@@ -10,6 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// minRemainingStall is the share of its stall that a rank must still have for its move to be useless.
+const minRemainingStall = 0.3
+
 // ReportOutcome records the result of an action that Decide returned.
 func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome) {
 	host := m.hosts[action.Host]
@@ -69,7 +72,9 @@ func (m *Mitigator) assessMove(now time.Time, findings []finding) {
 	m.move = nil
 	action := finished.action
 	result, effect := resultEffective, "restored the step time"
-	isStillSlow := slices.ContainsFunc(findings, func(f finding) bool { return f.isStraggler() && slices.Contains(action.Ranks, f.rank) })
+	isStillSlow := slices.ContainsFunc(findings, func(f finding) bool {
+		return f.isStraggler() && f.stallShare >= minRemainingStall*finished.worst.stallShare && slices.Contains(action.Ranks, f.rank)
+	})
 	if isStillSlow {
 		result, effect = resultIneffective, "had no effect"
 	}

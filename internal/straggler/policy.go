@@ -34,7 +34,8 @@ const (
 
 // move is a migration or a restart, from its decision until its assessment.
 type move struct {
-	action Action
+	action    Action
+	startTime time.Time
 	// stall and worst are those of the episode at the decision.
 	stall time.Duration
 	worst finding
@@ -89,7 +90,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 	}
 	// The running time that the noise has stalled holds no work.
 	lostWork := workAtRisk - min(e.stall, toDuration(e.worst.stallShare*workAtRisk.Seconds()))
-	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(host, restartCost, action.PredictedCost) {
+	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(now, host, restartCost, action.PredictedCost) {
 		action.Kind, action.PredictedCost = Restart, restartCost
 	}
 	if m.move != nil && action.Kind != Restart || host.moveBackoff.isActive(now) && (!isTrial || e.hadTrial) {
@@ -107,7 +108,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
 	m.nameRank(now, e, e.worst)
 	e.hadTrial = e.hadTrial || isTrial
-	m.move, m.summary = &move{action: action, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
+	m.move, m.summary = &move{action: action, startTime: now, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
 	if action.Kind == Restart {
 		// The restart ends this Mitigator, so only the lost work is known.
 		m.move.actualCost = lostWork
@@ -117,13 +118,13 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 }
 
 // isRestartBetter reports whether host is too slow, or too broken, to move from.
-func (m *Mitigator) isRestartBetter(host *hostState, restartCost, migrationCost time.Duration) bool {
+func (m *Mitigator) isRestartBetter(now time.Time, host *hostState, restartCost, migrationCost time.Duration) bool {
 	switch current := m.move; {
 	case m.costs.imageBytes == 0:
 		return false
 	case current != nil:
 		isCopying := current.action.Kind == Migrate && current.action.Host == host.name && current.endTime.IsZero()
-		return isCopying && host.episode.stall-current.stall >= restartCost
+		return isCopying && host.episode.stall-current.stall+m.costs.predictBlackout(now.Sub(current.startTime)) >= restartCost
 	}
 	return host.failedMoveCount >= maxFailedMoves && host.episode.stall >= restartCost || 2*restartCost < migrationCost
 }

@@ -353,7 +353,7 @@ func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {
 	for slowdown, expectedCount := range map[float64]int{0.2: 0, 9: 1} {
 		s := newSimulation(22, 4, 1, true)
 		s.isMoveSlow = true
-		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second, 0)
+		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e6, time.Second, 0)
 		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
 		s.run(onset + 15*time.Second)
 		if restarts := s.listActions(Restart); len(restarts) != expectedCount || len(s.listActions(Migrate)) != 1 {
