@@ -37,8 +37,7 @@ Power loss is `EXT4_IOC_SHUTDOWN` without a flush, on a loop device. The build w
 
 The old-disk case came from a defect of the test: it took a manager that it had just killed for running, and began the next fault.
 
-Not fixed: a migration can go to a host that reaches the source but not the rank's peers. The job then stalls until the partition is
-detected again, and restarts. Under partitions between two hosts, this and waiting for slots made the longest recovery 14 s.
+[recovery-time.md](recovery-time.md) has the defects that only cost time.
 
 ## Mistakes in the checks
 
@@ -69,10 +68,8 @@ The first run, on 8e30e5c, had 1,164 faults inside machines and 104 on separate 
   in `/opt`: 80 MiB and 0.44 s. No campaign has passed with a mounted MPI.
 - Seed 4034 reported that a rank resumed at step 0 after step 1 was confirmed as saved. The job had restarted from its input while a
   checkpoint request waited. The logs show the freeze 1.2 s before the new incarnation's first observed step, so step 0 was right. The
-  observer's first sample of the process was step 1, which the checker took for the step at which it began. This false report is not
-  fixed, and can recur on a loaded machine.
-
-One gap remains: a rollback without a restart is reported only for a job that never restarted.
+  observer's first sample of the process was step 1, which the checker took for the step at which it began. See
+  [below](#the-missed-first-step).
 
 ## Why the campaign does not scale on one machine
 
@@ -87,3 +84,42 @@ Each rank had spent more than the 3 s allowance inside `MPI_Init`'s netlink call
 routing lock while other tests created namespaces. The hold then froze it with the socket open, where it
 could not be saved. A longer allowance would have weakened P2, so time in an uninterruptible wait no
 longer counts toward it: the rank does no work then.
+
+## The missed first step
+
+The checker needs a lower bound on the step at which a process began, and the observer's first sample is only an upper bound.
+
+| Option | Result |
+|---|---|
+| Assume step 0 after a start from the input | Not built. A restored process can be missed in the same way |
+| The program publishes the step at which its process began | Not built. It would have to detect a restore, by reading `/proc` in each step |
+| The observer records how long the process could have run unseen | Chosen. The bound drops by the whole steps that fit in that time, so it is unchanged while the observer is less than a step late |
+
+## How strict the isolation check is
+
+It used to accept a restart if the job had been on the faulty host at any time since the fault began, in any incarnation, or had it as a
+migration's destination, until 5 s after the fault's end. It now takes only the hosts of the incarnation that ended, while the fault
+lasted, and needs one restart for each rollback. The 75 histories that were at hand pass both versions of it.
+
+A coordinator's host still counts when its ranks have left. The alternatives, for a job of 256 ranks on 32 of 1,200 hosts, with two host
+crashes a night and a 10-minute interval (estimates, not measurements):
+
+| Option | Cost |
+|---|---|
+| Hand the coordinator over by a cut and a restart, as a drain does | The gang is frozen for a whole save and a whole restore, 30 to 60 s, about once a night |
+| Hand it over with the VMs running | Every client of the job directory would have to reconnect, with its leases, handles and locks. Not built |
+| Leave it, and show it as one of the job's hosts | One more host that can fail: 2/1,200 x 5 minutes = 0.5 s a night. Chosen |
+
+## A loss of 1.05 intervals
+
+One round in 42 lost 42 steps of 25 ms with an interval of 1 s. It passed, so its history was deleted; such a history is now kept. In the
+kept rounds of the same seeds, none of 6,491 cut cycles had more than 0.95 intervals at risk, so this was no tail of the usual spread.
+
+The hold began 24 ms before the end of that interval, after 37 or 38 steps. The test program writes a file every 4 steps, and cannot go
+on without its agent then. An agent that is 0.1 s late therefore allows 42 steps and no more, which is the likeliest cause. Stopping
+an agent for 0.2 s across the hold lost up to 0.975 intervals in four tries, so the figure itself was not reproduced.
+
+| Option | Result |
+|---|---|
+| A second process that stops or kills the ranks at the deadline | Not built. It is starved like the agent; a kill turns a pause of 0.8 s into a rollback, and a stop is visible to the guest |
+| A margin of an eighth of the interval, at most 0.2 s | Chosen. The same four tries lost at most 0.825. Intervals of 25 s and more are unaffected |

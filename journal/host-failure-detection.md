@@ -15,7 +15,7 @@ stalled leader must cost nothing. The verdict affects only liveness, since incar
 Three rules keep the leader from blaming hosts for its own trouble:
 
 - Timeouts count the leader's uptime, to which one tick adds at most 250 ms. A leader that is stopped for 5 s declares no host down.
-- While more than half of the hosts are silent, and for 2 s afterwards, only the 10 s limit applies. Without the 2 s, the hosts that
+- While more than half of the hosts, or more than 4 and 5%, are silent, and for 2 s afterwards, only the 10 s limit applies. Without the 2 s, the hosts that
   return last would be blamed the moment that half are back. A new leader gives all hosts 4 s.
 - Until some agent process from before the term has connected, the cluster may be returning from a power loss. Then missing hosts get
   10 s even if they refuse connections, and jobs and repairs wait for them. After that a job restarts elsewhere, or waits without limit
