@@ -18,7 +18,8 @@ print_medians() {
 
 echo "jobs by exit code and digest:" "$(cut -d' ' -f2,3 jobs.txt | sort | uniq -c)"
 print_medians "hosts' disk KiB" jobs.txt 4
-print_medians "etcd KiB" jobs.txt 5
+print_medians "managers' disk KiB" jobs.txt 5
+print_medians "etcd KiB" jobs.txt 6
 for file in *.usage; do
 	column=2
 	for series in "resident KiB" "heap KiB" descriptors goroutines; do
