@@ -10,12 +10,12 @@ import "time"
 // Quantum is the time between two instants at which timers expire.
 const Quantum = 100 * time.Millisecond
 
-// After is time.After with the expiry rounded down to a multiple of Quantum. The delay must be at
-// least Quantum, and a loop that waits for a multiple of Quantum has exactly that period.
+// After is time.After with the expiry rounded down to a multiple of Quantum, or of a shorter delay.
+// A loop that waits for a multiple or a divisor of Quantum has exactly that period.
 func After(delay time.Duration) <-chan time.Time {
 	return time.After(alignDelay(time.Now(), delay))
 }
 
 func alignDelay(now time.Time, delay time.Duration) time.Duration {
-	return now.Add(delay).Truncate(Quantum).Sub(now)
+	return now.Add(delay).Truncate(min(delay, Quantum)).Sub(now)
 }

@@ -10,6 +10,7 @@ func TestAlignedDelayIsPositiveAndNeverLonger(t *testing.T) {
 		{0, Quantum, Quantum},
 		{time.Nanosecond, Quantum, Quantum - time.Nanosecond},
 		{-time.Nanosecond, Quantum, time.Nanosecond},
+		{70 * time.Millisecond, Quantum / 2, 30 * time.Millisecond},
 		{30 * time.Millisecond, 500 * time.Millisecond, 470 * time.Millisecond},
 	} {
 		if actual := alignDelay(time.Unix(1e9, 0).Add(test.offset), test.delay); actual != test.expected {

@@ -39,7 +39,9 @@ type Coordinator struct {
 
 	detector failureDetector
 	hosts    map[string]*hostState
-	started  bool
+	// heldHosts are the keys of hosts whose ranks wait for a commit.
+	heldHosts []string
+	started   bool
 	// done is set once the incarnation is over, or its end is in the leader's hands.
 	done bool
 
@@ -128,6 +130,7 @@ func (c *Coordinator) adoptPlacement() {
 		}
 		c.hosts[host] = previous[host]
 	}
+	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(host string) bool { return c.hosts[host] == nil })
 	c.updateWatch()
 }
 

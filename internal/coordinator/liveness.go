@@ -35,7 +35,6 @@ func (d *failureDetector) getTimeout() time.Duration {
 // hostState is what the coordinator last heard from one host.
 type hostState struct {
 	reportUptime time.Duration
-	held         bool
 	workAtRisk   time.Duration
 	// releaseTime is when the latest commit ended the host's hold.
 	releaseTime time.Time
@@ -54,7 +53,10 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	wasHeld := c.isHeld()
 	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.timeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
-	state.held = report.Held && c.now.Sub(state.releaseTime) > holdReportDelay
+	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
+	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
+		c.heldHosts = append(c.heldHosts, host)
+	}
 	if !wasHeld && c.isHeld() && c.ending.result == nil {
 		c.emit(&gangpb.Event{
 			Type:    gangpb.EventJobHeld,
@@ -125,17 +127,13 @@ func (c *Coordinator) listSilentHosts(timeout time.Duration) []string {
 }
 
 func (c *Coordinator) isHeld() bool {
-	for _, state := range c.hosts {
-		if state.held {
-			return true
-		}
-	}
-	return false
+	return len(c.heldHosts) > 0
 }
 
 func (c *Coordinator) releaseHolds() {
+	c.heldHosts = nil
 	for _, state := range c.hosts {
-		state.held, state.releaseTime = false, c.now
+		state.releaseTime = c.now
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/liveness"
 )
 
@@ -60,7 +61,7 @@ func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(probeInterval):
+		case <-cadence.After(probeInterval):
 		}
 		if m.callCount.Load() == 0 || conn.readCount.Load() != readCount {
 			continue

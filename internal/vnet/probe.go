@@ -15,7 +15,7 @@ import (
 
 const (
 	// The probe interval grows with the number of probed hosts, to bound the agent's CPU time.
-	minProbeInterval     = 300 * time.Millisecond
+	minProbeInterval     = 500 * time.Millisecond
 	maxProbeInterval     = time.Second
 	probeIntervalPerHost = 15 * time.Millisecond
 	// A host is silent after probeTimeout, but a busy one may still answer within the failure timeout.

@@ -12,13 +12,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/cadence"
 	"github.com/gang-cluster/gang/internal/coordinator"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/liveness"
 )
 
 // progressInterval is how often the job's summary is refreshed.
-const progressInterval = 250 * time.Millisecond
+const progressInterval = 300 * time.Millisecond
 
 // Config configures a Driver.
 type Config struct {
@@ -129,9 +130,7 @@ func (d *Driver) post(event coordinator.Event) {
 func (d *Driver) run() {
 	core, effects := coordinator.New(time.Now(), d.config.Job)
 	defer d.startTrace(core)()
-	ticker, progressTicker := time.NewTicker(coordinator.TickInterval), time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	defer progressTicker.Stop()
+	tickDue, progressDue := cadence.After(coordinator.TickInterval), cadence.After(progressInterval)
 	for {
 		d.perform(effects)
 		select {
@@ -139,13 +138,14 @@ func (d *Driver) run() {
 			return
 		case event := <-d.events:
 			effects = core.Apply(time.Now(), event)
-		case <-ticker.C:
+		case <-tickDue:
+			tickDue = cadence.After(coordinator.TickInterval)
 			effects = core.Apply(time.Now(), coordinator.Tick{FailureTimeout: d.config.FailureTimeout.Get()})
 		case inspect := <-d.inspections:
 			effects = coordinator.Effects{}
 			inspect(core)
-		case <-progressTicker.C:
-			effects = coordinator.Effects{}
+		case <-progressDue:
+			effects, progressDue = coordinator.Effects{}, cadence.After(progressInterval)
 			d.progress.Store(core.GetProgress())
 		}
 	}
