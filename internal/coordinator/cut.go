@@ -49,7 +49,7 @@ func (c *Coordinator) startCut() {
 
 func (t *cut) requestPlan() {
 	request, current := t.newPlanRequest(), t.active
-	request.CanWait = len(t.tasks) == 0 && t.canFirstCutWait()
+	request.CanWait = len(t.tasks) == 0 && t.canCutWait()
 	t.askLeader(request, func(reply proto.Message) {
 		if t.plan = reply.(*gangpb.CheckpointPlan); !request.CanWait || t.plan.Delay.AsDuration() <= 0 {
 			t.freeze()

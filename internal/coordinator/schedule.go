@@ -28,6 +28,8 @@ const (
 type cutSchedule struct {
 	// startTime is just before the ranks first ran in this incarnation.
 	startTime time.Time
+	// savedTime is when the ranks left the newest cut of this incarnation.
+	savedTime time.Time
 	// dueTime is the start of the next periodic cut.
 	dueTime time.Time
 	// retryTime is the end of the back-off after an aborted cut.
@@ -60,10 +62,10 @@ func (c *Coordinator) isCutDue() bool {
 	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
 }
 
-// canFirstCutWait reports whether a due cut is the job's first, and can wait for those of other jobs.
-// Jobs that start together would otherwise cut together, and then have the same deadline.
-func (c *Coordinator) canFirstCutWait() bool {
-	return len(c.job.Checkpoint.GetRanks()) == 0 && len(c.queue) == 0 && c.now.Sub(c.schedule.startTime) < scheduler.GetFirstCutWaitLimit(c.getInterval())
+// canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
+func (c *Coordinator) canCutWait() bool {
+	timeLeft := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(c.getInterval()).Sub(c.now)
+	return len(c.queue) == 0 && !c.isHeld() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
 }
 
 func (c *Coordinator) estimateCutDuration() time.Duration {
@@ -73,6 +75,7 @@ func (c *Coordinator) estimateCutDuration() time.Duration {
 // scheduleCut asks the leader for a start time at which the next cut commits within one interval
 // of savedTime, the time at which the ranks left the newest saved state.
 func (c *Coordinator) scheduleCut(savedTime time.Time) {
+	c.schedule.savedTime = savedTime
 	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.estimateCutDuration()
 	// A cut right after a commit would save almost no work.
 	earliest := c.now.Add(c.getInterval() / 10)

@@ -12,8 +12,8 @@ const (
 	// earlinessWeight is the contention, as a share of a cut's duration, that is worth as much as
 	// taking the cut its whole delay earlier. Early cuts make cuts more frequent.
 	earlinessWeight = 0.25
-	// maxFirstCutLoad lets a first cut start beside cuts that only send a few copies to its hosts.
-	maxFirstCutLoad = 1.4
+	// maxStartLoad lets a cut start beside cuts that only send a few copies to its hosts.
+	maxStartLoad = 1.4
 )
 
 // CutHistory holds the durations of a job's recent cuts.
@@ -34,6 +34,15 @@ func (h *CutHistory) EstimateDuration(interval time.Duration) time.Duration {
 		minimum = interval / 8
 	}
 	return slices.Max(append([]time.Duration{minimum}, h.durations...))
+}
+
+// ComputeWaitMargin returns the time before its deadline at which a cut waits for others no longer.
+// The shortest recent cut is the one that met the least contention.
+func (h *CutHistory) ComputeWaitMargin(interval time.Duration) time.Duration {
+	if len(h.durations) == 0 {
+		return interval / 3
+	}
+	return max(interval/8, slices.Min(h.durations))
 }
 
 // Cut is the time from a job's freeze to its commit, and what it uses of each host meanwhile.
@@ -103,20 +112,15 @@ func computeContention(start time.Time, duration time.Duration, competitors []co
 	return seconds
 }
 
-// MustWait reports whether a job's first cut would contend with the booked cuts that have started.
-// Its duration is unknown, so it cannot be booked ahead.
+// MustWait reports whether a cut that is due would contend with booked cuts that have started. Cuts
+// that share a disk all end with the last of them. They then seem long, start early, and meet again.
 func (c Cut) MustWait(now time.Time, booked []Cut) bool {
 	started := slices.DeleteFunc(slices.Clone(booked), func(other Cut) bool { return other.Start.After(now) })
-	return c.computePeakLoad(started) > maxFirstCutLoad
+	return c.computePeakLoad(started) > maxStartLoad
 }
 
-// GetFirstCutRetryDelay returns how long a first cut that must wait does so before it asks again.
-func GetFirstCutRetryDelay(interval time.Duration) time.Duration {
-	return min(interval/200, time.Second)
-}
-
-// GetFirstCutWaitLimit returns the time after a job's start from which its first cut waits no longer.
-func GetFirstCutWaitLimit(interval time.Duration) time.Duration { return interval / 3 * 2 }
+// GetRetryDelay returns how long a cut that must wait does so before it asks again.
+func GetRetryDelay(interval time.Duration) time.Duration { return min(interval/200, time.Second) }
 
 // computePeakLoad returns the largest sum of shares on any of the cut's hosts.
 func (c Cut) computePeakLoad(others []Cut) (peak float64) {

@@ -63,7 +63,7 @@ type modelJob struct {
 }
 
 // createModelJobs returns 12 jobs that each write to one of 3 hosts, and half as much to the others.
-// If each cut once in an interval, the busiest disk would be in use for 38% of it.
+// If each cut once in an interval, the busiest disk would be in use for 42% of it.
 func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 	totals := map[string]float64{}
 	for index, sizeIndex := range random.Perm(12) {
@@ -77,17 +77,18 @@ func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 		}
 	}
 	for _, j := range jobs {
-		j.seconds *= 0.38 * modelInterval.Seconds() / slices.Max(slices.Collect(maps.Values(totals)))
+		j.seconds *= 0.42 * modelInterval.Seconds() / slices.Max(slices.Collect(maps.Values(totals)))
 	}
 	return jobs
 }
 
 // advance does what a coordinator and the leader do in one tick. idleTimes says when each disk becomes idle.
 func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, booked []Cut) {
-	canWait := j.cutCount == 0 && now.Sub(j.savedTime) < GetFirstCutWaitLimit(modelInterval)
+	canWait := modelInterval-now.Sub(j.savedTime) > j.history.ComputeWaitMargin(modelInterval)
 	switch {
 	case now.Before(j.cut.Start) || now.Before(j.requestEnd):
 	case j.requestCount == 0 && canWait && j.cut.MustWait(now, booked):
+		j.cut.Duration = 0 // It is no longer booked.
 	case j.requestCount == 0:
 		j.cut.Start, j.cut.Duration = now, j.history.EstimateDuration(modelInterval)
 		j.write(now, idleTimes, j.seconds)
@@ -111,7 +112,7 @@ func (j *modelJob) write(now time.Time, idleTimes map[string]time.Time, seconds 
 }
 
 func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
-	const intervalCount, maxCutsPerInterval = 10, 1.5
+	const intervalCount, maxCutsPerInterval = 10, 1.4
 	origin := time.Unix(0, 0)
 	for seed := range uint64(4) {
 		jobs, idleTimes := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0))), map[string]time.Time{}

@@ -67,14 +67,15 @@ func (j *job) planWrites(changedBytes float64) transfer {
 }
 
 func (j *job) startCut() {
-	changedBytes, isFirst := j.dirtyShare*j.rankBytes, j.savedRunTime == 0
-	if isFirst {
+	changedBytes := j.dirtyShare * j.rankBytes
+	if j.savedRunTime == 0 {
 		changedBytes = j.rankBytes
 	}
 	writes := j.planWrites(changedBytes)
 	cut := j.describeCut(writes)
-	if isFirst && j.runTime < scheduler.GetFirstCutWaitLimit(j.interval) && cut.MustWait(j.getTime(), j.listBookedCuts()) {
-		j.nextCut = scheduler.Cut{Start: j.getTime().Add(scheduler.GetFirstCutRetryDelay(j.interval))}
+	canWait := j.migration == nil && j.interval-(j.runTime-j.savedRunTime) > j.cutHistory.ComputeWaitMargin(j.interval)
+	if canWait && cut.MustWait(j.getTime(), j.listBookedCuts()) {
+		j.nextCut = scheduler.Cut{Start: j.getTime().Add(scheduler.GetRetryDelay(j.interval))}
 		return
 	}
 	pause, work, runTime := j.fixedPause+j.getCopyTime(changedBytes), j.work, j.runTime

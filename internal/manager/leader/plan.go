@@ -127,7 +127,7 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration)}
 	if request.GetCanWait() && cut.MustWait(c.now, booked) {
 		j.cut = nil
-		return scheduler.GetFirstCutRetryDelay(interval)
+		return scheduler.GetRetryDelay(interval)
 	}
 	// The deadline is one interval after the previous cut.
 	periodEnd := deadline - interval + c.computeCutPeriod(j)

@@ -7,7 +7,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-func TestFirstCutWaitsForAnotherJobsCut(t *testing.T) {
+func TestCutWaitsForAnotherJobsCut(t *testing.T) {
 	h := newHarness(t, 2)
 	first, second := h.run(newSpec(1)), h.run(newSpec(1))
 	getDelay := func(job *gangpb.Job, canWait bool) time.Duration {
