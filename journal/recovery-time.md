@@ -14,6 +14,9 @@ failed restart. The logs of every slow case in 900 faults showed eight.
 | 4.9 s | Five earlier faults with no commit between had raised the restart's back-off to 1.3 s | None after a host's failure |
 | 5.3 to 6.1 s of stall in other jobs | A cut waited 3 s for a silent replica while it wrote, lost that verdict, and waited again to pin | One watch for both. It lasts as long as the cut is expected to, from 1.2 s to 9 s, and doubles with each abort |
 
+A host used to report an unreachable peer 0.5 s after the coordinator's timeout, so that a dead host was not taken for a partition. The
+leader now drops a link that a failed end explains, so that delay is gone.
+
 A first version of the overload rules added a ninth: it extended a job's timeout after any three restarts with no commit, so four real
 faults in a row made the fifth take 12.7 s. Only restarts that no failed host explains count now.
 

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
@@ -25,10 +24,6 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 	"github.com/gang-cluster/gang/internal/zone"
 )
-
-// partitionDelay is how much longer than the failure timeout a host of the job may be unreachable
-// before that is reported, so that the coordinator tells a dead host from a partition first.
-const partitionDelay = 500 * time.Millisecond
 
 // Host is what all ranks of a host share.
 type Host struct {
@@ -107,7 +102,7 @@ func (g *group) CheckStreams() error {
 }
 
 func (g *group) ListUnreachableHosts() []string {
-	return g.network.ListUnreachableHosts(g.host.FailureTimeout.Get() + partitionDelay)
+	return g.network.ListUnreachableHosts(g.host.FailureTimeout.Get())
 }
 
 func (g *group) Close() {

@@ -16,7 +16,6 @@ import (
 const (
 	assignmentTimeout     = 5 * time.Second
 	switchoverGracePeriod = 5 * time.Second
-	partitionDelay        = 500 * time.Millisecond
 )
 
 var errInterrupted = errors.New("the step was interrupted")
@@ -302,7 +301,7 @@ func (a *agent) buildReport(target incarnation) *workerpb.Report {
 		peer := a.hostsByName[placement.Host]
 		if a.isReachable(&a.host.node, &peer.node) || w.reachedTimes[peer.index] == 0 {
 			w.reachedTimes[peer.index] = a.now
-		} else if a.now-w.reachedTimes[peer.index] > a.failureTimeout.Get()+partitionDelay {
+		} else if a.now-w.reachedTimes[peer.index] > a.failureTimeout.Get() {
 			report.UnreachableHosts = append(report.UnreachableHosts, peer.name)
 		}
 	}
