@@ -154,3 +154,15 @@ func (d defect) prepareExecutable(t *testing.T) string {
 	}
 	return path
 }
+
+// TestDefectsMatchTheSource keeps the broken builds, which CI does not run, in step with the code.
+func TestDefectsMatchTheSource(t *testing.T) {
+	if *preparedFlag != "" {
+		t.Skip("needs the source")
+	}
+	for _, d := range defects {
+		if _, err := mutation.WriteOverlay(t.TempDir(), d.substitutions); err != nil {
+			t.Errorf("%s: %v", d.name, err)
+		}
+	}
+}

@@ -76,14 +76,14 @@ var brokenBuilds = []struct {
 }
 
 func TestBrokenBuildsAreCaught(t *testing.T) {
-	if !*runsBrokenBuilds {
-		t.Skip("needs -broken-builds, because it compiles the simulation once for each")
-	}
 	for _, build := range brokenBuilds {
 		t.Run(build.name, func(t *testing.T) {
 			overlayPath, err := mutation.WriteOverlay(t.TempDir(), build.substitutions)
 			if err != nil {
 				t.Fatal(err)
+			}
+			if !*runsBrokenBuilds {
+				t.Skip("the defect matches the source; compiling it needs -broken-builds")
 			}
 			// The expected outcome is a failure, so only the output matters.
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
