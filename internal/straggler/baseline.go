@@ -2,9 +2,18 @@ package straggler
 
 import "slices"
 
+const (
+	// minSpreadHostCount hosts are enough to estimate their quartiles.
+	minSpreadHostCount = 8
+	// fenceFactor is that of Tukey's fence for far outliers. Among hundreds of jittery hosts, some
+	// always lie beyond the usual 1.5.
+	fenceFactor = 3
+)
+
 // baseline is what is normal among a job's hosts now.
 type baseline struct {
-	contention float64
+	// contention is that of the quieter ranks. Up to contentionFence, it is within the hosts' usual spread.
+	contention, contentionFence float64
 	// work, steal and probeSeconds are absolute. workRatio and probeRatio are to each rank's quiet history.
 	work, steal, probeSeconds float64
 	workRatio, probeRatio     float64
@@ -38,6 +47,10 @@ func getBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseline {
 	b := baseline{
 		contention: min(getRankQuantile(ranks, 0.25, getContention), getHostQuantile(0.25, getContention)),
 		workRatio:  1, probeRatio: 1, memorySensitivity: sensitivity.getSlope(),
+	}
+	if len(byHost) >= minSpreadHostCount {
+		lower, upper := getHostQuantile(0.25, getContention), getHostQuantile(0.75, getContention)
+		b.contentionFence = upper + fenceFactor*(upper-lower)
 	}
 	if len(byHost) > 1 {
 		b.work = getHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.work })

@@ -15,6 +15,14 @@ const (
 	// noise has cost proofRatio times its price since it could first have started.
 	proofRatio   = 2
 	minProofCost = time.Second
+
+	// Moves without effect may cost wasteRate of the running time, and maxWaste at once. Beyond that,
+	// a move needs wasteSlowdownRatio times their largest slowdown.
+	wasteRate          = 0.003
+	maxWaste           = 500 * time.Millisecond
+	wasteSlowdownRatio = 2
+	// maxWasteOfMove keeps one stalled move from delaying the next by more than ten minutes.
+	maxWasteOfMove = 2 * time.Second
 )
 
 // moveBudget decides when a stall justifies the cost of a migration.
@@ -27,11 +35,28 @@ type moveBudget struct {
 	credit time.Duration
 	// unprovenCost is what moves have cost, beyond riskRate, since noise last proved to be lasting.
 	unprovenCost time.Duration
+	// waste is what moves without effect have cost beyond wasteRate, and wasteSlowdown the largest
+	// slowdown that they were meant to cure.
+	waste         time.Duration
+	wasteSlowdown float64
 }
 
 func (b *moveBudget) advance(interval time.Duration) {
 	b.credit = min(b.credit+toDuration(creditRate*interval.Seconds()), maxCredit)
 	b.unprovenCost = max(0, b.unprovenCost-toDuration(riskRate*interval.Seconds()))
+	if b.waste = max(0, b.waste-toDuration(wasteRate*interval.Seconds())); b.waste == 0 {
+		b.wasteSlowdown = 0
+	}
+}
+
+// addWaste records that a move of that cost did not cure f.
+func (b *moveBudget) addWaste(cost time.Duration, f finding) {
+	b.waste, b.wasteSlowdown = b.waste+min(cost, maxWasteOfMove), max(b.wasteSlowdown, f.getSlowdown())
+}
+
+// isWasted reports whether moves for findings like f have had no effect too often.
+func (b *moveBudget) isWasted(f finding) bool {
+	return b.waste > maxWaste && f.getSlowdown() < wasteSlowdownRatio*b.wasteSlowdown
 }
 
 // approve reports whether a move of that cost may start, in an episode that has cost stall so far.

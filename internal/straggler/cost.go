@@ -9,8 +9,10 @@ const (
 	minMeasuredBytes = 64 << 20
 	// Before the first checkpoint, this share of a rank's memory is taken to be changing.
 	defaultChangingShare = 0.25
-	fixedMigrationCost   = 50 * time.Millisecond
-	fixedRestartCost     = 3 * time.Second
+	minFixedCost         = 50 * time.Millisecond
+	// A longer checkpoint pause is due to the copy of all ranks' memory, or to an accident.
+	maxFixedCost     = 500 * time.Millisecond
+	fixedRestartCost = 3 * time.Second
 	// A noisy source also slows the copy, but is never assumed to slow it more than this.
 	maxSourceSlowdown = 20
 	// One migration counts as at most this many times its prediction. A far higher cost, as when the
@@ -25,18 +27,21 @@ type costModel struct {
 	// it, so it is an upper bound on the bytes that move while the job is stopped.
 	changingBytes float64
 	imageBytes    float64 // of the average rank; 0 before the first checkpoint
+	// fixedCost is the time to stop and resume the whole job, which grows with its hosts.
+	fixedCost time.Duration
 	// correction is the ratio of actual to modeled cost in the job's recent migrations.
 	correction float64
 }
 
 func newCostModel(memoryBytesPerRank uint64) costModel {
-	return costModel{bytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerRank), correction: 1}
+	return costModel{bytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerRank), fixedCost: minFixedCost, correction: 1}
 }
 
-func (c *costModel) noteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64, duration time.Duration, hostCount int) {
+func (c *costModel) noteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64, duration, pause time.Duration, hostCount int) {
 	if len(sizeBytesByRank) == 0 {
 		return
 	}
+	c.fixedCost = max(minFixedCost, min(pause, maxFixedCost))
 	rankCount := float64(len(sizeBytesByRank))
 	c.imageBytes = 0
 	for _, size := range sizeBytesByRank {
@@ -61,7 +66,7 @@ func (c *costModel) noteMigration(predicted, actual time.Duration) {
 // 1-lostShare of its time.
 func (c *costModel) predictMigration(rankCount int, lostShare float64) time.Duration {
 	copySeconds := float64(rankCount) * c.changingBytes / c.bytesPerSecond / max(1-lostShare, 1.0/maxSourceSlowdown)
-	return toDuration(c.correction * (fixedMigrationCost.Seconds() + copySeconds))
+	return toDuration(c.correction * (c.fixedCost.Seconds() + copySeconds))
 }
 
 // predictBlackout returns the time for the changing bytes, at the rate of a pre-copy of whole images.

@@ -132,6 +132,15 @@ func (d *detector) getStepSeconds() float64 {
 	return getQuantile(stepTimes, 0.5)
 }
 
+// getPace returns the MPI calls a second of a typical rank in the last window, or 0 if that is unknown.
+func (d *detector) getPace() float64 {
+	paces := make([]float64, len(d.ranks))
+	for index := range d.ranks {
+		paces[index] = d.ranks[index].recent.getPace()
+	}
+	return getQuantile(paces, 0.5)
+}
+
 func (d *detector) getWindowSeconds() float64 { return windowSpanCount * d.spanSeconds }
 
 // evaluate tests the spans that are complete, and returns the ranks that lose time to a neighbor, in

@@ -24,11 +24,11 @@ const (
 	// progressMemory is the time constant of the step time.
 	progressMemory = 20
 
-	// A rank on shared CPUs always waits for other ranks, and by an amount that varies. Its
-	// contention must exceed its history by this factor, and by this many mean deviations.
-	minSharedContentionRatio = 1.3
-	minSharedDeviations      = 2
+	// Contention is unusual for a rank at minDeviations mean deviations above its history. On shared
+	// CPUs, where it always waits for other ranks, it must also exceed that by a factor.
+	minDeviations            = 3
 	deviationMemory          = 100
+	minSharedContentionRatio = 1.3
 	// On shared CPUs, other jobs come and go. Contention that lasts this long becomes the history.
 	maxSharedLossSeconds = 30
 )
@@ -194,9 +194,13 @@ func (r *rankHistory) acceptAsQuiet() {
 // estimateCPULoss returns the share of time that the rank waits for a CPU, beyond what is normal.
 func (r *rankHistory) estimateCPULoss(rates usage, b baseline) float64 {
 	normal := r.quiet.getRates().getContention()
+	fence := normal + minDeviations*r.deviation/max(r.deviationWeight, 1)
 	if r.sample.GetDedicatedCpus() {
-		normal = min(normal, b.contention)
-	} else if rates.getContention() < max(minSharedContentionRatio*normal, normal+minSharedDeviations*r.deviation/max(r.deviationWeight, 1)) {
+		normal, fence = min(normal, b.contention), min(fence, b.contentionFence)
+	} else {
+		fence = max(fence, minSharedContentionRatio*normal)
+	}
+	if rates.getContention() < fence {
 		return 0
 	}
 	return max(0, rates.getLostCPU()-(normal-1)*max(rates[onCPU], minCPUShare))

@@ -91,7 +91,7 @@ func (m *Mitigator) NotePause(start, end time.Time) {
 // NoteCheckpoint calibrates the cost model with a checkpoint that took duration from its freeze
 // until its commit, and stopped the job for pause.
 func (m *Mitigator) NoteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64, duration, pause time.Duration) {
-	m.costs.noteCheckpoint(sizeBytesByRank, storedBytes, max(duration, pause), m.hostCount)
+	m.costs.noteCheckpoint(sizeBytesByRank, storedBytes, max(duration, pause), pause, m.hostCount)
 }
 
 // Decide returns the remedies to apply now, and the events since the previous call. Call it about

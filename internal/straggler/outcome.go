@@ -10,8 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// minRemainingStall is the share of its stall that a rank must still have for its move to be useless.
-const minRemainingStall = 0.3
+const (
+	// minRemainingStall is the share of its stall that a rank must still have for its move to be useless.
+	minRemainingStall = 0.3
+	// A move is vain if the job gains less than minGainShare of the predicted speed, as when the next
+	// slowest rank takes over.
+	minGainShare = 0.3
+)
 
 // ReportOutcome records the result of an action that Decide returned.
 func (m *Mitigator) ReportOutcome(now time.Time, action Action, outcome Outcome) {
@@ -75,8 +80,15 @@ func (m *Mitigator) assessMove(now time.Time, findings []finding) {
 	isStillSlow := slices.ContainsFunc(findings, func(f finding) bool {
 		return f.isStraggler() && f.stallShare >= minRemainingStall*finished.worst.stallShare && slices.Contains(action.Ranks, f.rank)
 	})
-	if isStillSlow {
+	isVain := !finished.isThrottled && m.detector.getPace() < finished.pace*(1+minGainShare*finished.worst.getSlowdown())
+	switch {
+	case isStillSlow:
 		result, effect = resultIneffective, "had no effect"
+	case isVain:
+		result, effect = resultIneffective, "did not make the job faster"
+	}
+	if result == resultIneffective {
+		m.budget.addWaste(finished.actualCost, finished.worst)
 	}
 	m.updateBackoffs(now, finished, isStillSlow)
 	message := fmt.Sprintf("moving %s from %s %s, and cost %.2f s (predicted: %.2f s)",

@@ -39,6 +39,8 @@ type move struct {
 	// stall and worst are those of the episode at the decision.
 	stall time.Duration
 	worst finding
+	// pace is the job's at the decision.
+	pace float64
 	// isThrottled: a throttle hides the noise during the move.
 	isThrottled bool
 	// isTrial: the destination may seem noisy.
@@ -108,7 +110,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
 	m.nameRank(now, e, e.worst)
 	e.hadTrial = e.hadTrial || isTrial
-	m.move, m.summary = &move{action: action, startTime: now, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
+	m.move, m.summary = &move{action: action, startTime: now, pace: m.detector.getPace(), stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
 	if action.Kind == Restart {
 		// The restart ends this Mitigator, so only the lost work is known.
 		m.move.actualCost = lostWork
@@ -143,6 +145,9 @@ func (m *Mitigator) HasNoiseEnded() bool {
 func (m *Mitigator) findRefusal(now time.Time, host *hostState) string {
 	if m.rankBackoffs[host.episode.worst.rank].isActive(now) {
 		return "it was as slow after its last move"
+	}
+	if m.budget.isWasted(host.episode.worst) {
+		return "the last moves did not make the job faster"
 	}
 	// Two hosts can be noisy by chance, but only measurable noise can be ruled out at a destination.
 	noisyCount := m.countNoisyHosts()

@@ -3,6 +3,8 @@ package straggler
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -359,5 +361,29 @@ func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {
 		if restarts := s.listActions(Restart); len(restarts) != expectedCount || len(s.listActions(Migrate)) != 1 {
 			t.Errorf("slowdown %v: actions are %v, expected 1 migration and %d restarts", slowdown, s.actions, expectedCount)
 		}
+	}
+}
+
+// Among many hosts that each lose a varying share to system work, one is always the slowest.
+func TestJitterOnEveryHostOfALargeJobDoesNoHarm(t *testing.T) {
+	const duration = 5 * time.Minute
+	countSteps := func(isEnabled bool) float64 {
+		s := newSimulation(23, 80, 1, isEnabled)
+		s.moveCost = 400 * time.Millisecond
+		// The levels do not depend on the host, so no move can help.
+		levels := make([]float64, len(s.ranks))
+		random := rand.New(rand.NewPCG(1, 0))
+		s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
+			if levels[rank] == 0 || random.IntN(100) == 0 {
+				levels[rank] = 0.25 * math.Exp(0.5*random.NormFloat64())
+			}
+			return disturbance{cpu: levels[rank] * math.Exp(0.3*random.NormFloat64())}
+		}
+		s.run(duration)
+		t.Logf("%d detections, %d moves", len(s.listDetections()), len(s.actions))
+		return float64(s.ranks[0].step) * (1 - float64(len(s.actions))*s.moveCost.Seconds()/duration.Seconds())
+	}
+	if ratio := countSteps(true) / countSteps(false); ratio < 0.99 {
+		t.Errorf("mitigation gives %.4f times the steps, expected at least 0.99", ratio)
 	}
 }
