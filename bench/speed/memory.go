@@ -40,7 +40,7 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 		return err
 	}
 	return b.forEachMemoryCase(func(c memoryCase) error {
-		limits, err := measureRoofline(b.directory)
+		limits, err := measureRoofline(b.directory, 2*int(c.getDirtyBytes()))
 		if err != nil {
 			return err
 		}
@@ -180,18 +180,17 @@ func (r *memoryRun) printFigure(name, unit string, values []float64, format stri
 }
 
 func (r *memoryRun) printCheckpoints(steps timeline) {
-	_, quietLosses := steps.measureLosses(r.quiet)
-	warmUpPauses, warmUpLosses := steps.measureLosses(r.warmUps)
-	pauses, losses := steps.measureLosses(r.checkpoints)
+	quiet, warmUp, lost := steps.measureLosses(r.quiet), steps.measureLosses(r.warmUps), steps.measureLosses(r.checkpoints)
 	var storedRatios, rates []float64
 	for _, saved := range r.saved {
 		storedRatios = append(storedRatios, float64(saved.StoredBytes)/r.getDirtyBytes())
 		seconds := saved.CommitTime.Sub(saved.CutTime).Seconds() - saved.PauseSeconds
 		rates = append(rates, math.Round(float64(saved.StoredBytes)/seconds/1e6))
 	}
-	r.printFigure("warm-up time lost", "ms", warmUpLosses, "pause %.1f", warmUpPauses)
-	r.printFigure("checkpoint pause", "ms", pauses, "copy of the changed bytes %.1f", 1e3*r.getDirtyBytes()/r.limits.copyRate)
-	r.printFigure("checkpoint time lost", "ms", losses, "without a checkpoint %.1f", quietLosses)
+	r.printFigure("warm-up time lost", "ms", warmUp.totals, "pause %.1f", warmUp.pauses)
+	r.printFigure("checkpoint pause", "ms", lost.pauses, "copy of the changed bytes %.1f", 1e3*r.getDirtyBytes()/r.limits.copyRate)
+	r.printFigure("checkpoint time lost", "ms", lost.totals, "without a checkpoint %.1f", quiet.totals)
+	r.printFigure("of it slower rewriting", "ms", lost.rewrites, "")
 	r.printFigure("stored / changed bytes", "", storedRatios, "changed %.1f MiB", r.getDirtyBytes()/mebibyte)
 	r.printFigure("replication", "MB/s", rates, "roofline %.0f", r.getReplicationRoofline()/1e6)
 }
@@ -205,15 +204,15 @@ func (r *memoryRun) getReplicationRoofline() float64 {
 }
 
 func (r *memoryRun) printMigrations(steps timeline) {
-	blackouts, losses := steps.measureLosses(r.migrations)
+	lost := steps.measureLosses(r.migrations)
 	var durations, sizes []float64
 	for _, move := range r.moves {
 		durations = append(durations, math.Round(1e3*move.Numbers["duration_seconds"]))
 		sizes = append(sizes, math.Round(10*move.Numbers["blackout_bytes"]/mebibyte)/10)
 	}
 	transferTime := 1e3 * r.getDirtyBytes() / r.limits.linkRate
-	r.printFigure("migration blackout", "ms", blackouts, "T %.1f, target %.1f", transferTime, 25+1.2*transferTime)
-	r.printFigure("migration time lost", "ms", losses, "")
+	r.printFigure("migration blackout", "ms", lost.pauses, "T %.1f, target %.1f", transferTime, 25+1.2*transferTime)
+	r.printFigure("migration time lost", "ms", lost.totals, "")
 	r.printFigure("sent in the blackout", "MiB", sizes, "changing %.1f", r.getDirtyBytes()/mebibyte)
 	r.printFigure("migration duration", "ms", durations, "the image on the link %.0f", 1e3*r.getBytes()/r.limits.linkRate)
 }
@@ -221,7 +220,7 @@ func (r *memoryRun) printMigrations(steps timeline) {
 func (r *memoryRun) printCrashes(steps timeline) {
 	var recoveryTimes []float64
 	for _, crashTime := range r.crashTimes {
-		recoveryTimes = append(recoveryTimes, toMilliseconds(steps[steps.findStep(crashTime)].Sub(crashTime)))
+		recoveryTimes = append(recoveryTimes, toMilliseconds(steps[steps.findStep(crashTime)].end.Sub(crashTime)))
 	}
 	transferTime := 1e3 * r.getBytes() / r.limits.linkRate
 	r.printFigure("crash to next step", "ms", recoveryTimes, "T %.0f, target %.0f; the image on the disk %.0f",

@@ -92,9 +92,9 @@ func (b *benchmark) measurePeerCase(ctx context.Context, p peer, c memoryCase, g
 	if err != nil {
 		return err
 	}
-	pauses, losses := steps.measureLosses(checkpoints)
-	printFigure(c.String(), "checkpoint pause", "ms", pauses, "")
-	printFigure(c.String(), "checkpoint time lost", "ms", losses, "")
+	lost := steps.measureLosses(checkpoints)
+	printFigure(c.String(), "checkpoint pause", "ms", lost.pauses, "")
+	printFigure(c.String(), "checkpoint time lost", "ms", lost.totals, "")
 	printFigure(c.String(), "stored / changed bytes", "", storedRatios, "")
 	return nil
 }

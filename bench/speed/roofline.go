@@ -33,7 +33,8 @@ func (r roofline) String() string {
 	return fmt.Sprintf("memory copy %.0f MB/s, link %.0f MB/s, disk %.0f MB/s", r.copyRate/1e6, r.linkRate/1e6, r.diskRate/1e6)
 }
 
-func measureRoofline(directory string) (r roofline, err error) {
+// measureRoofline writes at least diskBytes, because a disk can be faster for a short burst.
+func measureRoofline(directory string, diskBytes int) (r roofline, err error) {
 	memory, err := unix.Mmap(-1, 0, 2*rooflineBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
 	if err != nil {
 		return r, fmt.Errorf("map memory: %w", err)
@@ -43,8 +44,8 @@ func measureRoofline(directory string) (r roofline, err error) {
 	rand.Read(chunk)
 	var linkErr, diskErr error
 	r.linkRate, linkErr = measureLinkRate(chunk)
-	r.diskRate, diskErr = measureDiskRate(filepath.Join(directory, "roofline"), chunk)
-	r.copyRate, _ = measureRate(2, func(offset int) error {
+	r.diskRate, diskErr = measureDiskRate(filepath.Join(directory, "roofline"), chunk, max(diskBytes, rooflineBytes))
+	r.copyRate, _ = measureRate(rooflineBytes, 2, func(offset int) error {
 		copy(memory[rooflineBytes+offset:], memory[offset:offset+chunkBytes])
 		return nil
 	}, func() error { return nil })
@@ -52,23 +53,23 @@ func measureRoofline(directory string) (r roofline, err error) {
 }
 
 // measureRate times process, which workerCount goroutines call for each chunk, and then finish.
-func measureRate(workerCount int, process func(offset int) error, finish func() error) (float64, error) {
+func measureRate(byteCount, workerCount int, process func(offset int) error, finish func() error) (float64, error) {
 	var tasks errgroup.Group
 	tasks.SetLimit(workerCount)
 	start := time.Now()
-	for offset := 0; offset < rooflineBytes; offset += chunkBytes {
+	for offset := 0; offset < byteCount; offset += chunkBytes {
 		tasks.Go(func() error { return process(offset) })
 	}
 	err := errors.Join(tasks.Wait(), finish())
-	return rooflineBytes / time.Since(start).Seconds(), err
+	return float64(byteCount) / time.Since(start).Seconds(), err
 }
 
-func measureDiskRate(path string, chunk []byte) (float64, error) {
+func measureDiskRate(path string, chunk []byte, byteCount int) (float64, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT, 0o600)
 	if err != nil {
 		return 0, err
 	}
-	rate, err := measureRate(8, func(offset int) error {
+	rate, err := measureRate(byteCount, 8, func(offset int) error {
 		_, err := file.WriteAt(chunk, int64(offset))
 		return err
 	}, file.Sync)
@@ -99,7 +100,7 @@ func measureLinkRate(chunk []byte) (float64, error) {
 		}
 		return err
 	})
-	return measureRate(1, func(int) error {
+	return measureRate(rooflineBytes, 1, func(int) error {
 		_, err := sender.Write(chunk)
 		return err
 	}, receiving.Wait)

@@ -22,18 +22,24 @@ type trial struct {
 	before, after window
 }
 
-// timeline holds the times at which the memory guest's steps ended.
-type timeline []time.Time
+// step is one step of the memory guest.
+type step struct {
+	end time.Time
+	// rewriteTime is the CPU time of its rewriting, which includes page faults and waits for memory.
+	rewriteTime time.Duration
+}
+
+type timeline []step
 
 func parseTimeline(output string) (timeline, error) {
 	var steps timeline
 	for line := range strings.Lines(output) {
-		if text, isStep := strings.CutPrefix(line, "step "); isStep {
-			nanoseconds, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
-			if err != nil {
+		if strings.HasPrefix(line, "step ") {
+			var end, rewriteTime int64
+			if _, err := fmt.Sscanf(line, "step %d %d", &end, &rewriteTime); err != nil {
 				return nil, fmt.Errorf("parse the guest's line %q: %w", line, err)
 			}
-			steps = append(steps, time.Unix(0, nanoseconds))
+			steps = append(steps, step{time.Unix(0, end), time.Duration(rewriteTime)})
 		}
 	}
 	if len(steps) < 2 {
@@ -44,46 +50,43 @@ func parseTimeline(output string) (timeline, error) {
 
 // findStep returns the index of the first step that ended at or after instant, or of the last step.
 func (t timeline) findStep(instant time.Time) int {
-	index, _ := slices.BinarySearchFunc(t, instant, time.Time.Compare)
+	index, _ := slices.BinarySearchFunc(t, instant, func(s step, instant time.Time) int { return s.end.Compare(instant) })
 	return min(index, len(t)-1)
 }
 
-// listStepTimes returns the sorted durations of the steps that overlap w.
-func (t timeline) listStepTimes(w window) []time.Duration {
-	var durations []time.Duration
+// stepTimes summarizes the steps that overlap a window, in nanoseconds.
+type stepTimes struct{ count, longest, mean, meanRewrite float64 }
+
+func (t timeline) summarize(w window) (times stepTimes) {
 	for index := max(t.findStep(w.start), 1); index <= t.findStep(w.end); index++ {
-		durations = append(durations, t[index].Sub(t[index-1]))
+		duration := t[index].end.Sub(t[index-1].end)
+		times.count++
+		times.longest = max(times.longest, float64(duration))
+		times.mean += float64(duration)
+		// A restore starts the guest's CPU clock anew.
+		times.meanRewrite += float64(min(max(t[index].rewriteTime, 0), duration))
 	}
-	slices.Sort(durations)
-	return durations
+	times.mean, times.meanRewrite = times.mean/times.count, times.meanRewrite/times.count
+	return times
 }
 
-// measureLoss returns by how much the longest step of a trial, and all of its steps together, exceeded
-// the mean step of its controls, in milliseconds.
-func (t timeline) measureLoss(measured trial) (pause, total float64) {
-	baseline := (t.getMeanStepTime(measured.before) + t.getMeanStepTime(measured.after)) / 2
-	steps := t.listStepTimes(measured.window)
-	return toMilliseconds(steps[len(steps)-1] - baseline), toMilliseconds(sumDurations(steps) - baseline*time.Duration(len(steps)))
+// losses has one value for each trial, in milliseconds above the mean step of its controls.
+type losses struct {
+	// pauses are those of the longest step, and totals those of all steps together.
+	pauses, totals []float64
+	// rewrites are the part of totals by which the guest's rewriting was slower.
+	rewrites []float64
 }
 
-func (t timeline) measureLosses(trials []trial) (pauses, totals []float64) {
+func (t timeline) measureLosses(trials []trial) (lost losses) {
 	for _, measured := range trials {
-		pause, total := t.measureLoss(measured)
-		pauses, totals = append(pauses, pause), append(totals, total)
+		during, before, after := t.summarize(measured.window), t.summarize(measured.before), t.summarize(measured.after)
+		baseline, rewriteBaseline := (before.mean+after.mean)/2, (before.meanRewrite+after.meanRewrite)/2
+		lost.pauses = append(lost.pauses, toMilliseconds(time.Duration(during.longest-baseline)))
+		lost.totals = append(lost.totals, toMilliseconds(time.Duration(during.count*(during.mean-baseline))))
+		lost.rewrites = append(lost.rewrites, toMilliseconds(time.Duration(during.count*(during.meanRewrite-rewriteBaseline))))
 	}
-	return pauses, totals
-}
-
-func (t timeline) getMeanStepTime(w window) time.Duration {
-	steps := t.listStepTimes(w)
-	return sumDurations(steps) / time.Duration(len(steps))
-}
-
-func sumDurations(durations []time.Duration) (sum time.Duration) {
-	for _, duration := range durations {
-		sum += duration
-	}
-	return sum
+	return lost
 }
 
 func toMilliseconds(duration time.Duration) float64 {

@@ -6,15 +6,16 @@ import (
 )
 
 func TestLossCountsThePauseAndSlowStepsAfterIt(t *testing.T) {
-	steps := timeline{time.Unix(0, 0)}
+	steps := timeline{{end: time.Unix(0, 0)}}
 	for _, milliseconds := range []time.Duration{4, 4, 4, 4, 105, 7, 8, 5, 5, 50, 6, 6} {
-		steps = append(steps, steps[len(steps)-1].Add(milliseconds*time.Millisecond))
+		steps = append(steps, step{end: steps[len(steps)-1].end.Add(milliseconds * time.Millisecond)})
 	}
 	// The window starts inside the pause, and ends before the step of 50 ms. The baseline is 5 ms.
-	pause, total := steps.measureLoss(trial{
-		window: window{steps[4].Add(time.Millisecond), steps[9]}, before: window{steps[0], steps[3]}, after: window{steps[11], steps[12]},
-	})
-	if pause != 100 || total != 105 {
-		t.Errorf("pause is %v ms and total is %v ms, expected 100 and 105", pause, total)
+	lost := steps.measureLosses([]trial{{
+		window: window{steps[4].end.Add(time.Millisecond), steps[9].end},
+		before: window{steps[0].end, steps[3].end}, after: window{steps[11].end, steps[12].end},
+	}})
+	if lost.pauses[0] != 100 || lost.totals[0] != 105 {
+		t.Errorf("pause is %v ms and total is %v ms, expected 100 and 105", lost.pauses[0], lost.totals[0])
 	}
 }

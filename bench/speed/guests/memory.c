@@ -2,7 +2,7 @@
 //
 // Rank 0 holds incompressible memory and rewrites a part of it every SWEEP_STEP_COUNT steps, in
 // scattered runs of 64 KiB to 8 MiB. On SIGUSR1 it verifies every word and prints the time at which
-// each step ended. The times are part of its state, so a restart shows as a gap between two steps.
+// each step ended, and the CPU time of its rewriting. The times are part of its state, so a restart shows as a gap between two steps.
 // With -DWITHOUT_MPI it is a single process, for checkpointers that do not support MPI.
 #include <signal.h>
 #include <stdint.h>
@@ -22,7 +22,7 @@ enum {
 
 static const uint64_t INCREMENT = 0x9e3779b97f4a7c15;
 static volatile sig_atomic_t is_stop_requested;
-static int64_t step_end_times[MAX_STEP_COUNT];
+static struct { int64_t end_time, rewrite_duration; } steps[MAX_STEP_COUNT];
 
 static void request_stop(int signal_number) { is_stop_requested = signal_number != 0; }
 
@@ -93,22 +93,26 @@ int main(int argument_count, char **arguments) {
   int step = 0;
   for (int stops = 0; !stops && step < MAX_STEP_COUNT; step++) {
     compute_step();
+    int64_t rewrite_start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     size_t phase = step % sweep_step_count;
     for (size_t i = dirty_count * phase / sweep_step_count; i < dirty_count * (phase + 1) / sweep_step_count; i++) {
       uint64_t *unit = memory + dirty_units[i] * UNIT_WORD_COUNT;
       for (size_t index = 0; index < UNIT_WORD_COUNT; index++) unit[index] += INCREMENT;
       write_counts[dirty_units[i]]++;
     }
+    steps[step].rewrite_duration = read_clock(CLOCK_THREAD_CPUTIME_ID) - rewrite_start_time;
     stops = is_stop_requested;
 #ifndef WITHOUT_MPI
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
 #endif
-    step_end_times[step] = read_clock(CLOCK_REALTIME);
+    steps[step].end_time = read_clock(CLOCK_REALTIME);
   }
 
   size_t wrong_count = count_wrong_words(memory, write_counts, unit_count);
   if (wrong_count > 0) fprintf(stderr, "%zu words are wrong\n", wrong_count);
-  for (int index = 0; rank == 0 && index < step; index++) printf("step %lld\n", (long long)step_end_times[index]);
+  for (int index = 0; rank == 0 && index < step; index++) {
+    printf("step %lld %lld\n", (long long)steps[index].end_time, (long long)steps[index].rewrite_duration);
+  }
 #ifndef WITHOUT_MPI
   MPI_Finalize();
 #endif
