@@ -54,6 +54,9 @@ type Writer interface {
 	Clear(ctx context.Context, extent Extent) error
 }
 
+// ParallelReadCount reads of MaxOverlayBytes in flight fill a link of 10 Gbit/s with a round trip of 3 ms.
+const ParallelReadCount = 16
+
 // MaxOverlayBytes limits one call of Overlay.ReadOverlay.
 const MaxOverlayBytes = 512 << 10
 

@@ -186,6 +186,23 @@ func (p *connectionPool) useConnection(ctx context.Context, c *connection, addre
 	return err
 }
 
+// openIdle tries to have count idle connections to address.
+func (p *connectionPool) openIdle(ctx context.Context, address string, count int) {
+	connections := make([]*connection, count)
+	var tasks sync.WaitGroup
+	for index := range connections {
+		if connections[index] = p.takeIdle(address); connections[index] == nil {
+			tasks.Go(func() { connections[index], _ = p.openConnection(ctx, address, failoverTimeout) })
+		}
+	}
+	tasks.Wait()
+	for _, c := range connections {
+		if c != nil {
+			p.addIdle(address, c)
+		}
+	}
+}
+
 func (p *connectionPool) takeIdle(address string) *connection {
 	p.mu.Lock()
 	defer p.mu.Unlock()

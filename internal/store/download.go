@@ -60,7 +60,8 @@ func (s *sourceSet) noteFailure(failed source) {
 	s.failureTimes[failed] = time.Now()
 }
 
-// keepPolicy says whether a read fails when it cannot store the blocks that it downloaded.
+// keepPolicy says whether a read fails when it cannot store the blocks that it downloaded. Only a
+// read that must store them waits for the disk, so a restart does not.
 type keepPolicy bool
 
 const (
@@ -100,17 +101,19 @@ func (i *Image) downloadBlocks(ctx context.Context, blocks []block, data []byte,
 	if finishDownload == nil {
 		return i.readBlocks(ctx, blocks, data, policy)
 	}
-	defer finishDownload()
-	if err := i.readSources(ctx, blocks, data); err != nil {
+	var writeErr error
+	runs := listRuns(blocks)
+	if err = i.readSources(ctx, blocks, data); err == nil && len(l.removePresent(slices.Clone(blocks))) > 0 {
+		writeErr = l.writeToCache(runs, data)
+	}
+	finishDownload()
+	if err != nil || policy == keepIfPossible {
 		return err
 	}
-	if len(l.removePresent(slices.Clone(blocks))) == 0 {
-		return nil
+	if writeErr == nil {
+		l.store.writeback.add(l, runs)
 	}
-	if err := l.writeSegments(listRuns(blocks), data); err != nil && policy == keepOrFail {
-		return err
-	}
-	return nil
+	return writeErr
 }
 
 // beginDownload registers a download of blocks and returns the function that ends it. It returns

@@ -22,6 +22,13 @@ func (i *Image) ServeOverlay(overlay sparse.Overlay) (withdraw func()) {
 	return func() { setOverlay(nil) }
 }
 
+// PrepareOverlay keeps handshakes out of a later ReadOverlay of an image with the same source.
+func (i *Image) PrepareOverlay(ctx context.Context) {
+	for _, writer := range i.sources.sources {
+		i.lineage.store.pool.openIdle(ctx, writer.(peer).address, sparse.ParallelReadCount)
+	}
+}
+
 // ReadOverlay implements sparse.Overlay. The image must have one source, which serves the overlay.
 func (i *Image) ReadOverlay(ctx context.Context, extents []sparse.Extent, buffer []byte) error {
 	if len(i.sources.sources) != 1 {

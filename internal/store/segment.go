@@ -103,14 +103,20 @@ func readUnlessHole(file vfs.File, data []byte, offset int64) (length int, err e
 
 // writeSegments stores data at runs, without a sync. It blocks while too much data is dirty.
 func (l *lineage) writeSegments(runs []pageRun, data []byte) error {
-	if err := classifyWriteError(l.writeRuns(runs, data)); err != nil {
-		if errors.Is(err, ErrDiskFull) {
-			l.store.noteDiskFull()
-		}
-		return err
+	err := l.writeToCache(runs, data)
+	if err == nil {
+		l.store.writeback.add(l, runs)
 	}
-	l.store.writeback.add(l, runs)
-	return nil
+	return err
+}
+
+// writeToCache is writeSegments that leaves the writeback to the kernel or to the next sync.
+func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
+	err := classifyWriteError(l.writeRuns(runs, data))
+	if errors.Is(err, ErrDiskFull) {
+		l.store.noteDiskFull()
+	}
+	return err
 }
 
 func (l *lineage) writeRuns(runs []pageRun, data []byte) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -121,6 +122,11 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 	opened, err := j.config.Store.OpenImage(ctx, j.id, image.Image.Reference, []string{sourceAddress})
 	if err != nil {
 		return err
+	}
+	if !final {
+		var preparation sync.WaitGroup
+		defer preparation.Wait()
+		preparation.Go(func() { opened.PrepareOverlay(ctx) })
 	}
 	return m.loadImage(ctx, opened, final)
 }

@@ -47,7 +47,7 @@ func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Co
 	}
 	defer space.close()
 	batches := pages.splitIntoBatches(loadBatchSize)
-	err = runInParallel(ctx, loadWorkerCount, len(batches), func(ctx context.Context, index int) error {
+	err = runInParallel(ctx, sparse.ParallelReadCount, len(batches), func(ctx context.Context, index int) error {
 		data := loadBuffers.Get().(*[loadBatchSize]byte)
 		defer loadBuffers.Put(data)
 		buffer := data[:batches[index].countBytes()]

@@ -11,9 +11,7 @@ import (
 
 const (
 	// imageWorkerCount calls of an image's writer overlap their waits for disk and network.
-	imageWorkerCount = 4
-	// loadWorkerCount requests in flight fill a link of 10 Gbit/s with a round trip of 3 ms.
-	loadWorkerCount    = 16
+	imageWorkerCount   = 4
 	maxCopyWorkerCount = 8
 )
 
