@@ -633,7 +633,8 @@ type CheckpointPlan struct {
 	Delay *durationpb.Duration `protobuf:"bytes,1,opt,name=delay,proto3" json:"delay,omitempty"`
 	// Indexed by rank: the host of the second copy. The first copy is on the rank's host.
 	RankReplicas []string `protobuf:"bytes,2,rep,name=rank_replicas,json=rankReplicas,proto3" json:"rank_replicas,omitempty"`
-	// The host of the second copy of the directory and the logs. The first is on the caller's host.
+	// The host of the second copy of the directory, the logs and the host files. The first is on the
+	// caller's host.
 	DirectoryReplica string                  `protobuf:"bytes,3,opt,name=directory_replica,json=directoryReplica,proto3" json:"directory_replica,omitempty"`
 	Addresses        map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields

@@ -46,9 +46,9 @@ func (x *Generation) Compare(other *Generation) int {
 
 // ListImages returns every image of the checkpoint.
 func (x *Checkpoint) ListImages() []*SavedImage {
-	images := make([]*SavedImage, 0, len(x.GetRanks())+2)
+	images := make([]*SavedImage, 0, len(x.GetRanks())+3)
 	images = append(images, x.GetRanks()...)
-	for _, image := range []*SavedImage{x.GetDirectory(), x.GetLogs()} {
+	for _, image := range []*SavedImage{x.GetDirectory(), x.GetLogs(), x.GetHostFiles()} {
 		if image != nil {
 			images = append(images, image)
 		}

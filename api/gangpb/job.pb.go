@@ -957,6 +957,8 @@ type Checkpoint struct {
 	Directory *SavedImage `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Standard streams and PMI state. Unset in the input.
 	Logs *SavedImage `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
+	// The libraries and other read-only files that the ranks have mapped or open. Unset if ranks is empty.
+	HostFiles *SavedImage `protobuf:"bytes,21,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
 	// New bytes that this checkpoint stored, counting one copy.
 	StoredBytes uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	CutTime     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
@@ -1030,6 +1032,13 @@ func (x *Checkpoint) GetDirectory() *SavedImage {
 func (x *Checkpoint) GetLogs() *SavedImage {
 	if x != nil {
 		return x.Logs
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetHostFiles() *SavedImage {
+	if x != nil {
+		return x.HostFiles
 	}
 	return nil
 }
@@ -1568,7 +1577,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xd9\x03\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\x8d\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -1577,7 +1586,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x05ranks\x18\x03 \x03(\v2\x13.gang.v1.SavedImageR\x05ranks\x121\n" +
 	"\tdirectory\x18\x04 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
-	"\x04logs\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x12!\n" +
+	"\x04logs\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x122\n" +
+	"\n" +
+	"host_files\x18\x15 \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
 	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x125\n" +
 	"\bcut_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\x12;\n" +
 	"\vcommit_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -1703,24 +1714,25 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	12, // 19: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
 	12, // 20: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
 	12, // 21: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	21, // 22: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	21, // 23: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	20, // 24: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	15, // 25: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	13, // 26: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 27: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	20, // 28: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	20, // 29: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	15, // 30: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	21, // 31: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	18, // 32: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	19, // 33: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	7,  // 34: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	12, // 22: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	21, // 23: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	21, // 24: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	20, // 25: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	15, // 26: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	13, // 27: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 28: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	20, // 29: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	20, // 30: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	15, // 31: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	21, // 32: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	18, // 33: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	19, // 34: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	7,  // 35: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

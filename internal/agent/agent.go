@@ -210,7 +210,7 @@ func (a *agent) openWorker() error {
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		OpenGroup: openGroup, Ping: a.ping, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)
 	a.coordinators = &coordinators{agent: a}
@@ -296,6 +296,11 @@ func (a *agent) dialDirectory(ctx context.Context, address string) (net.Conn, er
 		return nil, err
 	}
 	return transport.NewBatchedConn(conn), nil
+}
+
+func (a *agent) connectWorker(address string) (workerpb.WorkerClient, error) {
+	conn, err := a.peers.Get(address)
+	return workerpb.NewWorkerClient(conn), err
 }
 
 func (a *agent) connectShared(address string) (workerpb.SharedClient, error) {

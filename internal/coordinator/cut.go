@@ -154,7 +154,7 @@ func (c *Coordinator) assembleCheckpoint(saved results, rankCount int) (*gangpb.
 	for _, answer := range saved {
 		checkpoint.StoredBytes += answer.StoredBytes
 		if answer.Directory != nil {
-			checkpoint.Directory, checkpoint.Logs = answer.Directory, answer.Logs
+			checkpoint.Directory, checkpoint.Logs, checkpoint.HostFiles = answer.Directory, answer.Logs, answer.HostFiles
 		}
 		for _, image := range answer.Images {
 			if int(image.Rank) >= rankCount || checkpoint.Ranks[image.Rank] != nil {

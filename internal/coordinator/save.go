@@ -33,6 +33,10 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(results)) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
 	save.ReplicaTimeout = durationpb.New(c.computeReplicaTimeout())
+	save.HostAddresses = map[string]string{}
+	for _, host := range hosts {
+		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
+	}
 	c.active.onTimeout = func(overdueHosts []string) {
 		if c.schedule.timeoutCount++; c.schedule.timeoutCount >= maxSaveTimeoutCount {
 			c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], timeout), overdueHosts...)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm"
@@ -164,6 +165,14 @@ func (s *snapshot) GetOverlay() (overlay sparse.Overlay, byteCount uint64) {
 		return nil, 0
 	}
 	return s.machine, s.machine.GetOverlayBytes()
+}
+
+// ListHostFiles implements worker.HostFileUser.
+func (s *snapshot) ListHostFiles() []*hostfile.File {
+	if s.machine == nil {
+		return nil
+	}
+	return s.machine.ListHostFiles()
 }
 
 func (s *snapshot) Accept(sparse.Reader) {

@@ -144,7 +144,7 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
 	r.vmConfig = vm.Config{
-		Sandbox: config, Pool: host.Staging,
+		Sandbox: config, Pool: host.Staging, HostFiles: r.group.config.HostFiles,
 		JobDirectory:     jobDirectory,
 		ReopenPath:       func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
 		MissingMounts:    missingMounts,

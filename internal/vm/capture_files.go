@@ -71,8 +71,8 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 	}
 	if file, err := c.findHostFile(reference); err != nil {
 		return nil, err
-	} else if file != nil {
-		return &vmpb.File{Kind: vmpb.File_KIND_HOST, Path: []byte(file.path), Inode: file.id}, nil
+	} else if file.File != nil {
+		return &vmpb.File{Kind: vmpb.File_KIND_HOST, Path: []byte(file.path), Inode: file.ID}, nil
 	}
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
 	class, mountPoint := c.vm.paths.classify(path)

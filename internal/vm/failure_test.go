@@ -168,14 +168,15 @@ func TestLoadRejectsIncompatibleHost(t *testing.T) {
 	check(t, writeState(r.ctx, writer, state))
 	expectError(t, "Load on another CPU", r.prepareRestore().Load(r.ctx, writer.Finish(), nil), ErrIncompatibleHost)
 
-	// The image has no copy of a system library.
+	// A very large mapped file has no copy.
 	state.CpuClass = GetCPUClass()
 	for _, file := range state.HostFiles {
 		file.Digest[0]++
+		file.HasCopy = false
 	}
 	writer = sparsetest.NewWriter(r.image)
 	check(t, writeState(r.ctx, writer, state))
-	expectError(t, "Load with other system libraries", r.prepareRestore().Load(r.ctx, writer.Finish(), nil), ErrIncompatibleHost)
+	expectError(t, "Load with other mapped files", r.prepareRestore().Load(r.ctx, writer.Finish(), nil), ErrIncompatibleHost)
 }
 
 func TestReplacedJobFileIsReopenedByInode(t *testing.T) {

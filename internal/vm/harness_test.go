@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 	"github.com/gang-cluster/gang/internal/vm/memory"
@@ -75,6 +76,12 @@ func compileGuest(t testing.TB, source string) string {
 	return guestPrograms + "/" + name
 }
 
+func newHostFiles(t testing.TB) *hostfile.Set {
+	files := &hostfile.Set{}
+	t.Cleanup(files.Close)
+	return files
+}
+
 func newConfig(t testing.TB) Config {
 	if os.Geteuid() != 0 {
 		t.Skip("the test needs root")
@@ -82,7 +89,7 @@ func newConfig(t testing.TB) Config {
 	jobDirectory := t.TempDir()
 	check(t, os.Chmod(jobDirectory, 0o777))
 	return Config{
-		Pool: stagingPool, JobDirectory: guestJobPath,
+		Pool: stagingPool, HostFiles: newHostFiles(t), JobDirectory: guestJobPath,
 		Sandbox: sandbox.Config{
 			Hostname: "rank-0", Address: netip.MustParseAddr("198.18.0.1"), UID: guestID, GID: guestID, WorkingDirectory: guestJobPath,
 			Mounts: []sandbox.Mount{{Source: programDirectory, Target: guestPrograms}, {Source: jobDirectory, Target: guestJobPath, Writable: true}},
@@ -98,6 +105,9 @@ type rank struct {
 	config Config
 	vm     *VM
 	image  *sparsetest.Image // of the last accepted snapshot
+	// archive describes archiveImage, which holds the host files of image.
+	archive      hostfile.Archive
+	archiveImage *sparsetest.Image
 
 	input, output *os.File            // the test's ends
 	files         map[FileID]*os.File // the guest's ends
@@ -150,6 +160,24 @@ func (r *rank) accept(snapshot *Snapshot, writer *sparsetest.Writer) {
 	check(r.t, snapshot.WriteTo(r.ctx, writer))
 	snapshot.Accept()
 	r.image = writer.Finish()
+	r.archiveHostFiles(snapshot)
+}
+
+func (r *rank) archiveHostFiles(snapshot *Snapshot) {
+	r.t.Helper()
+	files, sources := r.vm.config.HostFiles, map[hostfile.Digest]hostfile.Source{}
+	if !snapshot.state.IsPrecopy {
+		files.Retain(snapshot.ListHostFiles())
+	}
+	digests, err := files.ListRequiredCopies(r.ctx)
+	check(r.t, err)
+	for _, digest := range digests {
+		sources[digest] = files.ReadFile
+	}
+	writer := sparsetest.NewWriter(r.archiveImage)
+	r.archive, err = r.archive.Update(r.ctx, writer, sources)
+	check(r.t, err)
+	r.archiveImage = writer.Finish()
 }
 
 // freezeAndSave returns the frozen VM after saving it in r.image, or nil if the guest has exited.
@@ -191,7 +219,12 @@ func (r *rank) checkpoint() bool {
 
 func (r *rank) prepareRestore() *Restoration {
 	r.t.Helper()
-	restoration, err := PrepareRestore(r.ctx, r.config)
+	config := r.config
+	config.HostFiles = newHostFiles(r.t)
+	config.HostFiles.SetSource(func(ctx context.Context, digest hostfile.Digest, destination io.Writer) error {
+		return r.archive.ReadFile(ctx, r.archiveImage, digest, destination)
+	})
+	restoration, err := PrepareRestore(r.ctx, config)
 	check(r.t, err)
 	r.t.Cleanup(restoration.Close)
 	return restoration

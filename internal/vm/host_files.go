@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,13 +12,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
-// maxEagerCopyBytes is the size up to which a file of a mount is copied into the image before
-// anything replaces it. Larger files are usually data sets. See journal/replaced-host-files.md.
-const maxEagerCopyBytes = 128 << 20
+// The sizes up to which checkpoints hold a copy of a file that nothing has replaced yet. Larger
+// files are usually data sets. See journal/replaced-host-files.md.
+const (
+	maxMappedCopyBytes = 1 << 30
+	maxOpenCopyBytes   = 128 << 20
+)
 
 // hostFileKey identifies a file as /proc shows it. The path is needed because /proc/PID/maps gives
 // all subvolumes of Btrfs one device number.
@@ -29,45 +30,16 @@ type hostFileKey struct {
 	path  string
 }
 
-// hostFile is one version of a read-only file that the guest has mapped or open.
+// hostFile is a read-only file that the guest has mapped or open.
 type hostFile struct {
-	id      uint64
-	path    string
-	version contentVersion
-	digest  *fileDigest
-	// needsCopy says that images must hold the contents, and isStored that the last accepted one does.
-	needsCopy, isStored bool
-	// substitute is the memfd that a restore has filled because this host lacks the file.
-	substitute *os.File
+	// File is nil for an open file that is being modified, such as a log. It is reopened by path.
+	*hostfile.File
+	// path is the guest path. For a substitute, it is that of the original.
+	path string
 }
 
-// contentVersion differs from fileVersion in that it survives the unlinking of the file.
-type contentVersion struct {
-	key              inodeKey
-	size             int64
-	modificationTime unix.Timespec
-}
-
-func readContentVersion(file *os.File) (contentVersion, error) {
-	var stat unix.Stat_t
-	err := useHandle(file, func(h handle) (err error) { stat, err = h.stat(); return err })
-	if err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {
-		err = newUnsupportedError("a mapping of the device %s", file.Name())
-	}
-	return contentVersion{key: inodeKey{stat.Dev, stat.Ino}, size: stat.Size, modificationTime: stat.Mtim}, err
-}
-
-// hostFileSet holds the host files of a VM or of one snapshot.
-type hostFileSet map[hostFileKey]*hostFile
-
-// closeSubstitutes closes the substitutes of the files that are not in kept.
-func (s hostFileSet) closeSubstitutes(kept hostFileSet) {
-	for key, file := range s {
-		if file.substitute != nil && kept[key] != file {
-			file.substitute.Close()
-		}
-	}
-}
+// hostFileTable holds the host files of a VM or of one snapshot.
+type hostFileTable map[hostFileKey]hostFile
 
 // isKernelFileName reports whether the kernel made up path for a file that never had a name.
 func isKernelFileName(path string) bool {
@@ -75,64 +47,73 @@ func isKernelFileName(path string) bool {
 	return strings.HasPrefix(path, memfdPrefix) || directory == "/" || directory == "/dev"
 }
 
-// findHostFile returns nil for a file that is found again by its path alone, or saved as an inode.
-func (c *fileCapture) findHostFile(reference fileReference) (*hostFile, error) {
+// findHostFile returns the zero value for a file that is found again by its path alone, or saved as an inode.
+func (c *fileCapture) findHostFile(reference fileReference) (hostFile, error) {
+	if reference.isPathOnly || reference.mode != 0 && reference.mode&unix.S_IFMT != unix.S_IFREG {
+		return hostFile{}, nil
+	}
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
 	key := hostFileKey{reference.key, path}
-	if reference.isPathOnly || reference.mode != 0 && reference.mode&unix.S_IFMT != unix.S_IFREG {
-		return nil, nil
+	file, isKnown := c.vm.hostFiles[key]
+	switch class, mountPoint := c.vm.paths.classify(path); {
+	case c.snapshot.hostFiles[key].File != nil:
+		return c.snapshot.hostFiles[key], nil
+	case file.File != nil && file.IsIntact():
+	case class != classHost || !strings.HasPrefix(path, "/"), mountPoint == "/" && isDeleted && isKernelFileName(path):
+		return hostFile{}, nil
+	case isKnown && reference.isDescriptor && !isDeleted:
+		file.File = nil
+	default:
+		var err error
+		if file, err = c.addHostFile(reference, path, isDeleted); err != nil || file.File == nil {
+			return hostFile{}, err
+		}
 	}
-	if file := c.snapshot.hostFiles[key]; file != nil {
-		return file, nil
+	if file.File != nil && (isDeleted || file.Version.Size <= maxMappedCopyBytes) {
+		file.RequireCopy()
 	}
-	known := c.vm.hostFiles[key]
-	class, mountPoint := c.vm.paths.classify(path)
-	isSystemFile := mountPoint == "/"
-	switch {
-	case known != nil && known.substitute != nil:
-	case class != classHost || !strings.HasPrefix(path, "/"), isSystemFile && isDeleted && isKernelFileName(path):
-		return nil, nil
-	case isSystemFile && !isDeleted && reference.isDescriptor:
-		return nil, nil // Files such as /etc/passwd differ between hosts.
-	}
-	source, err := c.openHostFile(reference, known)
-	switch {
-	case err == nil:
-		return c.addHostFile(key, source, reference, isSystemFile)
-	case known != nil && known.isStored:
-		c.snapshot.hostFiles[key] = known
-		return known, nil
-	case isDeleted || reference.isDescriptor:
-		return nil, nil
-	}
-	return nil, err
+	c.snapshot.hostFiles[key] = file
+	return file, nil
 }
 
+// addHostFile returns the zero value for a file that cannot be kept and need not be.
+func (c *fileCapture) addHostFile(reference fileReference, path string, isDeleted bool) (hostFile, error) {
+	opened, err := c.openHostFile(reference)
+	if err != nil && (isDeleted || reference.isDescriptor) {
+		return hostFile{}, nil
+	} else if err != nil {
+		return hostFile{}, err
+	}
+	if stat, err := opened.stat(); err == nil && reference.isDescriptor && !isDeleted && stat.Size > maxOpenCopyBytes {
+		opened.close()
+		return hostFile{}, nil
+	}
+	file, err := c.vm.config.HostFiles.Add(os.NewFile(uintptr(opened), path))
+	if errors.Is(err, hostfile.ErrNotRegular) {
+		err = newUnsupportedError("a mapping of the device %s", path)
+	}
+	return hostFile{file, path}, err
+}
+
+// hostFileFlags keep the opening of a device from blocking.
+const hostFileFlags = unix.O_RDONLY | unix.O_NONBLOCK
+
 // openHostFile prefers the link in /proc, since the path may lead to a newer file by now.
-func (c *fileCapture) openHostFile(reference fileReference, known *hostFile) (*os.File, error) {
-	const flags = unix.O_RDONLY | unix.O_NONBLOCK
-	var file handle
-	var err error
-	switch {
-	case known != nil && known.substitute != nil:
-		err = useHandle(known.substitute, func(h handle) (err error) { file, err = h.reopen(flags); return err })
-	case c.snapshot.state.IsPrecopy:
-		file, err = openUnchangedLink(reference, flags)
-	default:
-		file, err = openHandle(reference.procPath, flags)
+func (c *fileCapture) openHostFile(reference fileReference) (file handle, err error) {
+	if c.snapshot.state.IsPrecopy {
+		file, err = openUnchangedLink(reference)
+	} else {
+		file, err = openHandle(reference.procPath, hostFileFlags)
 	}
 	// The link of a mapping gives EPERM without CAP_CHECKPOINT_RESTORE on the host.
 	if (errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOENT)) && !strings.HasSuffix(reference.path, deletedSuffix) {
-		file, err = c.root.openBelow(reference.path, flags, 0)
+		return c.root.openBelow(reference.path, hostFileFlags, 0)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(file), reference.path), nil
+	return file, err
 }
 
 // openUnchangedLink returns ENOENT if a running process has made the link lead to another file.
-func openUnchangedLink(reference fileReference, flags int) (handle, error) {
+func openUnchangedLink(reference fileReference) (handle, error) {
 	link, err := openHandle(reference.procPath, unix.O_PATH)
 	if err != nil {
 		return -1, err
@@ -141,117 +122,34 @@ func openUnchangedLink(reference fileReference, flags int) (handle, error) {
 	if path, _ := os.Readlink(link.getProcPath()); path != reference.path {
 		return -1, unix.ENOENT
 	}
-	return link.reopen(flags)
+	return link.reopen(hostFileFlags)
 }
 
-// addHostFile takes ownership of source.
-func (c *fileCapture) addHostFile(key hostFileKey, source *os.File, reference fileReference, isSystemFile bool) (*hostFile, error) {
-	var file *hostFile
-	defer func() {
-		if c.snapshot.copySources[file] != source {
-			source.Close()
-		}
-	}()
-	version, err := readContentVersion(source)
-	if err != nil {
-		return nil, err
+// listFiles returns each file once for each of its paths, in a stable order.
+func (t hostFileTable) listFiles() []hostFile {
+	files := slices.DeleteFunc(slices.Collect(maps.Values(t)), func(file hostFile) bool { return file.File == nil })
+	slices.SortFunc(files, func(a, b hostFile) int { return cmp.Or(cmp.Compare(a.ID, b.ID), strings.Compare(a.path, b.path)) })
+	return slices.Compact(files)
+}
+
+// ListHostFiles returns the entries of Config.HostFiles that the snapshot refers to. The VM uses no others.
+func (s *Snapshot) ListHostFiles() []*hostfile.File {
+	var files []*hostfile.File
+	for _, file := range s.hostFiles.listFiles() {
+		files = append(files, file.File)
 	}
-	needsCopy := key.path != reference.path || !isSystemFile && version.size <= maxEagerCopyBytes
-	if !needsCopy && reference.isDescriptor {
-		return nil, nil
-	}
-	if file = c.vm.hostFiles[key]; file == nil || file.version != version {
-		file = c.findOrCreateVersion(key.path, version)
-	}
-	if file.digest == nil || file.digest.hasFailed() {
-		if file.digest, err = startFileDigest(source); err != nil {
+	return files
+}
+
+// describeHostFiles waits for the digests.
+func (s *Snapshot) describeHostFiles(ctx context.Context) ([]*vmpb.HostFile, error) {
+	var descriptions []*vmpb.HostFile
+	for _, file := range s.hostFiles.listFiles() {
+		digest, err := file.WaitForDigest(ctx)
+		if err != nil {
 			return nil, err
 		}
+		descriptions = append(descriptions, &vmpb.HostFile{Id: file.ID, Path: []byte(file.path), Digest: digest[:], HasCopy: file.NeedsCopy()})
 	}
-	if file.needsCopy = file.needsCopy || needsCopy; file.needsCopy && !file.isStored && c.snapshot.copySources[file] == nil {
-		if version.size > slotSize {
-			return nil, newUnsupportedError("the replaced file %s, of %d bytes", file.path, version.size)
-		}
-		c.snapshot.copySources[file] = source
-	}
-	c.snapshot.hostFiles[key] = file
-	return file, nil
-}
-
-// findOrCreateVersion finds a file that is known by another key: on overlayfs and Btrfs, stat and
-// /proc/PID/maps give different device numbers.
-func (c *fileCapture) findOrCreateVersion(path string, version contentVersion) *hostFile {
-	isModified := false
-	for _, files := range []hostFileSet{c.snapshot.hostFiles, c.vm.hostFiles} {
-		for _, known := range files {
-			if known.version == version && known.path == path {
-				return known
-			}
-			isModified = isModified || known.version.key == version.key
-		}
-	}
-	// Other hosts may lack a file that was renamed or changed in place on this one.
-	return &hostFile{id: c.assignHostFileID(), path: path, version: version, needsCopy: isModified}
-}
-
-// assignHostFileID returns a new ID whose slot is free.
-func (c *fileCapture) assignHostFileID() uint64 {
-	files := slices.Collect(maps.Values(c.vm.hostFiles))
-	for {
-		c.vm.lastHostFileID++
-		slot := getCopyExtent(c.vm.lastHostFileID)
-		if !slices.ContainsFunc(files, func(file *hostFile) bool { return getCopyExtent(file.id) == slot }) {
-			return c.vm.lastHostFileID
-		}
-	}
-}
-
-// writeHostFiles writes the copies that the base image lacks, and lists the files in the state.
-func (s *Snapshot) writeHostFiles(ctx context.Context, writer sparse.Writer) error {
-	s.state.HostFiles = nil
-	files := slices.SortedFunc(maps.Values(s.hostFiles), func(a, b *hostFile) int { return cmp.Compare(a.id, b.id) })
-	for _, file := range slices.Compact(files) {
-		digest, err := file.digest.waitForValue(ctx)
-		if source := s.copySources[file]; source != nil && err == nil {
-			err = writeCopy(ctx, writer, file, source)
-		}
-		if err != nil {
-			return fmt.Errorf("save %s: %w", file.path, err)
-		}
-		s.state.HostFiles = append(s.state.HostFiles, &vmpb.HostFile{
-			Id: file.id, Path: []byte(file.path), Digest: digest, HasCopy: file.needsCopy, Size: uint64(file.version.size),
-		})
-	}
-	return nil
-}
-
-func writeCopy(ctx context.Context, writer sparse.Writer, file *hostFile, source *os.File) error {
-	slot := getCopyExtent(file.id)
-	if err := writer.Clear(ctx, slot); err != nil {
-		return err
-	}
-	paddedSize := (file.version.size + sparse.PageSize - 1) &^ (sparse.PageSize - 1)
-	buffer := make([]byte, min(paddedSize, fileChunkSize))
-	for offset := int64(0); offset < paddedSize; offset += fileChunkSize {
-		chunk := buffer[:min(paddedSize-offset, fileChunkSize)]
-		count, err := source.ReadAt(chunk, offset)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		clear(chunk[count:])
-		if err := writer.WriteAt(ctx, chunk, slot.Offset+uint64(offset)); err != nil {
-			return err
-		}
-	}
-	version, err := readContentVersion(source)
-	if err == nil && version != file.version {
-		err = errors.New("the file has changed since the snapshot")
-	}
-	return err
-}
-
-func (s *Snapshot) closeCopySources() {
-	for _, source := range s.copySources {
-		source.Close()
-	}
+	return descriptions, nil
 }

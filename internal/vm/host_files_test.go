@@ -1,15 +1,16 @@
 package vm
 
 import (
-	"context"
+	"fmt"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/sparse"
-	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
+	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
 // launchMountedShell starts a mounted copy of sh, which has a mounted file open and prints its
@@ -43,35 +44,6 @@ func (r *rank) expectOutput(expected string) {
 	if output := r.finish(); output != expected {
 		r.t.Errorf("the guest wrote %q, expected %q", output, expected)
 	}
-}
-
-// copyCountingWriter counts the bytes that are written to the copies of host files.
-type copyCountingWriter struct {
-	sparse.Writer
-	byteCount atomic.Int64
-}
-
-func (w *copyCountingWriter) WriteAt(ctx context.Context, data []byte, offset uint64) error {
-	if offset >= copyArea.Offset {
-		w.byteCount.Add(int64(len(data)))
-	}
-	return w.Writer.WriteAt(ctx, data, offset)
-}
-
-// measureCopiedBytes takes a checkpoint, and returns how many bytes of host files it wrote.
-func (r *rank) measureCopiedBytes() int64 {
-	r.t.Helper()
-	frozen, err := r.vm.Freeze(r.ctx)
-	check(r.t, err)
-	image := sparsetest.NewWriter(r.image)
-	writer := &copyCountingWriter{Writer: image}
-	snapshot, err := frozen.Snapshot(r.ctx, writer)
-	check(r.t, err)
-	check(r.t, frozen.Resume())
-	check(r.t, snapshot.WriteTo(r.ctx, writer))
-	snapshot.Accept()
-	r.image = image.Finish()
-	return writer.byteCount.Load()
 }
 
 func TestImageSurvivesLaterChangeOfMountedFiles(t *testing.T) {
@@ -109,19 +81,59 @@ func TestMigrationSurvivesReplacementAfterPrecopy(t *testing.T) {
 	r.expectOutput("old\n")
 }
 
-func TestHostFilesAreCopiedOnce(t *testing.T) {
+func TestLargeOpenFileIsCopiedOnceItIsReplaced(t *testing.T) {
 	t.Parallel()
-	r, directory := launchMountedShell(t, maxEagerCopyBytes+1)
-	if byteCount := r.measureCopiedBytes(); byteCount == 0 || byteCount > maxEagerCopyBytes {
-		t.Errorf("the first snapshot copied %d bytes, expected the program without the large file", byteCount)
-	}
-	replaceFile(t, directory+"/sh")
-	replaceFile(t, directory+"/data")
-	for _, expected := range []int64{maxEagerCopyBytes + sparse.PageSize, 0} {
-		if byteCount := r.measureCopiedBytes(); byteCount != expected {
-			t.Errorf("a snapshot after the replacement copied %d bytes, expected %d", byteCount, expected)
-		}
+	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
+	for _, expected := range []bool{false, true} {
+		r.checkpoint()
+		r.editState(func(state *vmpb.State) {
+			isCopied := slices.ContainsFunc(state.HostFiles, func(file *vmpb.HostFile) bool { return string(file.Path) == "/mounted/data" && file.HasCopy })
+			if isCopied != expected {
+				t.Errorf("the large file has a copy: %t, expected %t", isCopied, expected)
+			}
+		})
+		replaceFile(t, directory+"/data")
 	}
 	r.restart()
+	r.expectOutput("old\n")
+}
+
+func TestOpenFileThatKeepsChangingIsReopenedByPath(t *testing.T) {
+	t.Parallel()
+	r, directory := launchMountedShell(t, 4)
+	r.checkpoint()
+	check(t, os.WriteFile(directory+"/data", []byte("second\n"), 0o644))
+	r.freezeAndSave()
+	r.vm.Kill()
+	check(t, os.WriteFile(directory+"/data", []byte("third\n"), 0o644))
+	restoration := r.prepareRestore()
+	check(t, restoration.Load(r.ctx, r.image, nil))
+	r.finishRestore(restoration)
+	r.expectOutput("third\n")
+}
+
+// Mounts over the C library and the shell stand in for a host whose packages were upgraded.
+func TestImageSurvivesUpgradeOfSystemFiles(t *testing.T) {
+	t.Parallel()
+	r := launchRank(t, newConfig(t), "bash", "-c", "echo waiting; read line; echo old")
+	r.waitForStep()
+	r.freezeAndSave()
+	r.vm.Kill()
+	r.editState(func(state *vmpb.State) {
+		for index, file := range state.HostFiles {
+			contents, err := os.ReadFile(string(file.Path))
+			check(t, err)
+			upgraded := filepath.Join(programDirectory, fmt.Sprint("upgraded-", index))
+			check(t, os.WriteFile(upgraded, append(contents, 0), 0o755))
+			r.config.Sandbox.Mounts = append(r.config.Sandbox.Mounts, sandbox.Mount{Source: upgraded, Target: string(file.Path)})
+		}
+	})
+	restoration := r.prepareRestore()
+	check(t, restoration.Load(r.ctx, r.image, nil))
+	r.finishRestore(restoration)
+	if maps, err := procfs.ReadFile(r.vm.GetPID(), "maps"); err != nil || !strings.Contains(maps, memfdPrefix+"libc.so") {
+		t.Errorf("the guest does not map a substitute of the C library: %v\n%s", err, maps)
+	}
+	r.migrate(func() {})
 	r.expectOutput("old\n")
 }

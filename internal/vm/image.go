@@ -10,15 +10,13 @@ import (
 
 // The layout of a VM's image. Region 0 belongs to the caller.
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	stateRegion = 1
 	// In the regions [firstProcessRegion, firstFileRegion), an offset is a virtual address.
 	firstProcessRegion = 2
 	// The remaining regions are divided into slots, each with the contents of one file.
 	firstFileRegion = sparse.RegionCount / 2
-	// From here on, the slots hold copies of host files.
-	firstCopyRegion = sparse.RegionCount / 4 * 3
 	slotSize        = 1 << 40
 )
 
@@ -30,10 +28,7 @@ const (
 	addressSpaceEnd        = 1<<47 - sparse.PageSize
 )
 
-var (
-	fileArea = spanRegions(firstFileRegion, firstCopyRegion)
-	copyArea = spanRegions(firstCopyRegion, sparse.RegionCount)
-)
+var fileArea = spanRegions(firstFileRegion, sparse.RegionCount)
 
 func newReservedRangeError(pid int32) error {
 	return newUnsupportedError("process %d, which has a mapping in the reserved range %#x-%#x", pid, ptrace.WorkAreaStart, reservedRangeEnd)
@@ -45,10 +40,6 @@ func spanRegions(first, end int) sparse.Extent {
 
 func getSlotExtent(slot uint32) sparse.Extent {
 	return sparse.Extent{Offset: fileArea.Offset + uint64(slot)*slotSize, Length: slotSize}
-}
-
-func getCopyExtent(hostFileID uint64) sparse.Extent {
-	return sparse.Extent{Offset: copyArea.Offset + hostFileID%(copyArea.Length/slotSize)*slotSize, Length: slotSize}
 }
 
 func readState(ctx context.Context, image sparse.Reader) (*vmpb.State, error) {

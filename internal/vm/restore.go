@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -43,7 +44,7 @@ type Restoration struct {
 	// forwarders is set, by guest PID, if state comes from another kernel.
 	forwarders map[int32]forwarder
 	// substitutes holds the saved copies that replace host files, by HostFile.Id.
-	substitutes map[uint64]*os.File
+	substitutes map[uint64]*hostfile.File
 
 	// hasEnded says that Finish has handed the VM over or Close has killed it.
 	hasEnded atomic.Bool
@@ -67,7 +68,7 @@ func PrepareRestore(ctx context.Context, config Config) (*Restoration, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Restoration{vm: newVM(config, box), root: -1, sender: -1, substitutes: map[uint64]*os.File{}}
+	r := &Restoration{vm: newVM(config, box), root: -1, sender: -1, substitutes: map[uint64]*hostfile.File{}}
 	r.tracer, _ = r.vm.startTracer() // A new VM is neither frozen nor exited.
 	go r.vm.releaseAfterExit()
 	if err := r.runStep(ctx, "start the restorer", func() error { return r.startMainRestorer(ctx) }); err != nil {
@@ -187,7 +188,7 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 		if err := validateState(state); err != nil {
 			return err
 		}
-		if err := r.verifyHost(ctx, state, image); err != nil {
+		if err := r.verifyHost(ctx, state); err != nil {
 			return err
 		}
 		if r.forwarders, err = adaptToHostVDSO(state); err != nil {
@@ -248,11 +249,11 @@ func (r *Restoration) listLiveRestorers() []*restorer {
 	return live
 }
 
-func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State, image sparse.Reader) error {
+func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State) error {
 	if state.CpuClass != GetCPUClass() {
 		return fmt.Errorf("CPU class %s, expected %s: %w", GetCPUClass(), state.CpuClass, ErrIncompatibleHost)
 	}
-	return r.resolveHostFiles(ctx, state, image)
+	return r.resolveHostFiles(ctx, state)
 }
 
 // Finish installs the external files, by their IDs at the snapshot, and completes the restore. The
@@ -296,9 +297,6 @@ func (r *Restoration) closeHandles() {
 	defer r.stepMu.Unlock()
 	r.root.close()
 	r.sender.close()
-	for _, substitute := range r.substitutes {
-		substitute.Close()
-	}
 	if r.files != nil {
 		r.files.closeTimers()
 	}

@@ -92,7 +92,7 @@ func (r *Restoration) addOpen(j *injector, file *vmpb.File, flags uint32) error 
 	case file.Kind == vmpb.File_KIND_SAVED:
 		return addOpenedFile(j, flags, func(flags int) (handle, error) { return r.files.openInode(uint32(file.Inode), flags) })
 	case file.Kind == vmpb.File_KIND_HOST && substitute != nil:
-		return useHandle(substitute, func(h handle) error { return addOpenedFile(j, flags&^unix.O_NOFOLLOW, h.reopen) })
+		return addOpenedFile(j, flags&^unix.O_NOFOLLOW, func(flags int) (handle, error) { return openHandle(substitute.GetProcPath(), flags) })
 	case file.Kind == vmpb.File_KIND_JOB:
 		path = r.files.jobPaths[newJobFileKey(file, flags)]
 	}

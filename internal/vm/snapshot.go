@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,9 +22,7 @@ type Snapshot struct {
 	pages  []*memory.Snapshot
 	chunks []fileChunk
 
-	hostFiles hostFileSet
-	// copySources holds the host files whose contents WriteTo reads.
-	copySources map[*hostFile]*os.File
+	hostFiles hostFileTable
 }
 
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot.
@@ -45,27 +42,22 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return err
 		}
 	}
-	if err := s.writeHostFiles(ctx, writer); err != nil {
+	var err error
+	if s.state.HostFiles, err = s.describeHostFiles(ctx); err != nil {
 		return err
 	}
 	return writeState(ctx, writer, s.state)
 }
 
-// listStaleExtents returns the regions of processes that are gone, the copies of host files that are
-// no longer used, and the VM's own files, which are written whole. A precopy omits files, and leaves
-// them for the next snapshot to share.
+// listStaleExtents returns the regions of processes that are gone, and the VM's own files, which are
+// written whole. A precopy omits files, and leaves them for the next snapshot to share.
 func (s *Snapshot) listStaleExtents() []sparse.Extent {
 	var used []sparse.Extent
 	for _, saved := range s.state.Processes {
 		used = append(used, sparse.GetRegion(int(saved.Region)))
 	}
 	if s.state.IsPrecopy {
-		used = append(used, fileArea, copyArea)
-	}
-	for _, file := range s.hostFiles {
-		if file.needsCopy {
-			used = append(used, getCopyExtent(file.id))
-		}
+		used = append(used, fileArea)
 	}
 	return subtractExtents([]sparse.Extent{spanRegions(firstProcessRegion, sparse.RegionCount)}, uniteExtents(used))
 }
@@ -104,10 +96,6 @@ func (s *Snapshot) Accept() {
 	for _, pages := range s.pages {
 		pages.Accept()
 	}
-	for file := range s.copySources {
-		file.isStored = true
-	}
-	s.closeCopySources()
 }
 
 // Discard keeps the previous base, so the next snapshot includes the changes of this one.
@@ -115,7 +103,6 @@ func (s *Snapshot) Discard() {
 	for _, pages := range s.pages {
 		pages.Discard()
 	}
-	s.closeCopySources()
 }
 
 // capturedProcess is a live process during a snapshot or precopy.
@@ -145,7 +132,7 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 		return nil, err
 	}
 	snapshot := &Snapshot{
-		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileSet{}, copySources: map[*hostFile]*os.File{},
+		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileTable{},
 	}
 	return &capture{vm: vm, snapshot: snapshot, files: newFileCapture(vm, snapshot, root, writer)}, nil
 }
@@ -195,7 +182,6 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 		c.snapshot.Discard()
 		return nil, err
 	}
-	f.vm.hostFiles.closeSubstitutes(c.snapshot.hostFiles)
 	f.vm.slots, f.vm.hostFiles = c.files.slots, maps.Clone(c.snapshot.hostFiles)
 	return c.snapshot, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
@@ -73,7 +74,7 @@ func validateState(state *vmpb.State) error {
 		check(int(peer) < len(state.Descriptions), "peer %d is out of range", int64(peer))
 	}
 	for _, file := range state.HostFiles {
-		check(!file.HasCopy || file.Id != 0 && file.Size <= slotSize, "the copy of host file %d is invalid", int64(file.Id))
+		check(file.Id != 0 && len(file.Digest) == len(hostfile.Digest{}), "host file %d is invalid", int64(file.Id))
 	}
 	for _, link := range state.Links {
 		check(int(link.Inode) < len(state.Inodes), "inode %d is out of range", int64(link.Inode))

@@ -2,8 +2,8 @@
 // it from outside with ptrace.
 //
 // A VM's image holds a vmpb.State in region 1, the private pages of each process in a region of its
-// own, the contents of the files that exist only inside the VM (image.go), and copies of the
-// read-only files that another host may lack (host_files.go).
+// own, and the contents of the files that exist only inside the VM (image.go). It names read-only
+// files by their digests (host_files.go), and package hostfile keeps their contents.
 //
 // Invariants:
 //   - State that cannot be saved fails the snapshot with an UnsupportedError.
@@ -22,6 +22,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -63,6 +64,8 @@ type Config struct {
 	Sandbox sandbox.Config
 	// Pool provides the staging memory of snapshots.
 	Pool *memory.Pool
+	// HostFiles holds the read-only files that the guest has mapped or open. The VMs of a job share it.
+	HostFiles *hostfile.Set
 	// JobDirectory is the guest path of a mount whose inode numbers are the same on every host.
 	// Its contents are not part of the VM's image.
 	JobDirectory string
@@ -72,7 +75,7 @@ type Config struct {
 	// are neither saved nor compared.
 	VolatilePaths []string
 	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
-	// accepts those whose files it finds in the image.
+	// accepts those of whose files it has copies.
 	MissingMounts []string
 	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
 	// owner of the seccomp listener release the threads that wait for it.
@@ -99,11 +102,10 @@ type VM struct {
 
 	diagnostics socketDiagnostics
 
-	captureMu      sync.Mutex                // held by Snapshot and Precopy
-	trackers       map[int32]*trackedProcess // by guest PID
-	slots          map[inodeKey]uint32       // of the files in the last snapshot
-	hostFiles      hostFileSet               // those of the last snapshot and of later precopies
-	lastHostFileID uint64
+	captureMu sync.Mutex                // held by Snapshot and Precopy
+	trackers  map[int32]*trackedProcess // by guest PID
+	slots     map[inodeKey]uint32       // of the files in the last snapshot
+	hostFiles hostFileTable             // those of the last snapshot and of later precopies
 
 	freezeMu sync.Mutex // held while the VM changes between running and frozen
 
@@ -133,7 +135,7 @@ func Launch(ctx context.Context, config Config, command sandbox.Command, onListe
 func newVM(config Config, box *sandbox.Sandbox) *VM {
 	return &VM{
 		config: config, sandbox: box, paths: newPathClassifier(config), exited: make(chan struct{}),
-		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileSet{},
+		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 	}
 }
 
@@ -167,7 +169,6 @@ func (vm *VM) releaseAfterExit() {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
 	vm.closeTrackers(func(int32) bool { return true })
-	vm.hostFiles.closeSubstitutes(nil)
 	vm.diagnostics.close()
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	guestlibrary "github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/mpienv"
 	"github.com/gang-cluster/gang/internal/pmi"
 	"github.com/gang-cluster/gang/internal/vm"
@@ -84,7 +85,7 @@ func (j *mpiJob) buildVMConfig(rank int) vm.Config {
 	if prefix := os.Getenv("GANG_TEST_MPICH5_PREFIX"); prefix != "" {
 		config.Mounts = append(config.Mounts, sandbox.Mount{Source: prefix, Target: prefix})
 	}
-	return vm.Config{Sandbox: config, Pool: j.pool, VolatilePaths: []string{guestlibrary.TimingPath}}
+	return vm.Config{Sandbox: config, Pool: j.pool, HostFiles: &hostfile.Set{}, VolatilePaths: []string{guestlibrary.TimingPath}}
 }
 
 func (j *mpiJob) launchRank(ctx context.Context, rank int, environment, arguments []string) error {

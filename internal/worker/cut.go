@@ -72,7 +72,9 @@ func (j *job) capture(current *operation, result *workerpb.Result) error {
 		}
 		return nil
 	})
-	current.captureFailed = err != nil
+	if current.captureFailed = err != nil; err == nil && len(current.movingRanks) == 0 {
+		j.retainHostFiles()
+	}
 	if failure := j.getFailure(); failure != nil {
 		return failure
 	}
@@ -98,6 +100,10 @@ func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Res
 		replica := step.Plan.DirectoryReplica
 		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
 		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
+		if archiver := j.shared.hostFiles; !j.stopped {
+			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, addresses: step.HostAddresses}
+			saver.start("host files", archiver.images, replica, func(image *gangpb.SavedImage) { result.HostFiles = image })
+		}
 	}
 	return saver.tasks.Wait()
 }

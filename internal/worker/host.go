@@ -48,6 +48,8 @@ type Config struct {
 	Store     *store.Store
 	Zones     Zones
 	OpenGroup func(GroupConfig) (Group, error)
+	// ConnectWorker returns a client for the agent at address.
+	ConnectWorker func(address string) (workerpb.WorkerClient, error)
 	// Ping returns an error if the agent at address does not answer.
 	Ping func(ctx context.Context, address string) error
 	// ProbeStreamAddress returns an error if no stream between ranks can be opened to address.

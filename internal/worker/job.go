@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/timedcall"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -52,6 +53,7 @@ type job struct {
 	clockChanged chan struct{}
 	reportDue    chan struct{}
 	sampling     timedcall.Call[*workerpb.Report]
+	hostFiles    hostfile.Set
 
 	// stepMu is held during a step. It guards operation and stopped.
 	stepMu    sync.Mutex
@@ -102,6 +104,7 @@ func (j *job) run() {
 	if j.shared != nil {
 		j.shared.close()
 	}
+	j.hostFiles.Close()
 	if err := os.RemoveAll(j.directory); err != nil {
 		j.logger.Warn("cannot remove scratch files", "error", err)
 	}
@@ -169,7 +172,7 @@ func (j *job) openGroup(description *gangpb.Job) error {
 		return nil
 	}
 	group, err := j.config.OpenGroup(GroupConfig{
-		Job: description, Directory: filepath.Join(j.directory, "ranks"),
+		Job: description, Directory: filepath.Join(j.directory, "ranks"), HostFiles: &j.hostFiles,
 		OnFailure: func(failure *workerpb.Failure) { j.recordFailure(failure) },
 		OnExit:    func() { wake(j.reportDue) },
 	})

@@ -78,6 +78,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 		}
 	}
 	sourceAddress := step.Job.Addresses[step.Source].GetControl()
+	j.hostFiles.SetSource(j.newPeerSource(sourceAddress))
 	watchedCtx, stopWatching := j.config.watchPeer(current.ctx, step.Source, sourceAddress, 0)
 	defer stopWatching()
 	tasks, ctx := errgroup.WithContext(watchedCtx)

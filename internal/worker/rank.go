@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
@@ -16,6 +17,8 @@ type GroupConfig struct {
 	Job *gangpb.Job
 	// Directory is private to the group, and is removed after Close.
 	Directory string
+	// HostFiles holds the read-only files that the ranks have mapped or open.
+	HostFiles *hostfile.Set
 	// OnFailure reports that the incarnation cannot continue. OnExit reports that a rank has exited.
 	OnFailure func(*workerpb.Failure)
 	OnExit    func()
@@ -80,6 +83,11 @@ type Snapshot interface {
 	Accept(image sparse.Reader)
 	// Discard leaves the changes to the next snapshot.
 	Discard()
+}
+
+// HostFileUser is a Snapshot that refers to entries of GroupConfig.HostFiles. A cut closes the others.
+type HostFileUser interface {
+	ListHostFiles() []*hostfile.File
 }
 
 // PartialSnapshot is a Snapshot of a moving rank that may leave memory out of its image.

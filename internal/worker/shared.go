@@ -28,12 +28,14 @@ type sharedState struct {
 
 	directoryImages *chain
 	logImages       *chain
+	hostFiles       *archiver
 	// restoredLog is the image that log continues from, or nil.
 	restoredLog *store.Image
 }
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain()}
+	shared.hostFiles = &archiver{job: j, images: j.newChain(), restored: description}
 	if err := errors.Join(j.openDirectory(current.ctx, shared, description), j.openLog(current.ctx, shared, description)); err != nil {
 		shared.close()
 		return describeRestoreError(description, err)
@@ -101,6 +103,7 @@ func (s *sharedState) takeSnapshots() error {
 func (s *sharedState) discard() {
 	s.directoryImages.discard()
 	s.logImages.discard()
+	s.hostFiles.images.discard()
 }
 
 func (s *sharedState) close() {
@@ -117,6 +120,7 @@ func (s *sharedState) close() {
 	}
 	s.directoryImages.close()
 	s.logImages.close()
+	s.hostFiles.images.close()
 }
 
 // logSnapshot is the contents of the logs image.

@@ -27,6 +27,7 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 	if err := j.resetClock(current.ctx, description, 0); err != nil {
 		return err
 	}
+	j.hostFiles.SetSource(j.newCheckpointSource(description))
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, placement := range description.Ranks {
 		if placement.Host == j.config.Name {

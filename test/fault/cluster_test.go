@@ -240,7 +240,7 @@ func (c *cluster) findObstacle(since time.Duration) string {
 		return fmt.Sprintf("the ready hosts are %v (error: %v)", storeIDs, err)
 	}
 	for _, job := range c.workload.ListJobs() {
-		for _, image := range ListImages(job) {
+		for _, image := range job.Checkpoint.ListImages() {
 			if holders := slices.DeleteFunc(slices.Clone(image.Holders), func(h *gangpb.Holder) bool { return storeIDs[h.Host] != h.StoreId }); len(holders) < 2 {
 				return fmt.Sprintf("an image of %s has the intact holders %v", job.Spec.Name, holders)
 			}

@@ -106,7 +106,7 @@ func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 		Job: number, State: job.State.String(), Reason: job.Reason, Incarnation: job.Incarnation,
 		Hosts: listPlacedHosts(job), Destination: job.Migration.GetDestination(), Checkpoint: job.Checkpoint.GetId(),
 	}
-	for index, image := range ListImages(job) {
+	for index, image := range job.Checkpoint.ListImages() {
 		hosts := map[string]bool{}
 		for _, holder := range image.Holders {
 			hosts[holder.Host] = true
@@ -137,12 +137,6 @@ func listPlacedHosts(job *gangpb.Job, hosts ...string) []string {
 	}
 	slices.Sort(hosts)
 	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
-}
-
-// ListImages returns the images of a job's newest checkpoint.
-func ListImages(job *gangpb.Job) []*gangpb.SavedImage {
-	images := append(slices.Clone(job.Checkpoint.GetRanks()), job.Checkpoint.GetDirectory(), job.Checkpoint.GetLogs())
-	return slices.DeleteFunc(images, func(image *gangpb.SavedImage) bool { return image == nil })
 }
 
 // PickRunningJob returns a random running job, or nil.

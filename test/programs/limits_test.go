@@ -91,6 +91,12 @@ func TestRestartAfterTheUserReplacedFiles(t *testing.T) {
 	root.copyFile("lib/libdensity.so", mpi.Compile(t, "testdata/density.c", "-shared", "-fPIC", "-O0"))
 	Must(cluster.Run(ctx, "restart", jobName))(t)
 	runStep("2")
+
+	// A migration's destination gets it from the source, and a later checkpoint inherits it.
+	for _, operation := range []string{"migrate 0", "migrate 1", "checkpoint", "restart"} {
+		MustSucceed(t, runOperation(ctx, cluster, operation))
+	}
+	runStep("3")
 	MustSucceed(t, stdin.Close())
 	Must(process.WaitForSuccess())(t)
 }

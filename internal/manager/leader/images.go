@@ -18,6 +18,7 @@ type imageName int
 const (
 	directoryImage imageName = -1
 	logsImage      imageName = -2
+	hostFilesImage imageName = -3
 )
 
 func (n imageName) String() string {
@@ -26,6 +27,8 @@ func (n imageName) String() string {
 		return "the job directory"
 	case logsImage:
 		return "the logs"
+	case hostFilesImage:
+		return "the host files"
 	default:
 		return fmt.Sprintf("the image of rank %d", int(n))
 	}
@@ -34,11 +37,10 @@ func (n imageName) String() string {
 // iterateImages yields every image of checkpoint, which may be nil.
 func iterateImages(checkpoint *gangpb.Checkpoint) iter.Seq2[imageName, *gangpb.SavedImage] {
 	return func(yield func(imageName, *gangpb.SavedImage) bool) {
-		if image := checkpoint.GetDirectory(); image != nil && !yield(directoryImage, image) {
-			return
-		}
-		if image := checkpoint.GetLogs(); image != nil && !yield(logsImage, image) {
-			return
+		for _, name := range []imageName{directoryImage, logsImage, hostFilesImage} {
+			if image := findImage(checkpoint, name); image != nil && !yield(name, image) {
+				return
+			}
 		}
 		for rank, image := range checkpoint.GetRanks() {
 			if !yield(imageName(rank), image) {
@@ -55,6 +57,8 @@ func findImage(checkpoint *gangpb.Checkpoint, name imageName) *gangpb.SavedImage
 		return checkpoint.GetDirectory()
 	case name == logsImage:
 		return checkpoint.GetLogs()
+	case name == hostFilesImage:
+		return checkpoint.GetHostFiles()
 	case int(name) < len(checkpoint.GetRanks()):
 		return checkpoint.GetRanks()[name]
 	default:

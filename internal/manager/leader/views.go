@@ -32,7 +32,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		hideSecrets(view)
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
-			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs = nil, nil, nil
+			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil
 		}
 		views = append(views, view)
 	}

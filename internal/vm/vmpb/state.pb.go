@@ -1072,11 +1072,10 @@ type HostFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Path   []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Distinguishes the versions of one path, and selects the slot of the copy.
+	// Distinguishes the versions of one path.
 	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The image holds the contents, for a host whose file is missing or differs.
-	HasCopy       bool   `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
-	Size          uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	// The job's archive holds the contents, for a host whose file is missing or differs.
+	HasCopy       bool `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,13 +1136,6 @@ func (x *HostFile) GetHasCopy() bool {
 		return x.HasCopy
 	}
 	return false
-}
-
-func (x *HostFile) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
 }
 
 // Inode is a file, directory, symbolic link or pipe that exists only inside the VM.
@@ -2245,13 +2237,12 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\bKIND_JOB\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_SAVED\x10\x03\x12\r\n" +
-	"\tKIND_PROC\x10\x04\"u\n" +
+	"\tKIND_PROC\x10\x04\"a\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x19\n" +
-	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x04R\x04size\"\xfd\x02\n" +
+	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\"\xfd\x02\n" +
 	"\x05Inode\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x126\n" +

@@ -605,8 +605,10 @@ type Save struct {
 	KeepFrozen bool `protobuf:"varint,2,opt,name=keep_frozen,json=keepFrozen,proto3" json:"keep_frozen,omitempty"`
 	// The silence after which a replica host is given up. Unset selects the host's failure timeout.
 	ReplicaTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The control addresses of the job's hosts, by name. The coordinator's host saves their host files.
+	HostAddresses map[string]string `protobuf:"bytes,10,rep,name=host_addresses,json=hostAddresses,proto3" json:"host_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Save) Reset() {
@@ -656,6 +658,13 @@ func (x *Save) GetKeepFrozen() bool {
 func (x *Save) GetReplicaTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.ReplicaTimeout
+	}
+	return nil
+}
+
+func (x *Save) GetHostAddresses() map[string]string {
+	if x != nil {
+		return x.HostAddresses
 	}
 	return nil
 }
@@ -1022,6 +1031,7 @@ type Result struct {
 	// From Save on the coordinator's host.
 	Directory   *gangpb.SavedImage `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	Logs        *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs,proto3" json:"logs,omitempty"`
+	HostFiles   *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
 	StoredBytes uint64             `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// From Throttle: the commodity zone was running something.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
@@ -1099,6 +1109,13 @@ func (x *Result) GetDirectory() *gangpb.SavedImage {
 func (x *Result) GetLogs() *gangpb.SavedImage {
 	if x != nil {
 		return x.Logs
+	}
+	return nil
+}
+
+func (x *Result) GetHostFiles() *gangpb.SavedImage {
+	if x != nil {
+		return x.HostFiles
 	}
 	return nil
 }
@@ -1448,6 +1465,102 @@ func (x *RankExit) GetUnexplainedKill() bool {
 	return false
 }
 
+type HostFileList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostFileList) Reset() {
+	*x = HostFileList{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostFileList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostFileList) ProtoMessage() {}
+
+func (x *HostFileList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
+func (*HostFileList) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HostFileList) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type ReadHostFileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHostFileRequest) Reset() {
+	*x = ReadHostFileRequest{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHostFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHostFileRequest) ProtoMessage() {}
+
+func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
+func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *ReadHostFileRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type BarrierRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1458,7 +1571,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1583,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1596,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -1511,7 +1624,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1636,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1649,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -1570,7 +1683,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1695,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1708,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -1646,12 +1759,17 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05Start\"+\n" +
 	"\x06Freeze\x12!\n" +
 	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
-	"\aCapture\"\x98\x01\n" +
+	"\aCapture\"\xaa\x02\n" +
 	"\x04Save\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12\x1f\n" +
 	"\vkeep_frozen\x18\x02 \x01(\bR\n" +
 	"keepFrozen\x12B\n" +
-	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\b\n" +
+	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12N\n" +
+	"\x0ehost_addresses\x18\n" +
+	" \x03(\v2'.gang.worker.v1.Save.HostAddressesEntryR\rhostAddresses\x1a@\n" +
+	"\x12HostAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
 	"\x06Settle\"P\n" +
 	"\aPrecopy\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x12/\n" +
@@ -1670,14 +1788,16 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06Signal\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x05R\x06signal\"A\n" +
 	"\bThrottle\x125\n" +
-	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xfa\x03\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xae\x04\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
 	"\bcounters\x18\x03 \x03(\v2\x1c.gang.vnet.v1.StreamCountersR\bcounters\x121\n" +
 	"\x06images\x18\x04 \x03(\v2\x19.gang.worker.v1.RankImageR\x06images\x121\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
-	"\x04logs\x18\x06 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x12!\n" +
+	"\x04logs\x18\x06 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x122\n" +
+	"\n" +
+	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
 	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x12;\n" +
 	"\fwork_at_risk\x18\t \x01(\v2\x19.google.protobuf.DurationR\n" +
@@ -1710,7 +1830,12 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1a\n" +
 	"\babnormal\x18\x04 \x01(\bR\babnormal\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
-	"\x10unexplained_kill\x18\x06 \x01(\bR\x0funexplainedKill\"r\n" +
+	"\x10unexplained_kill\x18\x06 \x01(\bR\x0funexplainedKill\"(\n" +
+	"\fHostFileList\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"X\n" +
+	"\x13ReadHostFileRequest\x12)\n" +
+	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"r\n" +
 	"\x0eBarrierRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\abarrier\x18\x02 \x01(\v2\x1b.gang.pmi.v1.BarrierRequestR\abarrier\"\x8d\x01\n" +
@@ -1725,10 +1850,12 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x16FAILURE_KIND_TRANSIENT\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_BROKEN\x10\x01\x12\x16\n" +
 	"\x12FAILURE_KIND_FATAL\x10\x02\x12\x16\n" +
-	"\x12FAILURE_KIND_STALE\x10\x032\x80\x01\n" +
+	"\x12FAILURE_KIND_STALE\x10\x032\x8f\x02\n" +
 	"\x06Worker\x12:\n" +
 	"\aExecute\x12\x17.gang.worker.v1.Command\x1a\x16.gang.worker.v1.Result\x12:\n" +
-	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x012\xd7\x01\n" +
+	"\x05Watch\x12\x17.gang.v1.JobIncarnation\x1a\x16.gang.worker.v1.Report0\x01\x12F\n" +
+	"\rListHostFiles\x12\x17.gang.v1.JobIncarnation\x1a\x1c.gang.worker.v1.HostFileList\x12E\n" +
+	"\fReadHostFile\x12#.gang.worker.v1.ReadHostFileRequest\x1a\x0e.gang.v1.Chunk0\x012\xd7\x01\n" +
 	"\x06Shared\x12G\n" +
 	"\aBarrier\x12\x1e.gang.worker.v1.BarrierRequest\x1a\x1c.gang.pmi.v1.BarrierResponse\x12E\n" +
 	"\tAppendLog\x12 .gang.worker.v1.AppendLogRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
@@ -1747,7 +1874,7 @@ func file_internal_worker_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_worker_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -1769,27 +1896,30 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*Failure)(nil),                 // 17: gang.worker.v1.Failure
 	(*Report)(nil),                  // 18: gang.worker.v1.Report
 	(*RankExit)(nil),                // 19: gang.worker.v1.RankExit
-	(*BarrierRequest)(nil),          // 20: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 21: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 22: gang.worker.v1.ReadStdinRequest
-	nil,                             // 23: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 24: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 25: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 26: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 27: google.protobuf.Duration
-	(*vnetpb.StreamCounters)(nil),   // 28: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 29: gang.v1.SavedImage
-	(*stragglerpb.RankSample)(nil),  // 30: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 31: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 32: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 33: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 34: gang.v1.LogRecord
-	(*pmipb.BarrierResponse)(nil),   // 35: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 36: google.protobuf.Empty
-	(*gangpb.Chunk)(nil),            // 37: gang.v1.Chunk
+	(*HostFileList)(nil),            // 20: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 21: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 22: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 23: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 24: gang.worker.v1.ReadStdinRequest
+	nil,                             // 25: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 26: gang.worker.v1.Result.PidsEntry
+	(*gangpb.JobIncarnation)(nil),   // 27: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 28: gang.v1.Job
+	(*gangpb.CheckpointPlan)(nil),   // 29: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 30: google.protobuf.Duration
+	(*vnetpb.StreamCounters)(nil),   // 31: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 32: gang.v1.SavedImage
+	(*stragglerpb.RankSample)(nil),  // 33: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 34: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 35: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 36: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 37: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 38: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 39: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 40: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
-	24, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	27, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -1803,51 +1933,58 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	12, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
 	13, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
 	14, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	25, // 14: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	25, // 15: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	26, // 16: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	27, // 17: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	25, // 18: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	16, // 19: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	27, // 20: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
-	25, // 21: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	27, // 22: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	27, // 23: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	17, // 24: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	23, // 25: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	28, // 26: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	16, // 27: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	29, // 28: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	29, // 29: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	27, // 30: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
-	29, // 31: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 32: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	30, // 33: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	31, // 34: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	19, // 35: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	27, // 36: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	17, // 37: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	32, // 38: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	24, // 39: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 40: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	24, // 41: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 42: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	24, // 43: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 44: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	24, // 45: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	20, // 46: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	21, // 47: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	22, // 48: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	15, // 49: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	18, // 50: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	35, // 51: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	36, // 52: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	37, // 53: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	49, // [49:54] is the sub-list for method output_type
-	44, // [44:49] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	28, // 14: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	28, // 15: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	29, // 16: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	30, // 17: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	25, // 18: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	28, // 19: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	16, // 20: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	30, // 21: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
+	28, // 22: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	30, // 23: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	30, // 24: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	17, // 25: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	26, // 26: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	31, // 27: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	16, // 28: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	32, // 29: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	32, // 30: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	32, // 31: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	30, // 32: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
+	32, // 33: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 34: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	33, // 35: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	34, // 36: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	19, // 37: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	30, // 38: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	17, // 39: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	35, // 40: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	27, // 41: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	27, // 42: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	36, // 43: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	27, // 44: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	37, // 45: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	27, // 46: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 47: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	27, // 48: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	27, // 49: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	21, // 50: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	22, // 51: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	23, // 52: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	24, // 53: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	15, // 54: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	18, // 55: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	20, // 56: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	38, // 57: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	39, // 58: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	40, // 59: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	38, // 60: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	54, // [54:61] is the sub-list for method output_type
+	47, // [47:54] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
@@ -1876,7 +2013,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_worker_workerpb_worker_proto_rawDesc), len(file_internal_worker_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

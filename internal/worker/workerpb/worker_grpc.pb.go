@@ -22,8 +22,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Worker_Execute_FullMethodName = "/gang.worker.v1.Worker/Execute"
-	Worker_Watch_FullMethodName   = "/gang.worker.v1.Worker/Watch"
+	Worker_Execute_FullMethodName       = "/gang.worker.v1.Worker/Execute"
+	Worker_Watch_FullMethodName         = "/gang.worker.v1.Worker/Watch"
+	Worker_ListHostFiles_FullMethodName = "/gang.worker.v1.Worker/ListHostFiles"
+	Worker_ReadHostFile_FullMethodName  = "/gang.worker.v1.Worker/ReadHostFile"
 )
 
 // WorkerClient is the client API for Worker service.
@@ -35,6 +37,10 @@ type WorkerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	// Watch sends a report every 100 ms and after every exit. It is also the host's heartbeat.
 	Watch(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Report], error)
+	// ListHostFiles returns the host files whose copies the host's ranks require, as of their last capture.
+	ListHostFiles(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*HostFileList, error)
+	// ReadHostFile sends one of them, compressed with Zstandard.
+	ReadHostFile(ctx context.Context, in *ReadHostFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[gangpb.Chunk], error)
 }
 
 type workerClient struct {
@@ -74,6 +80,35 @@ func (c *workerClient) Watch(ctx context.Context, in *gangpb.JobIncarnation, opt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Worker_WatchClient = grpc.ServerStreamingClient[Report]
 
+func (c *workerClient) ListHostFiles(ctx context.Context, in *gangpb.JobIncarnation, opts ...grpc.CallOption) (*HostFileList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HostFileList)
+	err := c.cc.Invoke(ctx, Worker_ListHostFiles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) ReadHostFile(ctx context.Context, in *ReadHostFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[gangpb.Chunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[1], Worker_ReadHostFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadHostFileRequest, gangpb.Chunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Worker_ReadHostFileClient = grpc.ServerStreamingClient[gangpb.Chunk]
+
 // WorkerServer is the server API for Worker service.
 // All implementations must embed UnimplementedWorkerServer
 // for forward compatibility.
@@ -83,6 +118,10 @@ type WorkerServer interface {
 	Execute(context.Context, *Command) (*Result, error)
 	// Watch sends a report every 100 ms and after every exit. It is also the host's heartbeat.
 	Watch(*gangpb.JobIncarnation, grpc.ServerStreamingServer[Report]) error
+	// ListHostFiles returns the host files whose copies the host's ranks require, as of their last capture.
+	ListHostFiles(context.Context, *gangpb.JobIncarnation) (*HostFileList, error)
+	// ReadHostFile sends one of them, compressed with Zstandard.
+	ReadHostFile(*ReadHostFileRequest, grpc.ServerStreamingServer[gangpb.Chunk]) error
 	mustEmbedUnimplementedWorkerServer()
 }
 
@@ -98,6 +137,12 @@ func (UnimplementedWorkerServer) Execute(context.Context, *Command) (*Result, er
 }
 func (UnimplementedWorkerServer) Watch(*gangpb.JobIncarnation, grpc.ServerStreamingServer[Report]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedWorkerServer) ListHostFiles(context.Context, *gangpb.JobIncarnation) (*HostFileList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHostFiles not implemented")
+}
+func (UnimplementedWorkerServer) ReadHostFile(*ReadHostFileRequest, grpc.ServerStreamingServer[gangpb.Chunk]) error {
+	return status.Error(codes.Unimplemented, "method ReadHostFile not implemented")
 }
 func (UnimplementedWorkerServer) mustEmbedUnimplementedWorkerServer() {}
 func (UnimplementedWorkerServer) testEmbeddedByValue()                {}
@@ -149,6 +194,35 @@ func _Worker_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Worker_WatchServer = grpc.ServerStreamingServer[Report]
 
+func _Worker_ListHostFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(gangpb.JobIncarnation)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).ListHostFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_ListHostFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).ListHostFiles(ctx, req.(*gangpb.JobIncarnation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_ReadHostFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadHostFileRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(WorkerServer).ReadHostFile(m, &grpc.GenericServerStream[ReadHostFileRequest, gangpb.Chunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Worker_ReadHostFileServer = grpc.ServerStreamingServer[gangpb.Chunk]
+
 // Worker_ServiceDesc is the grpc.ServiceDesc for Worker service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,11 +234,20 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Execute",
 			Handler:    _Worker_Execute_Handler,
 		},
+		{
+			MethodName: "ListHostFiles",
+			Handler:    _Worker_ListHostFiles_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Watch",
 			Handler:       _Worker_Watch_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadHostFile",
+			Handler:       _Worker_ReadHostFile_Handler,
 			ServerStreams: true,
 		},
 	},
