@@ -36,7 +36,7 @@ func writeReport(output io.Writer, recordings []recording) error {
 }
 
 func writeOutcomes(output io.Writer, recordings []recording) {
-	var all, fresh, weak []outcome
+	var all, fresh, weak, minor []outcome
 	var counts detectionCounts
 	var migrationCount, throttleCount, stragglerCount int
 	var seconds float64
@@ -51,6 +51,7 @@ func writeOutcomes(output io.Writer, recordings []recording) {
 	}
 	for _, o := range all {
 		if !o.isStraggler() {
+			minor = append(minor, o)
 			continue
 		}
 		if stragglerCount++; !o.wasNamedBefore {
@@ -63,12 +64,12 @@ func writeOutcomes(output io.Writer, recordings []recording) {
 	fmt.Fprintf(output, "%.0f s, %d episodes, %d stragglers, %d of them named before the onset; %d ranks moved, %d throttles\n",
 		seconds, len(all), stragglerCount, stragglerCount-len(fresh), migrationCount, throttleCount)
 	fmt.Fprintf(output, "detections: %d of injected noise, %d of other slowdowns, %d without a slowdown\n", counts.injected, counts.uninjected, counts.unfounded)
-	if len(fresh) == 0 {
+	if len(all) == 0 {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SLOWDOWN\tCOUNT\tMEDIAN\tIN TIME\tIN 1 S\tNAMED\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
-	fmt.Fprintf(table, "any\t%s\nbelow %.0f%%\t%s\n", formatOutcomes(fresh), 100*maxWeakSlowdown, formatOutcomes(weak))
+	fmt.Fprintf(table, "any\t%s\nbelow %.0f%%\t%s\nno straggler\t%s\n", formatOutcomes(fresh), 100*maxWeakSlowdown, formatOutcomes(weak), formatOutcomes(minor))
 	table.Flush()
 }
 

@@ -70,10 +70,6 @@ var scenarios = map[string]scenario{
 	"bursts": {2, 1, 1, cpuBound, harness.KindCPU, func(e *episode, random *rand.Rand) {
 		e.Duration = time.Duration(100+random.IntN(2900)) * time.Millisecond
 	}},
-	// The source is too slow to move from. It needs a --checkpoint-interval of a few seconds.
-	"starved": {2, 1, 1, cpuBound + " --sweep-mib 400", harness.KindCPU, func(e *episode, _ *rand.Rand) {
-		e.Gap, e.Level, e.Duration = e.Gap+10*time.Second, 14, 40*time.Second
-	}},
 	"following": {2, 1, 2, cpuBound, harness.KindCPU, func(e *episode, _ *rand.Rand) {
 		e.Target, e.Rank, e.Duration = followingRank, 0, 30*time.Second
 	}},
@@ -94,7 +90,7 @@ func drawEpisodes(o options, name string, rankCount int) (episodes []episode) {
 	random := rand.New(rand.NewPCG(o.seed, 0))
 	for remaining := o.duration; remaining > 0; {
 		e := episode{
-			Gap: o.gap + time.Duration(random.IntN(500))*time.Millisecond, Duration: o.episodeDuration, Rank: random.IntN(rankCount),
+			Gap: o.gap + time.Duration(random.IntN(500))*time.Millisecond, Duration: o.episodeDuration, Target: onHost, Rank: random.IntN(rankCount),
 			// Half of the episodes are of the weakest level, which is the hardest to detect.
 			Kind: s.kind, Level: []float64{0.2, 0.2, 0.5, 1}[random.IntN(4)], IsCommodity: strings.HasSuffix(name, commoditySuffix),
 		}

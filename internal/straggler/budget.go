@@ -11,10 +11,12 @@ const (
 
 	// Moves may cost riskRate of the running time without proof that the noise would have lasted.
 	riskRate = 0.005
-	// Beyond that, and once they have cost proofRatio moves and minProofCost, a move waits until the
-	// noise has cost proofRatio times its price since it could first have started.
-	proofRatio   = 2
-	minProofCost = time.Second
+	// Beyond that, once they have cost minProofCost or one move, a move waits until the noise has cost
+	// proofRatio times its price since it could first have started. Each such proof raises that limit
+	// fourfold.
+	proofRatio        = 2
+	minProofCost      = time.Second
+	maxProofDoublings = 4
 
 	// Moves without effect may cost wasteRate of the running time, and maxWaste at once. Beyond that,
 	// a move needs wasteSlowdownRatio times their largest slowdown.
@@ -35,6 +37,9 @@ type moveBudget struct {
 	credit time.Duration
 	// unprovenCost is what moves have cost, beyond riskRate, since noise last proved to be lasting.
 	unprovenCost time.Duration
+	// proofDoublings is how often proofs have doubled the limit of unprovenCost.
+	proofDoublings int
+	isProving      bool
 	// waste is what moves without effect have cost beyond wasteRate, and wasteSlowdown the largest
 	// slowdown that they were meant to cure.
 	waste         time.Duration
@@ -64,16 +69,20 @@ func (b *moveBudget) approve(e *episode, stall, cost time.Duration) bool {
 	if cost > stall+max(b.credit, 0) {
 		return false
 	}
-	if b.unprovenCost < max(minProofCost, proofRatio*cost*9/10) {
+	if b.unprovenCost < max(minProofCost, cost)<<b.proofDoublings {
 		return true
 	}
 	if e.proofStall == 0 {
-		e.proofStall = stall + proofRatio*cost
+		if b.isProving {
+			b.proofDoublings = 0 // The previous wait outlasted its noise.
+			b.unprovenCost = min(b.unprovenCost, 2*max(minProofCost, cost))
+		}
+		e.proofStall, b.isProving = stall+proofRatio*cost, true
 	}
 	if stall < e.proofStall {
 		return false
 	}
-	b.unprovenCost = 0
+	b.unprovenCost, b.isProving, b.proofDoublings = 0, false, min(b.proofDoublings+2, maxProofDoublings)
 	return true
 }
 
