@@ -17,7 +17,7 @@ const (
 	// The probe interval grows with the number of probed hosts, to bound the agent's CPU time.
 	minProbeInterval     = 500 * time.Millisecond
 	maxProbeInterval     = time.Second
-	probeIntervalPerHost = 15 * time.Millisecond
+	probeIntervalPerHost = 150 * time.Millisecond
 	// A host is silent after probeTimeout, but a busy one may still answer within the failure timeout.
 	probeTimeout = time.Second
 )

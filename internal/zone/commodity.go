@@ -95,7 +95,7 @@ func (z *Zones) listCommodityProcesses() []int {
 // getCommodityCPUTime includes the processes of other schedulers, and never decreases.
 func (z *Zones) getCommodityCPUTime() time.Duration {
 	if z.cgroups.commodity.has(controllerAccounting) {
-		return z.cgroups.commodity.getCPUTime(&z.monitor.commodityFile)
+		return z.cgroups.commodity.getCPUTime(&z.counters.commodity)
 	}
 	groups, total := z.listBatchGroups()
 	for _, batch := range groups {

@@ -48,7 +48,9 @@ type Zones struct {
 	cgroups   *cgroupTree
 	isolation []*gangpb.Isolation
 	throttle  throttle
+	counters  hostCounters
 	monitor   loadMonitor
+	signals   signalMonitor
 	agent     agentThreads
 
 	mu          sync.Mutex
@@ -88,9 +90,11 @@ func openZones(config Config, hierarchies []hierarchy, resctrlDirectory string) 
 	if z.cgroups, err = createCgroupTree(config, layout, hierarchies); err != nil {
 		return nil, fmt.Errorf("open zones of host %s: %w", config.Name, err)
 	}
-	z.throttle.zones = z
+	z.throttle.zones, z.monitor.zones = z, z
 	z.isolation = z.probeIsolation(resctrlDirectory)
-	z.monitor.open(z)
+	z.counters.open()
+	z.monitor.update()
+	z.signals.previous = z.readHost()
 	return z, nil
 }
 
@@ -98,7 +102,7 @@ func openZones(config Config, hierarchies []hierarchy, resctrlDirectory string) 
 // Processes of other schedulers leave the commodity zone and keep running.
 func (z *Zones) Close() {
 	z.throttle.stop()
-	z.monitor.close()
+	z.counters.close()
 	if err := RemoveLeftovers(z.config.StateDirectory); err != nil {
 		z.config.Logger.Warn("cannot remove cgroups", "error", err)
 	}

@@ -316,8 +316,8 @@ func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 	for second := range time.Duration(10) {
 		// CPU 0 runs the slot, CPU 1 runs a neighbor, and CPU 2 is idle.
 		monitor.addReadingLocked(loadReading{
-			time: time.Unix(int64(second), 0), cpus: map[int]cpuTimes{0: {}, 1: {}, 2: {idle: second * time.Second}},
-			slots: map[*Slot]time.Duration{busy: second * time.Second},
+			hostReading: hostReading{time: time.Unix(int64(second), 0), cpus: map[int]cpuTimes{0: {}, 1: {}, 2: {idle: second * time.Second}}},
+			slots:       map[*Slot]time.Duration{busy: second * time.Second},
 		})
 	}
 	if noise := monitor.noiseByCPU; noise[0] != 0 || noise[1] < 0.99 || noise[2] != 0 {
@@ -352,7 +352,7 @@ func TestAttachCoversAllThreads(t *testing.T) {
 func BenchmarkGetSignals(b *testing.B) {
 	z := mustOpen(b, newConfig(b), findHierarchies())
 	for b.Loop() {
-		z.monitor.previous.time = z.monitor.previous.time.Add(-time.Second)
+		z.signals.previous.time = z.signals.previous.time.Add(-time.Second)
 		z.GetSignals()
 	}
 }
