@@ -1,0 +1,79 @@
+package fault
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// formatDropRule returns an nftables rule that drops the packets from senders to receivers that
+// also match condition.
+func formatDropRule(senders, receivers []*node, condition string) string {
+	formatSet := func(nodes []*node) string {
+		var addresses []string
+		for _, n := range nodes {
+			addresses = append(addresses, n.address)
+		}
+		return "{" + strings.Join(addresses, ",") + "}"
+	}
+	return fmt.Sprintf("ip saddr %s ip daddr %s %s drop;", formatSet(senders), formatSet(receivers), condition)
+}
+
+func formatPartition(first, second []*node, condition string) string {
+	return formatDropRule(first, second, condition) + formatDropRule(second, first, condition)
+}
+
+// dropPackets applies rules to the traffic between nodes. Clients still reach every node.
+func (c *cluster) dropPackets(rules string) (heal func()) {
+	requireSuccess(c.t, runCommand("nft", fmt.Sprintf("table bridge %s { chain forward { type filter hook forward priority 0; %s }; }", c.name, rules)))
+	return func() { requireSuccess(c.t, runCommand("nft", "delete table bridge "+c.name)) }
+}
+
+func (c *cluster) isolateNode(victim *node) (heal func()) {
+	return c.dropPackets(formatPartition([]*node{victim}, excludeNodes(c.listNodes(), victim), ""))
+}
+
+func (i *injection) isolateHost() {
+	victim := i.pickVictim()
+	defer i.isolateNode(victim)()
+	i.waitForReplacement(victim)
+}
+
+func (i *injection) isolateHostOneWay() {
+	victim := i.pickVictim()
+	senders, receivers := []*node{victim}, excludeNodes(i.listNodes(), victim)
+	if i.random.IntN(2) == 0 {
+		senders, receivers = receivers, senders
+	}
+	defer i.dropPackets(formatDropRule(senders, receivers, ""))()
+	i.waitForReplacement(victim)
+}
+
+func (i *injection) separateHostFromManagers() {
+	victim := i.pickVictim()
+	defer i.dropPackets(formatPartition([]*node{victim}, i.managers, ""))()
+	i.waitForReplacement(victim)
+}
+
+// separateHosts leaves every heartbeat to the managers intact.
+func (i *injection) separateHosts(conditions ...string) {
+	first, second := i.pickCommunicatingHosts()
+	var rules string
+	for _, condition := range conditions {
+		rules += formatPartition([]*node{first}, []*node{second}, condition)
+	}
+	defer i.dropPackets(rules)()
+	since := i.history.GetTime() + time.Second
+	pollUntil(replacementTimeout, func() bool { return i.areJobsAdvancing(since) })
+}
+
+// separateStreams leaves the heartbeats to coordinators intact too.
+func (i *injection) separateStreams() {
+	i.separateHosts(fmt.Sprintf("th dport %d", streamPort), fmt.Sprintf("th sport %d", streamPort))
+}
+
+func (i *injection) resetStreams() {
+	first, second := i.pickCommunicatingHosts()
+	first.runInside("ss", "--kill", "--tcp", fmt.Sprintf("dst %s and ( sport = %d or dport = %[2]d )", second.address, streamPort))
+	time.Sleep(500 * time.Millisecond)
+}
