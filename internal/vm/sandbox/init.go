@@ -27,10 +27,14 @@ const (
 // initEnvironment keeps the Go runtime of the init small and free of signals.
 var initEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1"}
 
-// init turns the process into a sandbox's init, if it was started as one, and then never returns.
+// init turns the process into a launcher or an init, if it was started as one, and then never returns.
 // Here the goroutine is on the main thread for certain, and the initializers of later packages do
 // not run. One of them, in etcd, dumps the routing table, which is slow while namespaces are created.
 func init() {
+	if len(os.Args) == 3 && os.Args[0] == launcherName {
+		runLauncher(os.Args[1], os.Args[2])
+		unix.Exit(0)
+	}
 	if len(os.Args) != 1 || os.Args[0] != initName || os.Getpid() != 1 {
 		return
 	}

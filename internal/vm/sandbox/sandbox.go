@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"sync"
 	"syscall"
 
@@ -35,7 +34,7 @@ var startPermits = semaphore.NewWeighted(8)
 
 // Sandbox is a running sandbox. It is safe for concurrent use.
 type Sandbox struct {
-	init     *exec.Cmd
+	init     *os.Process
 	control  *connection
 	identity identity
 	listener *os.File
@@ -83,28 +82,13 @@ func startInit(uid, gid uint32) (*Sandbox, error) {
 		return nil, err
 	}
 	defer initEnd.Close()
-	// CLONE_NEWUSER also keeps Go from using vfork, which can deadlock a FUSE server.
-	// Creating a network namespace can wait for seconds on a global kernel lock. The child does it,
-	// because a thread inside clone blocks Go's garbage collector, and with it this whole process.
-	attributes := &syscall.SysProcAttr{
-		Cloneflags: namespaceFlags &^ unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNET,
-		Setsid: true, AmbientCaps: initCapabilities,
-	}
-	identity.configureMappings(attributes)
-	command := &exec.Cmd{
-		Path:        "/proc/self/exe",
-		Args:        []string{initName},
-		Env:         initEnvironment,
-		Stderr:      os.Stderr,
-		ExtraFiles:  []*os.File{initEnd},
-		SysProcAttr: attributes,
-	}
-	if err := command.Start(); err != nil {
+	process, err := launchInit(uid, gid, initEnd)
+	if err != nil {
 		control.close()
 		return nil, fmt.Errorf("create namespaces for UID %d and GID %d: %w", uid, gid, err)
 	}
 	sandbox := &Sandbox{
-		init: command, control: control, identity: identity,
+		init: process, control: control, identity: identity,
 		replies: make(chan receivedReply, 1), exited: make(chan struct{}),
 	}
 	go sandbox.receiveReplies()
@@ -149,7 +133,7 @@ func (s *Sandbox) receiveReplies() {
 		s.replies <- receivedReply{message, attached}
 	}
 	s.control.close()
-	_ = s.init.Wait() // The status of the init itself has no meaning.
+	_, _ = s.init.Wait() // The status of the init itself has no meaning.
 	close(s.exited)
 }
 
@@ -161,7 +145,7 @@ func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (
 	if err := ctx.Err(); err != nil {
 		return attachments{}, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = s.init.Process.Kill() })()
+	defer context.AfterFunc(ctx, func() { _ = s.init.Kill() })()
 	if err := s.control.send(message, attachments{files: files}); err != nil {
 		return attachments{}, errors.Join(ctx.Err(), err)
 	}
@@ -243,7 +227,7 @@ func (s *Sandbox) GrantPipe(file *os.File) error {
 func (s *Sandbox) GetListener() *os.File { return s.listener }
 
 // GetInitPID returns the host PID of the init.
-func (s *Sandbox) GetInitPID() int { return s.init.Process.Pid }
+func (s *Sandbox) GetInitPID() int { return s.init.Pid }
 
 // Wait returns the status of the main process once every process of the sandbox is reaped. If the
 // sandbox was killed, the status is SIGKILL.
@@ -263,6 +247,6 @@ func (s *Sandbox) Signal(signal syscall.Signal) error {
 // Kill kills every process of the sandbox and returns once all are reaped. A tracer of a guest
 // process must keep calling wait, because the kernel waits for it.
 func (s *Sandbox) Kill() {
-	_ = s.init.Process.Kill() // It fails only if the init is already reaped.
+	_ = s.init.Kill() // It fails only if the init is already reaped.
 	<-s.exited
 }
