@@ -166,6 +166,9 @@ func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 	if mount := c.mounts[response.ProbeMount]; mount != nil {
 		go mount.answerProbe()
 	}
+	if mount := c.mounts[response.Invalidation.GetMount()]; mount != nil {
+		go mount.answerInvalidation(response.Invalidation.Inode)
+	}
 	pending, isPending := c.pending[response.Id]
 	if isPending {
 		delete(c.pending, response.Id)

@@ -12,8 +12,9 @@ const maxLeaseCacheSize = 1 << 14
 
 type leasedInode struct {
 	// attributes is immutable. A local write replaces it.
-	attributes  *jobfspb.Attributes
-	isExclusive bool
+	attributes         *jobfspb.Attributes
+	isExclusive        bool
+	hasWritableMapping bool
 	// entries maps the names that were looked up in a directory to inode numbers, or to 0 if absent.
 	entries map[string]uint64
 }
@@ -66,17 +67,19 @@ func (l *leaseCache) storeState(state *jobfspb.InodeState) *leasedInode {
 		l.size++
 	}
 	leased.attributes, leased.isExclusive = state.Attributes, state.Lease == jobfspb.Lease_LEASE_EXCLUSIVE
+	leased.hasWritableMapping = state.HasWritableMapping
 	return leased
 }
 
-// getLease returns the attributes of inode, or nil if the client has no lease on it.
-func (c *connection) getLease(inode uint64) (attributes *jobfspb.Attributes, isExclusive bool) {
+// getLease returns a copy of the lease on inode, without entries. Its attributes are nil if there is none.
+func (c *connection) getLease(inode uint64) (lease leasedInode) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if leased := c.leases.inodes[inode]; leased != nil {
-		return leased.attributes, leased.isExclusive
+		lease = *leased
+		lease.entries = nil
 	}
-	return nil, false
+	return lease
 }
 
 // lookUpLeased resolves name from the cache. If isKnown is true, nil attributes mean that it is absent.

@@ -5,8 +5,9 @@
 // one FUSE Mount per rank. PackInput and ImportInput create the first image from the user's
 // directory; ExportChanges and ApplyChanges bring the job's changes back.
 //
-// The kernel caches no names, attributes or file contents, except for memory mappings. A Client
-// caches them under leases, which the server recalls before it applies a conflicting operation.
+// The kernel caches no names, attributes or file contents, except for memory mappings, which the
+// server invalidates. A Client caches them under leases, which the server recalls before it applies a
+// conflicting operation.
 //
 // Invariants:
 //   - While a client has an exclusive lease on an inode, no other client has a lease on it, and the

@@ -108,6 +108,9 @@ func (m *Mount) FinishRestore(ctx context.Context) error {
 		return fmt.Errorf("finish restore of job directory of rank %d: %w", m.config.Rank, err)
 	}
 	m.noteLockedInodes(response.LockedInodes...)
+	for _, inode := range response.OutdatedInodes {
+		m.device.InvalidatePages(inode)
+	}
 	return nil
 }
 
@@ -140,6 +143,14 @@ func (m *Mount) answerProbe() {
 	// If the mount is closed, its detach request answers the probe.
 	if m.device.Drain() == nil {
 		m.connection.send(&jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_AcknowledgeProbe{AcknowledgeProbe: true}}, nil, nil)
+	}
+}
+
+func (m *Mount) answerInvalidation(inode uint64) {
+	m.device.InvalidatePages(inode)
+	// If the mount was closed meanwhile, its detach request is the answer.
+	if m.ctx.Err() == nil {
+		m.connection.send(&jobfspb.Request{Mount: m.id, Inode: inode, Operation: &jobfspb.Request_AcknowledgeInvalidation{AcknowledgeInvalidation: true}}, nil, nil)
 	}
 }
 

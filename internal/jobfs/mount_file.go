@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,11 +19,11 @@ const (
 	openForExecution = 0x20
 )
 
-// fileHandle is an open file description. Only the sequential request handler uses its fields.
+// fileHandle is an open file description. Only the sequential request handler uses its run.
 type fileHandle struct {
 	isReadOnly bool
 	// isMappingNoted is set once the server knows that the handle fills the page cache.
-	isMappingNoted bool
+	isMappingNoted atomic.Bool
 	// The latest run of sequential reads is [runStart, runEnd).
 	runStart, runEnd uint64
 }

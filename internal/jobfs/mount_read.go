@@ -19,6 +19,15 @@ const (
 	mappingReadAhead = 2 << 20
 )
 
+// fileRead is a read request of the kernel that holds a transfer slot.
+type fileRead struct {
+	fusedev.Request
+	extent sparse.Extent
+	// readAhead is the number of bytes to fetch beyond extent.
+	readAhead                      uint64
+	isForMapping, isHandleReadOnly bool
+}
+
 func (m *Mount) readFile(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.ReadIn](message)
 	handle := m.getHandle(input.Fh)
@@ -29,24 +38,33 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 	if m.transferSlots.Acquire(m.ctx, 1) != nil {
 		return
 	}
-	requested := sparse.Extent{Offset: input.Offset, Length: uint64(input.Size)}
-	readAhead := handle.trackRead(requested)
+	read := fileRead{Request: request, extent: sparse.Extent{Offset: input.Offset, Length: uint64(input.Size)}, isHandleReadOnly: handle.isReadOnly}
+	read.readAhead = handle.trackRead(read.extent)
 	// The kernel names a lock owner in every read except those that fill the page cache.
-	if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		readAhead = mappingReadAhead
-		m.noteMapping(request, handle)
+	if read.isForMapping = input.ReadFlags&fuse.READ_LOCKOWNER == 0; read.isForMapping {
+		read.readAhead = mappingReadAhead
+		if !handle.isMappingNoted.Load() {
+			m.noteMappingAndRead(read, handle)
+			return
+		}
 	}
-	attributes, isExclusive := m.connection.getLease(request.NodeId)
-	if attributes == nil && handle.isReadOnly {
-		m.renewLease(request)
+	m.serveRead(read)
+}
+
+// serveRead answers read and releases its transfer slot.
+func (m *Mount) serveRead(read fileRead) {
+	lease := m.connection.getLease(read.NodeId)
+	if lease.attributes == nil && read.isHandleReadOnly {
+		m.renewLease(read.Request)
 	}
 	// Every write outdates all cached blocks of a file, so a handle that is writing bypasses the cache.
-	if attributes == nil || isExclusive && !handle.isReadOnly {
-		m.readFromServer(request, requested)
+	isChanging := lease.isExclusive && !read.isHandleReadOnly || lease.hasWritableMapping && !read.isForMapping
+	if lease.attributes == nil || isChanging {
+		m.readFromServer(read)
 		return
 	}
-	requested.Length = min(requested.Length, attributes.Size-min(attributes.Size, requested.Offset))
-	m.readFromCache(request, attributes, requested, readAhead)
+	read.extent.Length = min(read.extent.Length, lease.attributes.Size-min(lease.attributes.Size, read.extent.Offset))
+	m.readFromCache(read, lease.attributes)
 }
 
 // trackRead returns how many bytes to fetch beyond read. The distance grows with a sequential run.
@@ -58,13 +76,14 @@ func (h *fileHandle) trackRead(read sparse.Extent) uint64 {
 	return min(maxReadAhead, 8*(read.Offset-h.runStart))
 }
 
-func (m *Mount) noteMapping(request fusedev.Request, handle *fileHandle) {
-	if !handle.isMappingNoted {
-		handle.isMappingNoted = true
-		remote := m.newRequest(request)
-		remote.Operation = &jobfspb.Request_NoteMapping{NoteMapping: true}
-		m.connection.send(remote, nil, nil)
-	}
+// noteMappingAndRead fills no page before the server knows that it has to invalidate it.
+func (m *Mount) noteMappingAndRead(read fileRead, handle *fileHandle) {
+	remote := m.newRequest(read.Request)
+	remote.Operation = &jobfspb.Request_NoteMapping{NoteMapping: &jobfspb.Mapping{IsWritable: !handle.isReadOnly}}
+	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) {
+		handle.isMappingNoted.Store(true)
+		go m.serveRead(read)
+	})
 }
 
 // renewLease asks for a lease in the background, for later reads.
@@ -74,28 +93,29 @@ func (m *Mount) renewLease(request fusedev.Request) {
 	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) {})
 }
 
-func (m *Mount) sendRead(inode uint64, extent sparse.Extent, handler responseHandler) {
+func (m *Mount) sendRead(inode uint64, extent sparse.Extent, isForMapping bool, handler responseHandler) {
 	m.connection.send(&jobfspb.Request{Mount: m.id, Inode: inode, Operation: &jobfspb.Request_Read{
-		Read: &jobfspb.Range{Offset: extent.Offset, Length: uint32(extent.Length)},
+		Read: &jobfspb.Range{Offset: extent.Offset, Length: uint32(extent.Length), IsForMapping: isForMapping},
 	}}, nil, handler)
 }
 
-// readFromServer answers request and releases its transfer slot.
-func (m *Mount) readFromServer(request fusedev.Request, extent sparse.Extent) {
-	m.sendRead(request.NodeId, extent, func(response *jobfspb.Response, data []byte) {
+// readFromServer answers read and releases its transfer slot.
+func (m *Mount) readFromServer(read fileRead) {
+	m.sendRead(read.NodeId, read.extent, read.isForMapping, func(response *jobfspb.Response, data []byte) {
 		defer m.transferSlots.Release(1)
 		if response.Errno != 0 {
-			request.ReplyStatus(unix.Errno(response.Errno))
+			read.ReplyStatus(unix.Errno(response.Errno))
 			return
 		}
-		request.ReplyBytes(data)
+		read.ReplyBytes(data)
 	})
 }
 
-// readFromCache answers request and releases its transfer slot. extent is within the file.
-func (m *Mount) readFromCache(request fusedev.Request, attributes *jobfspb.Attributes, extent sparse.Extent, readAhead uint64) {
+// readFromCache answers read and releases its transfer slot. Its extent is within the file.
+func (m *Mount) readFromCache(read fileRead, attributes *jobfspb.Attributes) {
+	extent := read.extent
 	var blocks []*cachedBlock
-	end := min(extent.End()+readAhead, attributes.Size)
+	end := min(extent.End()+read.readAhead, attributes.Size)
 	for index := extent.Offset / cacheBlockSize; extent.Length > 0 && index*cacheBlockSize < end; index++ {
 		block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, index})
 		switch {
@@ -107,9 +127,9 @@ func (m *Mount) readFromCache(request fusedev.Request, attributes *jobfspb.Attri
 		}
 	}
 	if slices.ContainsFunc(blocks, func(block *cachedBlock) bool { return !block.isFilled() }) {
-		go m.replyFromBlocks(request, extent, blocks)
+		go m.replyFromBlocks(read, blocks)
 	} else {
-		m.replyFromBlocks(request, extent, blocks)
+		m.replyFromBlocks(read, blocks)
 	}
 }
 
@@ -117,7 +137,8 @@ func (m *Mount) readFromCache(request fusedev.Request, attributes *jobfspb.Attri
 func (m *Mount) fetchBlock(key blockKey) *cachedBlock {
 	block, isNew := m.connection.blocks.pinBlock(key)
 	if isNew {
-		m.sendRead(key.inode, sparse.Extent{Offset: key.index * cacheBlockSize, Length: cacheBlockSize}, func(response *jobfspb.Response, data []byte) {
+		// A page fault may wait for the block.
+		m.sendRead(key.inode, sparse.Extent{Offset: key.index * cacheBlockSize, Length: cacheBlockSize}, true, func(response *jobfspb.Response, data []byte) {
 			if response.Errno != 0 || response.Inode.GetAttributes().GetVersion() != key.version {
 				data = nil
 			}
@@ -127,8 +148,9 @@ func (m *Mount) fetchBlock(key blockKey) *cachedBlock {
 	return block
 }
 
-// replyFromBlocks unpins blocks. It reads from the server if they do not supply all of extent.
-func (m *Mount) replyFromBlocks(request fusedev.Request, extent sparse.Extent, blocks []*cachedBlock) {
+// replyFromBlocks unpins blocks. It reads from the server if they do not supply all of read.
+func (m *Mount) replyFromBlocks(read fileRead, blocks []*cachedBlock) {
+	extent := read.extent
 	buffer := wire.NewBuffer(int(extent.Length))
 	defer buffer.Release()
 	offset := extent.Offset
@@ -141,9 +163,9 @@ func (m *Mount) replyFromBlocks(request fusedev.Request, extent sparse.Extent, b
 		m.connection.blocks.unpinBlock(block)
 	}
 	if offset < extent.End() {
-		m.readFromServer(request, extent)
+		m.readFromServer(read)
 		return
 	}
-	request.ReplyBytes(buffer.Bytes())
+	read.ReplyBytes(buffer.Bytes())
 	m.transferSlots.Release(1)
 }

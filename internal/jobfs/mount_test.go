@@ -1,11 +1,9 @@
 package jobfs
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -151,50 +149,6 @@ func TestSnapshotStoresOnlyChangedPages(t *testing.T) {
 	check(unix.Close(descriptor))
 	expectEqual(t, "bytes of one data page and the tree", job.checkpoint(mount), 2*4096)
 	expectEqual(t, "bytes of the tree", job.checkpoint(mount), 4096)
-}
-
-// runMappingScript maps the file "shared" in a child process, whose page faults cannot block this
-// process's runtime. It runs statement, prints a line, and exits when its input is closed.
-func runMappingScript(t *testing.T, mount testMount, statement string) (input io.Closer, output *bufio.Reader) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
-	}
-	command := mount.runShell(`exec python3 -I -c 'import mmap, sys
-file = open("shared", "r+b"); data = mmap.mmap(file.fileno(), 0); ` + statement + `; print(flush=True); sys.stdin.read()'`)
-	input, output = must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))
-	check(command.Start())
-	t.Cleanup(func() {
-		mount.Abandon()
-		_, _ = input.Close(), command.Wait()
-	})
-	must(output.ReadString('\n'))
-	return input, output
-}
-
-func TestSharedMappingOfOneRank(t *testing.T) {
-	job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
-	writer, reader := job.mount(0, 0), job.mount(1, 1)
-	runMappingScript(t, writer, "data[1] = 65; data.flush()")
-	expectEqual(t, "contents", reader.readText("shared"), ".A..")
-	job.checkpoint(writer, reader)
-}
-
-func TestConflictingSharedMappingIsFatal(t *testing.T) {
-	for name, interfere := range map[string]func(*testing.T, testMount){
-		"mapping": func(t *testing.T, other testMount) { runMappingScript(t, other, "data[0]") },
-		"write":   func(_ *testing.T, other testMount) { other.writeText("shared", "other") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
-			writer := job.mount(0, 0)
-			input, _ := runMappingScript(t, writer, "data[1] = 65")
-			interfere(t, job.mount(1, 1))
-			check(input.Close())
-			expectEqual(t, "error is a mapping conflict", errors.Is(<-job.fatalErrors, ErrMappingConflict), true)
-			_, err := job.server.Snapshot()
-			expectEqual(t, "snapshot fails", errors.Is(err, ErrMappingConflict), true)
-		})
-	}
 }
 
 func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {

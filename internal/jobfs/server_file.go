@@ -1,7 +1,6 @@
 package jobfs
 
 import (
-	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -49,6 +48,9 @@ func (s *Server) readLayers(c *call, request *jobfspb.Range) (*wire.Buffer, []bl
 	if err := prepareRead(c, node); err != nil {
 		return nil, nil, err
 	}
+	if err := collectMappedChanges(c, request); err != nil {
+		return nil, nil, err
+	}
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
 	data := wire.NewBuffer(int(min(uint64(request.Length), node.size-min(node.size, request.Offset))))
@@ -85,7 +87,7 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 			return err
 		}
 	}
-	s.markContentsChanged(c.mount, node, write.Time)
+	s.markContentsChanged(c, node, write.Time)
 	node.size = max(node.size, offset+uint64(len(data)))
 	if err := node.contents.WriteAt(s.ctx, &s.backing, data, offset); err != nil {
 		return err
@@ -96,49 +98,22 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	return nil
 }
 
-// markContentsChanged does the accounting for a change of node's contents by writer.
-func (s *Server) markContentsChanged(writer *attachment, node *inode, now int64) {
+// markContentsChanged does the accounting for a change of node's contents by c.
+func (s *Server) markContentsChanged(c *call, node *inode, now int64) {
 	node.version++
 	node.markModified(now)
 	s.changedFiles[node] = struct{}{}
-	for mount, open := range node.getSharing().opens {
-		if open.isMapped && mount.rank != writer.rank {
-			open.changedBy = writer
-		}
-	}
+	invalidateChangedMappings(c, node)
 }
 
-func noteMapping(c *call) {
-	if open := c.node.getSharing().opens[c.mount]; open != nil {
-		open.isMapped = true
-	}
-}
-
-// checkWriteback rejects pages of a shared mapping that could overwrite another rank's changes, or
-// that another rank's mapping would not show. FUSE does not report mmap and munmap, so a file counts
-// as mapped from the first page fault until the rank closes it.
-func checkWriteback(writer *attachment, node *inode) error {
-	for mount, open := range node.getSharing().opens {
-		switch {
-		case mount == writer && open.changedBy != nil:
-			return fmt.Errorf("%w: rank %d wrote %q through a mapping after rank %d changed the file",
-				ErrMappingConflict, writer.rank, node.getPath(), open.changedBy.rank)
-		case mount.rank != writer.rank && open.isMapped:
-			return fmt.Errorf("%w: rank %d wrote %q through a mapping while rank %d had the file mapped",
-				ErrMappingConflict, writer.rank, node.getPath(), mount.rank)
-		}
-	}
-	return nil
-}
-
-func (s *Server) resizeFile(writer *attachment, node *inode, size uint64) error {
+func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	switch {
 	case !isRegular(node.mode):
 		return guestError(unix.EINVAL)
 	case size > MaxFileSize:
 		return guestError(unix.EFBIG)
 	}
-	s.markContentsChanged(writer, node, time.Now().UnixNano())
+	s.markContentsChanged(c, node, time.Now().UnixNano())
 	isShrinking := size < node.size
 	node.size = size
 	if isShrinking {
@@ -151,7 +126,7 @@ func (s *Server) allocateFile(c *call, size uint64) error {
 	if err := prepareChange(c, c.node); err != nil || size <= c.node.size {
 		return err
 	}
-	return s.resizeFile(c.mount, c.node, size)
+	return s.resizeFile(c, c.node, size)
 }
 
 func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
@@ -163,7 +138,7 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 		return err
 	}
 	if change.Size != nil {
-		if err := s.resizeFile(c.mount, node, *change.Size); err != nil {
+		if err := s.resizeFile(c, node, *change.Size); err != nil {
 			return err
 		}
 	}

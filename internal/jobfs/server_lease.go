@@ -118,6 +118,10 @@ func grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
 	state.Lease = max(kind, sharing.leases[c.session].kind)
 	sharing.leases[c.session] = heldLease{kind: state.Lease}
 	c.session.leasedInodes[node] = struct{}{}
+	var hasMapping bool
+	if hasMapping, state.HasWritableMapping = sharing.findMappings(); hasMapping {
+		state.Lease = jobfspb.Lease_LEASE_SHARED
+	}
 	return state
 }
 

@@ -84,7 +84,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	s.tree.addLink(c.node, string(create.Name), node, now)
 	if isRegular(node.mode) {
 		// The slot may still hold a deleted file in the image.
-		s.markContentsChanged(c.mount, node, now)
+		s.markContentsChanged(c, node, now)
 		if err := node.contents.Truncate(s.ctx, &s.backing, 0); err != nil {
 			return err
 		}

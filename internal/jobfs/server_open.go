@@ -25,14 +25,17 @@ type attachment struct {
 	isRestoring bool
 	openInodes  map[*inode]struct{}
 	// probeWaiters has one call for each outstanding probe, in order.
-	probeWaiters []*call
+	probeWaiters  []*call
+	invalidations []invalidation
 }
 
 // openState is one mount's use of an inode.
 type openState struct {
 	handleCount int
 	// isMapped is set once the mount's page cache has been filled from the inode.
-	isMapped bool
+	isMapped, isMappedWritable bool
+	// isOutdated is set if the contents changed while the mount was restoring.
+	isOutdated bool
 	// changedBy is a mount of another rank that has changed the contents since then.
 	changedBy *attachment
 }
@@ -68,6 +71,7 @@ func (s *Server) detachMount(session *session, id uint64, keepState bool) {
 		s.closeInode(mount, node)
 	}
 	s.resumeCalls(&mount.probeWaiters)
+	s.cancelInvalidations(mount)
 }
 
 func (s *Server) addInheritedOpen(node *inode, rank uint32) {
@@ -127,7 +131,7 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 	if err := prepareChange(c, node); err != nil {
 		return err
 	}
-	if err := s.resizeFile(c.mount, node, 0); err != nil {
+	if err := s.resizeFile(c, node, 0); err != nil {
 		return err
 	}
 	c.response.Inode = grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)

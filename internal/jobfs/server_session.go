@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	// maxSessionReadCount bounds the read buffers of one connection that are not yet in its send queue.
 	maxSessionReadCount = 8
 )
@@ -49,6 +49,10 @@ type call struct {
 	payload *wire.Buffer
 	// hasProbed is set once a lock request has waited for a probe.
 	hasProbed bool
+	// hasCollectedChanges is set once a read has asked writable mappings for their changes.
+	hasCollectedChanges bool
+	// invalidationCount is the number of invalidations that the call waits for.
+	invalidationCount int
 
 	// Each execution sets the remaining fields again.
 	mount    *attachment
@@ -141,8 +145,14 @@ func (s *Server) completeLocked(c *call, err error, data *wire.Buffer) {
 		return
 	}
 	c.payload.Release()
+	c.response.Errno, c.response.LastReceivedId = uint32(errno), c.session.lastReceivedID
+	if c.invalidationCount == 0 {
+		c.sendResponse(data)
+	}
+}
+
+func (c *call) sendResponse(data *wire.Buffer) {
 	if !c.request.OneWay {
-		c.response.Errno, c.response.LastReceivedId = uint32(errno), c.session.lastReceivedID
 		c.session.queue.Push(c.response, data)
 	}
 }
@@ -177,13 +187,15 @@ func (s *Server) dispatchCall(c *call) error {
 	case *jobfspb.Request_Activate:
 		c.mount.isRestoring = false
 		s.dropUnclaimedState(c.mount)
-		c.response.LockedInodes = s.listLockedInodes(c.mount.rank)
+		c.response.LockedInodes, c.response.OutdatedInodes = s.listLockedInodes(c.mount.rank), listOutdatedInodes(c.mount)
 	case *jobfspb.Request_Flush:
 		if !c.mount.isRestoring {
 			s.dropUnclaimedState(c.mount)
 		}
 	case *jobfspb.Request_AcknowledgeProbe:
 		s.finishProbe(c.mount)
+	case *jobfspb.Request_AcknowledgeInvalidation:
+		s.acknowledgeInvalidation(c.mount, c.request.Inode)
 	case *jobfspb.Request_GetUsage:
 		return s.getUsage(c)
 	default:
@@ -236,7 +248,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	case *jobfspb.Request_CancelLockWait:
 		s.cancelLockWait(c, operation.CancelLockWait)
 	case *jobfspb.Request_NoteMapping:
-		noteMapping(c)
+		return noteMapping(c, operation.NoteMapping)
 	default:
 		return fmt.Errorf("request %d of rank %d has an unknown operation", c.request.Id, c.mount.rank)
 	}

@@ -46,11 +46,12 @@ type Device struct {
 	// descriptor is used only inside the callbacks of conn, for which Close waits.
 	descriptor int
 	// epoll stands for descriptor in the runtime's poller, from which a file cannot be withdrawn for a time.
-	epoll    *os.File
-	conn     syscall.RawConn
-	handler  Handler
-	isClosed atomic.Bool
-	burst    burstState
+	epoll         *os.File
+	conn          syscall.RawConn
+	handler       Handler
+	isClosed      atomic.Bool
+	burst         burstState
+	invalidations invalidationState
 	// readMu is held from reading a request until its handler returns.
 	readMu sync.Mutex
 }
@@ -125,6 +126,7 @@ func (d *Device) Close() error {
 	if d.isClosed.Swap(true) {
 		return os.ErrClosed
 	}
+	d.unblockInvalidations()
 	return errors.Join(d.epoll.Close(), unix.Close(d.descriptor))
 }
 
@@ -156,12 +158,17 @@ func (d *Device) handleNext(buffer *messageBuffer) error {
 	message := buffer[:length]
 	header, _ := Decode[fuse.InHeader](message)
 	request := Request{InHeader: header, device: d}
+	d.invalidations.addRequest(header)
 	switch header.Opcode {
 	case opInit:
 		negotiateProtocol(request, message)
 	case opForget, opBatchForget: // Node IDs are inode numbers, which need no reference counts.
 	default:
-		d.handler(request, message)
+		if d.isClosed.Load() {
+			request.ReplyStatus(unix.ENOTCONN)
+		} else {
+			d.handler(request, message)
+		}
 	}
 	return nil
 }
@@ -188,6 +195,7 @@ func negotiateProtocol(request Request, message []byte) {
 func (d *Device) writeReply(unique uint64, errno unix.Errno, data []byte) {
 	header := fuse.OutHeader{Status: -int32(errno), Unique: unique}
 	header.Length = uint32(unsafe.Sizeof(header)) + uint32(len(data))
+	d.invalidations.removeRequest(unique)
 	d.burst.replyCount.Add(1)
 	d.burst.noteTransfer(len(data))
 	_ = d.conn.Control(func(uintptr) {

@@ -110,6 +110,7 @@ type Request struct {
 	//	*Request_ReleaseProcessLocks
 	//	*Request_CancelLockWait
 	//	*Request_NoteMapping
+	//	*Request_AcknowledgeInvalidation
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,10 +406,19 @@ func (x *Request) GetCancelLockWait() uint64 {
 	return 0
 }
 
-func (x *Request) GetNoteMapping() bool {
+func (x *Request) GetNoteMapping() *Mapping {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_NoteMapping); ok {
 			return x.NoteMapping
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAcknowledgeInvalidation() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_AcknowledgeInvalidation); ok {
+			return x.AcknowledgeInvalidation
 		}
 	}
 	return false
@@ -530,7 +540,12 @@ type Request_CancelLockWait struct {
 
 type Request_NoteMapping struct {
 	// The mount is about to fill its page cache from inode, for a memory mapping.
-	NoteMapping bool `protobuf:"varint,30,opt,name=note_mapping,json=noteMapping,proto3,oneof"`
+	NoteMapping *Mapping `protobuf:"bytes,31,opt,name=note_mapping,json=noteMapping,proto3,oneof"`
+}
+
+type Request_AcknowledgeInvalidation struct {
+	// The mount has completed one invalidation of inode.
+	AcknowledgeInvalidation bool `protobuf:"varint,32,opt,name=acknowledge_invalidation,json=acknowledgeInvalidation,proto3,oneof"`
 }
 
 func (*Request_Attach) isRequest_Operation() {}
@@ -585,6 +600,53 @@ func (*Request_CancelLockWait) isRequest_Operation() {}
 
 func (*Request_NoteMapping) isRequest_Operation() {}
 
+func (*Request_AcknowledgeInvalidation) isRequest_Operation() {}
+
+type Mapping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The file is open for writing, so the mapping may change it.
+	IsWritable    bool `protobuf:"varint,1,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mapping) Reset() {
+	*x = Mapping{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mapping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mapping) ProtoMessage() {}
+
+func (x *Mapping) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
+func (*Mapping) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mapping) GetIsWritable() bool {
+	if x != nil {
+		return x.IsWritable
+	}
+	return false
+}
+
 type Attach struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
@@ -598,7 +660,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +672,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +685,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{1}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attach) GetProtocolVersion() uint32 {
@@ -664,7 +726,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Detach) GetKeepState() bool {
@@ -713,7 +775,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +787,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +800,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -786,7 +848,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +860,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +873,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Open) GetRequiredAccess() uint32 {
@@ -842,7 +904,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +916,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +929,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Create) GetName() []byte {
@@ -915,7 +977,7 @@ type CreateLink struct {
 
 func (x *CreateLink) Reset() {
 	*x = CreateLink{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +989,7 @@ func (x *CreateLink) String() string {
 func (*CreateLink) ProtoMessage() {}
 
 func (x *CreateLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1002,7 @@ func (x *CreateLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLink.ProtoReflect.Descriptor instead.
 func (*CreateLink) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateLink) GetName() []byte {
@@ -967,7 +1029,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1041,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1054,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Remove) GetName() []byte {
@@ -1022,7 +1084,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1096,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1109,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rename) GetName() []byte {
@@ -1086,16 +1148,18 @@ func (x *Rename) GetExchange() bool {
 }
 
 type Range struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// A page fault may wait for the read.
+	IsForMapping  bool `protobuf:"varint,3,opt,name=is_for_mapping,json=isForMapping,proto3" json:"is_for_mapping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1171,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1184,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Range) GetOffset() uint64 {
@@ -1135,6 +1199,13 @@ func (x *Range) GetLength() uint32 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *Range) GetIsForMapping() bool {
+	if x != nil {
+		return x.IsForMapping
+	}
+	return false
 }
 
 // Write stores the frame's payload.
@@ -1152,7 +1223,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1235,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1248,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetOffset() uint64 {
@@ -1221,7 +1292,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1304,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1317,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRequest) GetLock() *Lock {
@@ -1278,16 +1349,18 @@ func (x *LockRequest) GetWait() bool {
 }
 
 type InodeState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attributes    *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Lease         Lease                  `protobuf:"varint,2,opt,name=lease,proto3,enum=gang.jobfs.Lease" json:"lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Lease      Lease                  `protobuf:"varint,2,opt,name=lease,proto3,enum=gang.jobfs.Lease" json:"lease,omitempty"`
+	// Only the server can tell the contents, because a mapping may hold changes.
+	HasWritableMapping bool `protobuf:"varint,3,opt,name=has_writable_mapping,json=hasWritableMapping,proto3" json:"has_writable_mapping,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1372,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1385,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -1329,6 +1402,13 @@ func (x *InodeState) GetLease() Lease {
 	return Lease_LEASE_NONE
 }
 
+func (x *InodeState) GetHasWritableMapping() bool {
+	if x != nil {
+		return x.HasWritableMapping
+	}
+	return false
+}
+
 type DirectoryEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1341,7 +1421,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1433,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1446,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectoryEntry) GetName() []byte {
@@ -1409,7 +1489,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1501,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1514,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Usage) GetTotalBytes() uint64 {
@@ -1476,7 +1556,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1568,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1581,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recall) GetInode() uint64 {
@@ -1518,7 +1598,60 @@ func (x *Recall) GetNeedsAcknowledgement() bool {
 	return false
 }
 
-// Response is a frame from the server to a client: a recall, a probe or the result of a request.
+// Invalidation asks a mount to write back and drop its page cache of an inode.
+type Invalidation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         uint64                 `protobuf:"varint,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invalidation) Reset() {
+	*x = Invalidation{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invalidation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invalidation) ProtoMessage() {}
+
+func (x *Invalidation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
+func (*Invalidation) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Invalidation) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *Invalidation) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+// Response is a frame from the server to a client: a recall, a probe, an invalidation or the result of a request.
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Recall *Recall                `protobuf:"bytes,1,opt,name=recall,proto3" json:"recall,omitempty"`
@@ -1537,14 +1670,17 @@ type Response struct {
 	// The inodes on which the mount's rank holds locks.
 	LockedInodes []uint64 `protobuf:"varint,11,rep,packed,name=locked_inodes,json=lockedInodes,proto3" json:"locked_inodes,omitempty"`
 	// Why the server refuses an attach, activate or flush request.
-	Failure       string `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure      string        `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
+	Invalidation *Invalidation `protobuf:"bytes,13,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
+	// For activate: the mapped inodes that changed during the restore.
+	OutdatedInodes []uint64 `protobuf:"varint,14,rep,packed,name=outdated_inodes,json=outdatedInodes,proto3" json:"outdated_inodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1692,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1705,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetRecall() *Recall {
@@ -1656,12 +1792,27 @@ func (x *Response) GetFailure() string {
 	return ""
 }
 
+func (x *Response) GetInvalidation() *Invalidation {
+	if x != nil {
+		return x.Invalidation
+	}
+	return nil
+}
+
+func (x *Response) GetOutdatedInodes() []uint64 {
+	if x != nil {
+		return x.OutdatedInodes
+	}
+	return nil
+}
+
 var File_internal_jobfs_jobfspb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"%internal/jobfs/jobfspb/protocol.proto\x12\n" +
-	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xe8\t\n" +
+	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xba\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aone_way\x18\x02 \x01(\bR\x06oneWay\x12\x14\n" +
@@ -1695,9 +1846,13 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\bset_lock\x18\x1a \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\asetLock\x124\n" +
 	"\bget_lock\x18\x1b \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\agetLock\x12M\n" +
 	"\x15release_process_locks\x18\x1c \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\x13releaseProcessLocks\x12*\n" +
-	"\x10cancel_lock_wait\x18\x1d \x01(\x04H\x00R\x0ecancelLockWait\x12#\n" +
-	"\fnote_mapping\x18\x1e \x01(\bH\x00R\vnoteMappingB\v\n" +
-	"\toperation\"\x8d\x01\n" +
+	"\x10cancel_lock_wait\x18\x1d \x01(\x04H\x00R\x0ecancelLockWait\x128\n" +
+	"\fnote_mapping\x18\x1f \x01(\v2\x13.gang.jobfs.MappingH\x00R\vnoteMapping\x12;\n" +
+	"\x18acknowledge_invalidation\x18  \x01(\bH\x00R\x17acknowledgeInvalidationB\v\n" +
+	"\toperation\"*\n" +
+	"\aMapping\x12\x1f\n" +
+	"\vis_writable\x18\x01 \x01(\bR\n" +
+	"isWritable\"\x8d\x01\n" +
 	"\x06Attach\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12!\n" +
@@ -1739,10 +1894,11 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\bnew_name\x18\x03 \x01(\fR\anewName\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x04 \x01(\bR\tnoReplace\x12\x1a\n" +
-	"\bexchange\x18\x05 \x01(\bR\bexchange\"7\n" +
+	"\bexchange\x18\x05 \x01(\bR\bexchange\"]\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"n\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12$\n" +
+	"\x0eis_for_mapping\x18\x03 \x01(\bR\fisForMapping\"n\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12!\n" +
@@ -1752,13 +1908,14 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x04lock\x18\x01 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\"m\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\"\x9f\x01\n" +
 	"\n" +
 	"InodeState\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gang.jobfs.AttributesR\n" +
 	"attributes\x12'\n" +
-	"\x05lease\x18\x02 \x01(\x0e2\x11.gang.jobfs.LeaseR\x05lease\"f\n" +
+	"\x05lease\x18\x02 \x01(\x0e2\x11.gang.jobfs.LeaseR\x05lease\x120\n" +
+	"\x14has_writable_mapping\x18\x03 \x01(\bR\x12hasWritableMapping\"f\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1774,7 +1931,10 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"freeInodes\"S\n" +
 	"\x06Recall\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x123\n" +
-	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\"\xe6\x03\n" +
+	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\":\n" +
+	"\fInvalidation\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\x04R\x05mount\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xcd\x04\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x1f\n" +
 	"\vprobe_mount\x18\x02 \x01(\x04R\n" +
@@ -1789,7 +1949,9 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x11.gang.jobfs.UsageR\x05usage\x12#\n" +
 	"\rlocked_inodes\x18\v \x03(\x04R\flockedInodes\x12\x18\n" +
-	"\afailure\x18\f \x01(\tR\afailure*>\n" +
+	"\afailure\x18\f \x01(\tR\afailure\x12<\n" +
+	"\finvalidation\x18\r \x01(\v2\x18.gang.jobfs.InvalidationR\finvalidation\x12'\n" +
+	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes*>\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\n" +
 	"LEASE_NONE\x10\x00\x12\x10\n" +
@@ -1809,59 +1971,63 @@ func file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_jobfs_jobfspb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_jobfs_jobfspb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_jobfs_jobfspb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_jobfs_jobfspb_protocol_proto_goTypes = []any{
 	(Lease)(0),             // 0: gang.jobfs.Lease
 	(*Request)(nil),        // 1: gang.jobfs.Request
-	(*Attach)(nil),         // 2: gang.jobfs.Attach
-	(*Detach)(nil),         // 3: gang.jobfs.Detach
-	(*SetAttributes)(nil),  // 4: gang.jobfs.SetAttributes
-	(*Open)(nil),           // 5: gang.jobfs.Open
-	(*Create)(nil),         // 6: gang.jobfs.Create
-	(*CreateLink)(nil),     // 7: gang.jobfs.CreateLink
-	(*Remove)(nil),         // 8: gang.jobfs.Remove
-	(*Rename)(nil),         // 9: gang.jobfs.Rename
-	(*Range)(nil),          // 10: gang.jobfs.Range
-	(*Write)(nil),          // 11: gang.jobfs.Write
-	(*LockRequest)(nil),    // 12: gang.jobfs.LockRequest
-	(*InodeState)(nil),     // 13: gang.jobfs.InodeState
-	(*DirectoryEntry)(nil), // 14: gang.jobfs.DirectoryEntry
-	(*Usage)(nil),          // 15: gang.jobfs.Usage
-	(*Recall)(nil),         // 16: gang.jobfs.Recall
-	(*Response)(nil),       // 17: gang.jobfs.Response
-	(*Lock)(nil),           // 18: gang.jobfs.Lock
-	(*Attributes)(nil),     // 19: gang.jobfs.Attributes
+	(*Mapping)(nil),        // 2: gang.jobfs.Mapping
+	(*Attach)(nil),         // 3: gang.jobfs.Attach
+	(*Detach)(nil),         // 4: gang.jobfs.Detach
+	(*SetAttributes)(nil),  // 5: gang.jobfs.SetAttributes
+	(*Open)(nil),           // 6: gang.jobfs.Open
+	(*Create)(nil),         // 7: gang.jobfs.Create
+	(*CreateLink)(nil),     // 8: gang.jobfs.CreateLink
+	(*Remove)(nil),         // 9: gang.jobfs.Remove
+	(*Rename)(nil),         // 10: gang.jobfs.Rename
+	(*Range)(nil),          // 11: gang.jobfs.Range
+	(*Write)(nil),          // 12: gang.jobfs.Write
+	(*LockRequest)(nil),    // 13: gang.jobfs.LockRequest
+	(*InodeState)(nil),     // 14: gang.jobfs.InodeState
+	(*DirectoryEntry)(nil), // 15: gang.jobfs.DirectoryEntry
+	(*Usage)(nil),          // 16: gang.jobfs.Usage
+	(*Recall)(nil),         // 17: gang.jobfs.Recall
+	(*Invalidation)(nil),   // 18: gang.jobfs.Invalidation
+	(*Response)(nil),       // 19: gang.jobfs.Response
+	(*Lock)(nil),           // 20: gang.jobfs.Lock
+	(*Attributes)(nil),     // 21: gang.jobfs.Attributes
 }
 var file_internal_jobfs_jobfspb_protocol_proto_depIdxs = []int32{
-	2,  // 0: gang.jobfs.Request.attach:type_name -> gang.jobfs.Attach
-	3,  // 1: gang.jobfs.Request.detach:type_name -> gang.jobfs.Detach
-	4,  // 2: gang.jobfs.Request.set_attributes:type_name -> gang.jobfs.SetAttributes
-	6,  // 3: gang.jobfs.Request.create:type_name -> gang.jobfs.Create
-	7,  // 4: gang.jobfs.Request.create_link:type_name -> gang.jobfs.CreateLink
-	8,  // 5: gang.jobfs.Request.remove:type_name -> gang.jobfs.Remove
-	9,  // 6: gang.jobfs.Request.rename:type_name -> gang.jobfs.Rename
-	5,  // 7: gang.jobfs.Request.open:type_name -> gang.jobfs.Open
-	10, // 8: gang.jobfs.Request.read:type_name -> gang.jobfs.Range
-	11, // 9: gang.jobfs.Request.write:type_name -> gang.jobfs.Write
-	10, // 10: gang.jobfs.Request.read_directory:type_name -> gang.jobfs.Range
-	12, // 11: gang.jobfs.Request.set_lock:type_name -> gang.jobfs.LockRequest
-	12, // 12: gang.jobfs.Request.get_lock:type_name -> gang.jobfs.LockRequest
-	12, // 13: gang.jobfs.Request.release_process_locks:type_name -> gang.jobfs.LockRequest
-	5,  // 14: gang.jobfs.Create.open:type_name -> gang.jobfs.Open
-	18, // 15: gang.jobfs.LockRequest.lock:type_name -> gang.jobfs.Lock
-	19, // 16: gang.jobfs.InodeState.attributes:type_name -> gang.jobfs.Attributes
-	0,  // 17: gang.jobfs.InodeState.lease:type_name -> gang.jobfs.Lease
-	16, // 18: gang.jobfs.Response.recall:type_name -> gang.jobfs.Recall
-	13, // 19: gang.jobfs.Response.inode:type_name -> gang.jobfs.InodeState
-	13, // 20: gang.jobfs.Response.directory:type_name -> gang.jobfs.InodeState
-	14, // 21: gang.jobfs.Response.entries:type_name -> gang.jobfs.DirectoryEntry
-	18, // 22: gang.jobfs.Response.conflicting_lock:type_name -> gang.jobfs.Lock
-	15, // 23: gang.jobfs.Response.usage:type_name -> gang.jobfs.Usage
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: gang.jobfs.Request.attach:type_name -> gang.jobfs.Attach
+	4,  // 1: gang.jobfs.Request.detach:type_name -> gang.jobfs.Detach
+	5,  // 2: gang.jobfs.Request.set_attributes:type_name -> gang.jobfs.SetAttributes
+	7,  // 3: gang.jobfs.Request.create:type_name -> gang.jobfs.Create
+	8,  // 4: gang.jobfs.Request.create_link:type_name -> gang.jobfs.CreateLink
+	9,  // 5: gang.jobfs.Request.remove:type_name -> gang.jobfs.Remove
+	10, // 6: gang.jobfs.Request.rename:type_name -> gang.jobfs.Rename
+	6,  // 7: gang.jobfs.Request.open:type_name -> gang.jobfs.Open
+	11, // 8: gang.jobfs.Request.read:type_name -> gang.jobfs.Range
+	12, // 9: gang.jobfs.Request.write:type_name -> gang.jobfs.Write
+	11, // 10: gang.jobfs.Request.read_directory:type_name -> gang.jobfs.Range
+	13, // 11: gang.jobfs.Request.set_lock:type_name -> gang.jobfs.LockRequest
+	13, // 12: gang.jobfs.Request.get_lock:type_name -> gang.jobfs.LockRequest
+	13, // 13: gang.jobfs.Request.release_process_locks:type_name -> gang.jobfs.LockRequest
+	2,  // 14: gang.jobfs.Request.note_mapping:type_name -> gang.jobfs.Mapping
+	6,  // 15: gang.jobfs.Create.open:type_name -> gang.jobfs.Open
+	20, // 16: gang.jobfs.LockRequest.lock:type_name -> gang.jobfs.Lock
+	21, // 17: gang.jobfs.InodeState.attributes:type_name -> gang.jobfs.Attributes
+	0,  // 18: gang.jobfs.InodeState.lease:type_name -> gang.jobfs.Lease
+	17, // 19: gang.jobfs.Response.recall:type_name -> gang.jobfs.Recall
+	14, // 20: gang.jobfs.Response.inode:type_name -> gang.jobfs.InodeState
+	14, // 21: gang.jobfs.Response.directory:type_name -> gang.jobfs.InodeState
+	15, // 22: gang.jobfs.Response.entries:type_name -> gang.jobfs.DirectoryEntry
+	20, // 23: gang.jobfs.Response.conflicting_lock:type_name -> gang.jobfs.Lock
+	16, // 24: gang.jobfs.Response.usage:type_name -> gang.jobfs.Usage
+	18, // 25: gang.jobfs.Response.invalidation:type_name -> gang.jobfs.Invalidation
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_jobfs_jobfspb_protocol_proto_init() }
@@ -1897,15 +2063,16 @@ func file_internal_jobfs_jobfspb_protocol_proto_init() {
 		(*Request_ReleaseProcessLocks)(nil),
 		(*Request_CancelLockWait)(nil),
 		(*Request_NoteMapping)(nil),
+		(*Request_AcknowledgeInvalidation)(nil),
 	}
-	file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_jobfs_jobfspb_protocol_proto_rawDesc), len(file_internal_jobfs_jobfspb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,130 @@
+package jobfs
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// mappingProcess has the file "shared" mapped. It is a child process, so that its page faults cannot
+// block this process's runtime.
+type mappingProcess struct {
+	input  io.WriteCloser
+	output *bufio.Reader
+}
+
+func startMappingProcess(t *testing.T, mount testMount, isWritable bool) mappingProcess {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	mode, access := "rb", "READ"
+	if isWritable {
+		mode, access = "r+b", "WRITE"
+	}
+	command := mount.runShell(`exec python3 -I -c 'import mmap, sys
+file = open("shared", "` + mode + `"); data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_` + access + `)
+for line in sys.stdin: print(eval(line), flush=True)'`)
+	p := mappingProcess{must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))}
+	check(command.Start())
+	t.Cleanup(func() {
+		mount.Abandon()
+		_, _ = p.input.Close(), command.Wait()
+	})
+	return p
+}
+
+func (p mappingProcess) evaluate(expression string) string {
+	must(fmt.Fprintln(p.input, expression))
+	return strings.TrimSpace(must(p.output.ReadString('\n')))
+}
+
+func (p mappingProcess) readText() string { return p.evaluate("data[:].decode()") }
+
+func (p mappingProcess) storeByte(offset int, value byte) {
+	p.evaluate(fmt.Sprintf("data.__setitem__(%d, %d)", offset, value))
+}
+
+// runOnBothHosts runs test with a mount of rank 0, and one of rank 1 on the same or on another host.
+func runOnBothHosts(t *testing.T, test func(t *testing.T, job *testJob, first, second testMount)) {
+	for name, secondHost := range map[string]int{"same host": 0, "other host": 1} {
+		t.Run(name, func(t *testing.T) {
+			job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
+			test(t, job, job.mount(0, 0), job.mount(secondHost, 1))
+		})
+	}
+}
+
+func TestReadSeesUnsynchronizedStoreOfAnotherRank(t *testing.T) {
+	runOnBothHosts(t, func(t *testing.T, job *testJob, writer, reader testMount) {
+		expectEqual(t, "contents", reader.readText("shared"), "....")
+		mapping := startMappingProcess(t, writer, true)
+		for offset, expected := range []string{"A...", "AA..", "AAA."} {
+			mapping.storeByte(offset, 'A')
+			expectEqual(t, "contents", reader.readText("shared"), expected)
+			expireContention(job)
+			expectEqual(t, "contents under a new lease", reader.readText("shared"), expected)
+		}
+		job.checkpoint(writer, reader)
+	})
+}
+
+func TestMappingSeesWriteOfAnotherRank(t *testing.T) {
+	runOnBothHosts(t, func(t *testing.T, job *testJob, reader, writer testMount) {
+		descriptor := writer.open("shared", unix.O_WRONLY)
+		defer unix.Close(descriptor)
+		must(unix.Pwrite(descriptor, []byte("A"), 0)) // This obtains an exclusive lease.
+		mapping := startMappingProcess(t, reader, false)
+		expectEqual(t, "mapped contents", mapping.readText(), "A...")
+		for offset, expected := range []string{"B...", "BB..", "BBB."} {
+			expireContention(job)
+			must(unix.Pwrite(descriptor, []byte("B"), int64(offset)))
+			expectEqual(t, "mapped contents", mapping.readText(), expected)
+		}
+	})
+}
+
+func TestRestoredMappingSeesWriteDuringRestore(t *testing.T) {
+	job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
+	destination := job.mountWithConfig(1, MountConfig{Restoring: true})
+	mapping := startMappingProcess(t, destination, false)
+	expectEqual(t, "mapped contents", mapping.readText(), "....")
+	job.mount(0, 0).writeText("shared", "news")
+	check(destination.FinishRestore(context.Background()))
+	expectEqual(t, "mapped contents after the restore", mapping.readText(), "news")
+}
+
+func TestConflictingSharedMappingIsFatal(t *testing.T) {
+	for name, interfere := range map[string]func(*testing.T, testMount){
+		"mapping": func(t *testing.T, other testMount) { startMappingProcess(t, other, true).readText() },
+		"write": func(t *testing.T, other testMount) {
+			// The call stays unanswered, as does the writeback that its invalidation waits for.
+			var caller sync.WaitGroup
+			caller.Go(func() { _ = unix.Truncate(other.getPath("shared"), 3) })
+			t.Cleanup(func() {
+				other.Abandon()
+				caller.Wait()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "...."}))
+			mapping := startMappingProcess(t, job.mount(0, 0), true)
+			mapping.storeByte(1, 'A')
+			interfere(t, job.mount(1, 1))
+			if name == "mapping" {
+				check(mapping.input.Close())
+			}
+			expectEqual(t, "error is a mapping conflict", errors.Is(<-job.fatalErrors, ErrMappingConflict), true)
+			_, err := job.server.Snapshot()
+			expectEqual(t, "snapshot fails", errors.Is(err, ErrMappingConflict), true)
+		})
+	}
+}
