@@ -69,3 +69,40 @@ was tried slowed the model by other means than CPU time.
   up to 1.8 s late, and the detector was blamed.
 - Those stalls left 41 of 200 episodes without noise. Of the other 159, 154 were named within 1 s, none falsely, and 97 were restored.
   The published figures are from quieter machines. A first run of the other scenarios was discarded, because other work had taken its CPUs.
+
+## Moves that do not pay
+
+The ski-rental rule bounds the loss of one episode by the cost of one move. That is not 1% of a job. Two cases showed it.
+
+**A large job on jittery hosts.** 80 ranks on 80 one-core machines each lost 20 to 50% of their CPU to the network tunnel, in varying amounts. A rank moved every
+5 s, in circles, at 0.4 s each, and every move was assessed as effective because that rank was no longer the slowest. In a simulation of this (5 minutes, no move can help):
+
+| Rule | Moves | Steps, against mitigation off |
+|---|---|---|
+| Contention must be an outlier, and a job-wide back-off from the second move that did not raise the job's pace | 18 | 0.976 |
+| Outliers, and a budget of 0.3% of the time for all moves without effect | 4 | Above 0.99 |
+
+The back-off failed because noise often fades by itself, which made a move look effective and reset it. The two parts of each rule were not measured apart. The predicted cost
+had also been 0.09 s against 0.4 s, so the fixed cost now comes from the job's own checkpoint pause.
+
+**Bursts that end just after the move.** A rank that has left cannot tell. Watching the source afterwards would work only for CPU noise, since the other
+kinds show only in a rank. Instead, when moves have been expensive, one of them waits to see whether the noise lasts. `TestBurstsThatEndRightAfterEachMoveCostLittle` has the worst case.
+The price is a late move now and then. With a fixed limit, and a move every 6.5 s across machines, 3 of 18 moves waited 1.2 to 2.3 s. The limit now grows with each proof.
+
+## Other timing
+
+- Naming is 0.25 s earlier than before, so the wait before a move rose from 1 to 1.2 s. A move also needs a loss in the newest sample, so a burst that has just ended moves nothing.
+- After a refused destination, the trial move waited for the 1 s retry although it was justified at once. On a 4-CPU cluster that made 8 of 18 recoveries take 3 s instead of 2 s.
+- The cost model divided the copy rate by the share of the CPU that the rank had left. But the agent outranks the noise: a move from a 93% starved rank was predicted at 2.7 s and took 0.33 s.
+  Only noise other than run-queue delay now counts.
+
+## Restart
+
+By prediction alone a restart was hardly ever chosen, while a migration from a crawling source had an hour to finish. To see it, the source's agent was stopped for 0.45 s of every 0.46 s, and nine busy
+loops ran on the CPU of a 400 MiB rank. The pre-copy took 12 s and the blackout another 12 s. With the rule that counts the stall and the expected blackout against a restart, the same set-up
+restarted the job on another host 18 s into the migration, lost 8.2 s of work and ran again 1.5 s later (predicted: 12.9 s in all). One run each.
+
+## Not done
+
+A migration still waits for a cut that is being saved. Aborting the cut would rarely help, because cuts start just in time and the job would then be held. Running both at once needs an image
+that two operations share.

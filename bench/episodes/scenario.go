@@ -97,6 +97,9 @@ func drawEpisodes(o options, name string, rankCount int) (episodes []episode) {
 		if o.host == "" && s.kind != harness.KindCPU {
 			e.Target = onAllHosts // Hosts on one machine share its memory and disks.
 		}
+		if e.IsCommodity && s.kind != harness.KindCPU {
+			e.Level = 1 // The zones let little of a weaker load through.
+		}
 		if s.adjust != nil {
 			s.adjust(&e, random)
 		}
