@@ -2,7 +2,8 @@
 //
 // libgang.so is preloaded into every guest process. It publishes the time spent inside MPI in a
 // timing page, turns idle polling into blocking, and translates the PMIx calls of Open MPI 5 to
-// PMI-1. libpmi.so is a PMI-1 client for Open MPI 4.
+// PMI-1. It also continues the CPU-time clocks across a restore, and reports crashes. libpmi.so is
+// a PMI-1 client for Open MPI 4.
 // The sources are in src/. The libraries in lib/ are committed so that the Go build needs no C
 // compiler; "go generate" rebuilds them.
 package guest
@@ -90,6 +91,9 @@ func BuildEnvironment() []string {
 	return []string{
 		"LD_PRELOAD=" + path.Join(LibraryDirectory, PreloadLibraryName),
 		TimingPathVariable + "=" + TimingPath,
+		// Without the library, Open MPI 5 would run each rank as a job of its own. This unknown
+		// component stops it with a message that shows the name. The library removes the variable.
+		"PMIX_MCA_psec=gang-needs-" + PreloadLibraryName + "-in-LD_PRELOAD",
 		// AddressSanitizer otherwise refuses to run after a preloaded library.
 		"ASAN_OPTIONS=verify_asan_link_order=0",
 	}

@@ -112,5 +112,9 @@ int intercept_call(long a, long b, long c, long d, long e, long f, struct mpi_fu
   if (is_outermost) enter_mpi(function->kind);
   int result = call(a, b, c, d, e, f, rest[0], rest[1], rest[2], rest[3], rest[4], rest[5]);
   if (is_outermost) leave_mpi(function->kind);
+  if (is_outermost && function->kind == CALL_INITIALIZE && result == 0) {
+    verify_world_size(call);
+    install_crash_reporter();
+  }
   return result;
 }

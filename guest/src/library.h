@@ -1,6 +1,6 @@
 // libgang.so is preloaded into every process of a VM. It needs no MPI header and passes arguments
 // on unchanged, so one binary serves every MPI implementation. A process that never initializes
-// MPI only passes through the wrappers of poll, epoll_wait, sched_yield, read and send.
+// MPI only passes through the wrappers of poll, epoll_wait, sched_yield, read, send, exec and the clocks.
 //
 // Invariants:
 //   - Only the thread that initialized MPI writes to the timing page.
@@ -22,6 +22,14 @@
 // current ticks.
 typedef uint64_t stopwatch;
 
+// The CPU time that a process or thread used before its last restore.
+struct cpu_time {
+  uint32_t id, is_thread;
+  uint64_t user_microseconds, system_microseconds;
+};
+
+enum { MAX_EARLIER_TIME_COUNT = 85 };
+
 // Mirrored by pageLayout in ../timing_page.go.
 struct timing_page {
   uint64_t spin_nanoseconds;  // Written by the agent. Zero means that the CPUs are shared.
@@ -34,6 +42,8 @@ struct timing_page {
   uint64_t gap_counts[64];
   // Each memory probe adds its ticks << 16, plus 1. One word holds both sums, so they agree.
   uint64_t memory_probes;
+  // The second half of the page is written by the agent (../cpu_time.go). An ID of zero ends the list.
+  _Alignas(2048) struct cpu_time earlier_times[MAX_EARLIER_TIME_COUNT];
 };
 
 struct thread_state {
@@ -60,6 +70,11 @@ static inline stopwatch stop_stopwatch(stopwatch running, uint64_t now) { return
 bool prepare_memory_probe(void);
 // Returns the ticks that a read of 64 KiB from main memory takes now.
 uint64_t probe_memory(void);
+
+// Exits if MPI_COMM_WORLD has one rank in a job of several. initializer is the library's MPI_Init.
+void verify_world_size(void *initializer);
+// Handles the signals of faults that have no handler yet.
+void install_crash_reporter(void);
 
 // Returns the definition of name that this library hides. Aborts if there is none.
 void *find_hidden_symbol(const char *name);

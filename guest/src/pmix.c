@@ -54,6 +54,8 @@ static char **_Atomic records;
 static bool is_active(void) { return initialization_depth > 0; }
 
 EXPORT int PMIx_Init(struct process *process, void *options, size_t option_count) {
+  // This setting makes libpmix fail in a process that lacks this library (../guest.go).
+  if (strstr(getenv("PMIX_MCA_psec") ?: "", "libgang.so")) unsetenv("PMIX_MCA_psec");
   int status = NEXT(PMIx_Init)(process, options, option_count), is_spawned;
   if (!is_active()) {
     if (status != ERR_UNREACH || !getenv("PMI_FD")) return status;

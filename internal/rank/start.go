@@ -143,8 +143,17 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 		}
 		r.restoration, r.frozen = nil, frozen
 		r.adoptMachine(machine)
-		return r.mount.FinishRestore(ctx)
+		return errors.Join(r.publishCPUTimes(machine), r.mount.FinishRestore(ctx))
 	})
+}
+
+// publishCPUTimes lets the guest library continue the CPU-time clocks of a restored VM.
+func (r *Rank) publishCPUTimes(machine *vm.VM) error {
+	var times []guest.CPUTime
+	for _, earlier := range machine.ListEarlierCPUTimes() {
+		times = append(times, guest.CPUTime(earlier))
+	}
+	return r.timing.SetEarlierCPUTimes(times)
 }
 
 // restoreExit reconnects the streams of a rank that had exited, so that its peers get their last

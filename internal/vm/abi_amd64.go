@@ -11,6 +11,7 @@ const (
 	timerSettingSize  = 32 // struct itimerval and struct itimerspec
 	resourceCount     = 16
 	resourceLimitSize = 16
+	resourceUsageSize = 144
 	threadNameSize    = 16
 	statSize          = 144
 	statInodeWord     = 1

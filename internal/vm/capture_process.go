@@ -56,7 +56,7 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 	if p.saved.WorkingDirectory, err = c.files.describeLink(ctx, p.pid, "cwd"); err != nil {
 		return err
 	}
-	if err := p.captureAttributes(); err != nil {
+	if err := c.captureAttributes(p); err != nil {
 		return err
 	}
 	for _, thread := range p.threads {
@@ -69,7 +69,7 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 	return p.captureSignalsAndTimers()
 }
 
-func (p *capturedProcess) captureAttributes() error {
+func (c *capture) captureAttributes(p *capturedProcess) error {
 	var batch ptrace.Batch
 	for _, mapping := range p.saved.Mappings {
 		if mapping.IsShared && mapping.File.GetKind() == vmpb.File_KIND_JOB {
@@ -85,6 +85,7 @@ func (p *capturedProcess) captureAttributes() error {
 	}
 	subreaper, features := batch.Allocate(8), batch.AddGetRegisterFeatures()
 	batch.Add("get the subreaper attribute", unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper.Address)
+	usage := addUsageQuery(&batch, false)
 	heapEnd := batch.Add("get the end of the heap", unix.SYS_BRK, 0)
 	dumpable := batch.Add("get the dumpable attribute", unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
 	hugePageMode := batch.Add("get the huge page mode", unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE)
@@ -97,6 +98,7 @@ func (p *capturedProcess) captureAttributes() error {
 	saved.MemoryLayout[heapEndIndex] = heapEnd.Result
 	saved.IsSubreaper, saved.IsDumpable = subreaper.GetWord(0) != 0, dumpable.Result == 1
 	saved.HugePageMode, saved.PermittedRegisterFeatures = hugePageMode.Result, features.GetWord(0)
+	saved.CpuTime = c.vm.computeCPUTime(saved.Pid, usage)
 	if membarrier.GetError() == nil {
 		saved.MembarrierRegistrations = uint32(membarrier.Result)
 	}
@@ -130,6 +132,7 @@ func (c *capture) captureThread(thread *ptrace.Thread) (*vmpb.Thread, error) {
 	batch.Add("get the thread name", unix.SYS_PRCTL, unix.PR_GET_NAME, name.Address)
 	personality := batch.Add("get the personality", unix.SYS_PERSONALITY, queryPersonality)
 	timerSlack := batch.Add("get the timer slack", unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
+	usage := addUsageQuery(&batch, true)
 	cpu, cpuError := thread.GetCPUState()
 	rseq, rseqError := thread.GetRseq()
 	if err := errors.Join(cpuError, rseqError, thread.Run(&batch)); err != nil {
@@ -142,6 +145,7 @@ func (c *capture) captureThread(thread *ptrace.Thread) (*vmpb.Thread, error) {
 		ClearTidAddress: words.GetWord(0), RobustListAddress: words.GetWord(1), RobustListSize: words.GetWord(2),
 		RseqAddress: rseq.Address, RseqSize: rseq.Size, RseqSignature: rseq.Signature,
 		Personality: uint32(personality.Result), TimerSlackNanoseconds: timerSlack.Result,
+		CpuTime: c.vm.computeCPUTime(int32(status.GuestTID), usage),
 	}, nil
 }
 

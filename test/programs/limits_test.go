@@ -40,6 +40,19 @@ func TestFailuresNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestOpenMPI5WithoutGuestLibraryFails(t *testing.T) {
+	t.Parallel()
+	program := mpitest.FindOpenMPI5(t).Compile(t, "testdata/component.c")
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	root := tree{t, t.TempDir()}
+	root.copyFile("model", program)
+	result := Must(newCluster(t).Start(ctx, root.directory, "run", "-n", "2", "env", "-u", "PMI_FD", "-u", "LD_PRELOAD", "./model"))(t).Wait()
+	if expected := "libgang.so-in-LD_PRELOAD"; result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {
+		t.Errorf("exit code is %d and standard error is %q, expected a failure with %q", result.ExitCode, result.Stderr, expected)
+	}
+}
+
 func TestMigrationIsRepeatedUntilStateCanBeSaved(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t)

@@ -76,6 +76,14 @@ func TestSeveralProgramsWithLargeOutput(t *testing.T) {
 	})
 }
 
+func TestWrapperThatReplacesPreload(t *testing.T) {
+	forEachMPI(t, "openmpi5", func(t *testing.T, mpi mpitest.Implementation) {
+		s := newScenario(t, mpi, "component.c")
+		s.arguments = []string{"sh", "-c", "export LD_PRELOAD=libm.so.6; ./model"}
+		s.compareWithMpirun(t)
+	})
+}
+
 func TestProcessState(t *testing.T) {
 	t.Parallel()
 	newScenario(t, mpitest.FindMPICH(t), "process_state.c", "-fopenmp").compareWithMpirun(t)

@@ -77,7 +77,7 @@ func (x File_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use File_Kind.Descriptor instead.
 func (File_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Lock_Kind int32
@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -296,6 +296,7 @@ type Process struct {
 	HugePageMode              uint64   `protobuf:"varint,25,opt,name=huge_page_mode,json=hugePageMode,proto3" json:"huge_page_mode,omitempty"`
 	MembarrierRegistrations   uint32   `protobuf:"varint,26,opt,name=membarrier_registrations,json=membarrierRegistrations,proto3" json:"membarrier_registrations,omitempty"`
 	PermittedRegisterFeatures uint64   `protobuf:"varint,27,opt,name=permitted_register_features,json=permittedRegisterFeatures,proto3" json:"permitted_register_features,omitempty"`
+	CpuTime                   *CPUTime `protobuf:"bytes,29,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -533,6 +534,13 @@ func (x *Process) GetPermittedRegisterFeatures() uint64 {
 	return 0
 }
 
+func (x *Process) GetCpuTime() *CPUTime {
+	if x != nil {
+		return x.CpuTime
+	}
+	return nil
+}
+
 type Thread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tid   int32                  `protobuf:"varint,1,opt,name=tid,proto3" json:"tid,omitempty"`
@@ -554,6 +562,7 @@ type Thread struct {
 	Personality                 uint32   `protobuf:"varint,15,opt,name=personality,proto3" json:"personality,omitempty"`
 	ParentDeathSignal           uint32   `protobuf:"varint,16,opt,name=parent_death_signal,json=parentDeathSignal,proto3" json:"parent_death_signal,omitempty"`
 	TimerSlackNanoseconds       uint64   `protobuf:"varint,17,opt,name=timer_slack_nanoseconds,json=timerSlackNanoseconds,proto3" json:"timer_slack_nanoseconds,omitempty"`
+	CpuTime                     *CPUTime `protobuf:"bytes,18,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -707,6 +716,66 @@ func (x *Thread) GetTimerSlackNanoseconds() uint64 {
 	return 0
 }
 
+func (x *Thread) GetCpuTime() *CPUTime {
+	if x != nil {
+		return x.CpuTime
+	}
+	return nil
+}
+
+// CPUTime includes the time before earlier restores.
+type CPUTime struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UserNanoseconds   int64                  `protobuf:"varint,1,opt,name=user_nanoseconds,json=userNanoseconds,proto3" json:"user_nanoseconds,omitempty"`
+	SystemNanoseconds int64                  `protobuf:"varint,2,opt,name=system_nanoseconds,json=systemNanoseconds,proto3" json:"system_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CPUTime) Reset() {
+	*x = CPUTime{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CPUTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CPUTime) ProtoMessage() {}
+
+func (x *CPUTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CPUTime.ProtoReflect.Descriptor instead.
+func (*CPUTime) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CPUTime) GetUserNanoseconds() int64 {
+	if x != nil {
+		return x.UserNanoseconds
+	}
+	return 0
+}
+
+func (x *CPUTime) GetSystemNanoseconds() int64 {
+	if x != nil {
+		return x.SystemNanoseconds
+	}
+	return 0
+}
+
 type PosixTimer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int32                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -722,7 +791,7 @@ type PosixTimer struct {
 
 func (x *PosixTimer) Reset() {
 	*x = PosixTimer{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +803,7 @@ func (x *PosixTimer) String() string {
 func (*PosixTimer) ProtoMessage() {}
 
 func (x *PosixTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +816,7 @@ func (x *PosixTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PosixTimer.ProtoReflect.Descriptor instead.
 func (*PosixTimer) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PosixTimer) GetId() int32 {
@@ -809,7 +878,7 @@ type TimerSetting struct {
 
 func (x *TimerSetting) Reset() {
 	*x = TimerSetting{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +890,7 @@ func (x *TimerSetting) String() string {
 func (*TimerSetting) ProtoMessage() {}
 
 func (x *TimerSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +903,7 @@ func (x *TimerSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerSetting.ProtoReflect.Descriptor instead.
 func (*TimerSetting) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimerSetting) GetValueNanoseconds() int64 {
@@ -861,7 +930,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +942,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +955,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -922,7 +991,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1003,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1016,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mapping) GetStart() uint64 {
@@ -1018,7 +1087,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1099,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1112,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *File) GetKind() File_Kind {
@@ -1082,7 +1151,7 @@ type HostFile struct {
 
 func (x *HostFile) Reset() {
 	*x = HostFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1163,7 @@ func (x *HostFile) String() string {
 func (*HostFile) ProtoMessage() {}
 
 func (x *HostFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1176,7 @@ func (x *HostFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFile.ProtoReflect.Descriptor instead.
 func (*HostFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostFile) GetPath() []byte {
@@ -1162,7 +1231,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1243,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1256,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inode) GetMode() uint32 {
@@ -1277,7 +1346,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1358,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1371,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1334,7 +1403,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1415,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1428,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -1410,7 +1479,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1491,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1504,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -1477,7 +1546,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1558,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1571,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -1548,7 +1617,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1629,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1642,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -1743,7 +1812,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1824,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1837,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -1858,7 +1927,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1939,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1952,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -1936,7 +2005,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2017,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2030,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 type EventCounter struct {
@@ -1974,7 +2043,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2055,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2068,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2027,7 +2096,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2108,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2121,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2085,7 +2154,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2166,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2179,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2139,7 +2208,7 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12\x12\n" +
 	"\x04vdso\x18\n" +
-	" \x01(\fR\x04vdso\"\xc4\t\n" +
+	" \x01(\fR\x04vdso\"\xf4\t\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -2177,7 +2246,8 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\fis_subreaper\x18\x18 \x01(\bR\visSubreaper\x12$\n" +
 	"\x0ehuge_page_mode\x18\x19 \x01(\x04R\fhugePageMode\x129\n" +
 	"\x18membarrier_registrations\x18\x1a \x01(\rR\x17membarrierRegistrations\x12>\n" +
-	"\x1bpermitted_register_features\x18\x1b \x01(\x04R\x19permittedRegisterFeatures\"\xca\x05\n" +
+	"\x1bpermitted_register_features\x18\x1b \x01(\x04R\x19permittedRegisterFeatures\x12.\n" +
+	"\bcpu_time\x18\x1d \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTime\"\xfa\x05\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x1c\n" +
 	"\tregisters\x18\x02 \x03(\x04R\tregisters\x12-\n" +
@@ -2197,8 +2267,12 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x04name\x18\x0e \x01(\fR\x04name\x12 \n" +
 	"\vpersonality\x18\x0f \x01(\rR\vpersonality\x12.\n" +
 	"\x13parent_death_signal\x18\x10 \x01(\rR\x11parentDeathSignal\x126\n" +
-	"\x17timer_slack_nanoseconds\x18\x11 \x01(\x04R\x15timerSlackNanosecondsB \n" +
-	"\x1e_remaining_timeout_nanoseconds\"\xd0\x01\n" +
+	"\x17timer_slack_nanoseconds\x18\x11 \x01(\x04R\x15timerSlackNanoseconds\x12.\n" +
+	"\bcpu_time\x18\x12 \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTimeB \n" +
+	"\x1e_remaining_timeout_nanoseconds\"c\n" +
+	"\aCPUTime\x12)\n" +
+	"\x10user_nanoseconds\x18\x01 \x01(\x03R\x0fuserNanoseconds\x12-\n" +
+	"\x12system_nanoseconds\x18\x02 \x01(\x03R\x11systemNanoseconds\"\xd0\x01\n" +
 	"\n" +
 	"PosixTimer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x19\n" +
@@ -2359,72 +2433,75 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),        // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),        // 1: gang.vm.v1.Lock.Kind
 	(*State)(nil),         // 2: gang.vm.v1.State
 	(*Process)(nil),       // 3: gang.vm.v1.Process
 	(*Thread)(nil),        // 4: gang.vm.v1.Thread
-	(*PosixTimer)(nil),    // 5: gang.vm.v1.PosixTimer
-	(*TimerSetting)(nil),  // 6: gang.vm.v1.TimerSetting
-	(*Extent)(nil),        // 7: gang.vm.v1.Extent
-	(*Mapping)(nil),       // 8: gang.vm.v1.Mapping
-	(*File)(nil),          // 9: gang.vm.v1.File
-	(*HostFile)(nil),      // 10: gang.vm.v1.HostFile
-	(*Inode)(nil),         // 11: gang.vm.v1.Inode
-	(*Link)(nil),          // 12: gang.vm.v1.Link
-	(*Descriptor)(nil),    // 13: gang.vm.v1.Descriptor
-	(*Lock)(nil),          // 14: gang.vm.v1.Lock
-	(*EpollEntry)(nil),    // 15: gang.vm.v1.EpollEntry
-	(*Description)(nil),   // 16: gang.vm.v1.Description
-	(*UnixSocket)(nil),    // 17: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil), // 18: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),         // 19: gang.vm.v1.Epoll
-	(*EventCounter)(nil),  // 20: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),     // 21: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),    // 22: gang.vm.v1.SignalFile
-	nil,                   // 23: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                   // 24: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                   // 25: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*CPUTime)(nil),       // 5: gang.vm.v1.CPUTime
+	(*PosixTimer)(nil),    // 6: gang.vm.v1.PosixTimer
+	(*TimerSetting)(nil),  // 7: gang.vm.v1.TimerSetting
+	(*Extent)(nil),        // 8: gang.vm.v1.Extent
+	(*Mapping)(nil),       // 9: gang.vm.v1.Mapping
+	(*File)(nil),          // 10: gang.vm.v1.File
+	(*HostFile)(nil),      // 11: gang.vm.v1.HostFile
+	(*Inode)(nil),         // 12: gang.vm.v1.Inode
+	(*Link)(nil),          // 13: gang.vm.v1.Link
+	(*Descriptor)(nil),    // 14: gang.vm.v1.Descriptor
+	(*Lock)(nil),          // 15: gang.vm.v1.Lock
+	(*EpollEntry)(nil),    // 16: gang.vm.v1.EpollEntry
+	(*Description)(nil),   // 17: gang.vm.v1.Description
+	(*UnixSocket)(nil),    // 18: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil), // 19: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),         // 20: gang.vm.v1.Epoll
+	(*EventCounter)(nil),  // 21: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),     // 22: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),    // 23: gang.vm.v1.SignalFile
+	nil,                   // 24: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                   // 25: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                   // 26: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	16, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	11, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	12, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	10, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	8,  // 5: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
-	7,  // 6: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
-	7,  // 7: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	7,  // 8: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	9,  // 9: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	9,  // 10: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	13, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	17, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	12, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	13, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	11, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	9,  // 5: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	8,  // 6: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
+	8,  // 7: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
+	8,  // 8: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	10, // 9: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	10, // 10: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	14, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
 	4,  // 12: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	5,  // 13: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	6,  // 14: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	9,  // 15: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 16: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	14, // 17: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	15, // 18: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 19: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	9,  // 20: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	17, // 21: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	19, // 22: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	20, // 23: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	21, // 24: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	22, // 25: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	18, // 26: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	23, // 27: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	24, // 28: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	25, // 29: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	6,  // 30: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	6,  // 13: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	5,  // 14: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	5,  // 15: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	7,  // 16: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	10, // 17: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 18: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	15, // 19: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	16, // 20: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 21: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	10, // 22: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	18, // 23: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	20, // 24: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	21, // 25: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	22, // 26: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	23, // 27: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	19, // 28: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	24, // 29: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	25, // 30: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	26, // 31: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	7,  // 32: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -2433,7 +2510,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[15].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -2443,14 +2520,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

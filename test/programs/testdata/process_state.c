@@ -7,8 +7,10 @@
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/time.h>
+#include <sys/times.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -25,6 +27,25 @@ static double read_monotonic_clock(void) {
   struct timespec now;
   clock_gettime(CLOCK_MONOTONIC, &now);
   return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+// Each step uses CPU time, so a clock that starts again after a restore falls below its last reading.
+static void check_cpu_clocks(void) {
+  static double previous[5];
+  for (clock_t start = clock(); clock() - start < CLOCKS_PER_SEC / 200;) continue;
+  struct timespec process, thread;
+  struct rusage usage;
+  struct tms ticks;
+  CHECK(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &process) == 0 && clock_gettime(CLOCK_THREAD_CPUTIME_ID, &thread) == 0);
+  CHECK(getrusage(RUSAGE_SELF, &usage) == 0 && times(&ticks) != -1);
+  double current[] = {
+      process.tv_sec + process.tv_nsec * 1e-9, thread.tv_sec + thread.tv_nsec * 1e-9, clock(), ticks.tms_utime + ticks.tms_stime,
+      usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * 1e-6,
+  };
+  for (int index = 0; index < 5; index++) {
+    CHECK(current[index] >= previous[index]);
+    previous[index] = current[index];
+  }
 }
 
 static void check_clock_and_signals(void) {
@@ -99,6 +120,7 @@ int main(void) {
   uint64_t hash = 0;
   for (int step; read_step(&step);) {
     if (step == 0) setitimer(ITIMER_REAL, &(struct itimerval){{0, 3000}, {0, 3000}}, NULL);
+    check_cpu_clocks();
     check_clock_and_signals();
     describe_identity(identity);
     CHECK(strcmp(identity, first_identity) == 0);

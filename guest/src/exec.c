@@ -1,0 +1,83 @@
+// Keeps this library in LD_PRELOAD when a wrapper script replaces or removes that variable.
+//
+// The wrappers may run in a child of vfork, so they neither allocate nor look up symbols.
+#include <dlfcn.h>
+#include <spawn.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "library.h"
+
+static const char preload_prefix[] = "LD_PRELOAD=", pmi_prefix[] = "PMI_FD=";
+static const char *own_path;
+
+static void *_Atomic next_execve, *_Atomic next_execvpe, *_Atomic next_posix_spawn, *_Atomic next_posix_spawnp;
+
+#define RESOLVE(function) ((__typeof__(function) *)resolve_symbol(&next_##function, #function))
+
+__attribute__((constructor)) static void resolve_exec(void) {
+  Dl_info own;
+  if (dladdr(&own_path, &own)) own_path = own.dli_fname;
+  (void)RESOLVE(execve), (void)RESOLVE(execvpe), (void)RESOLVE(posix_spawn), (void)RESOLVE(posix_spawnp);
+}
+
+// What a new program's environment needs.
+struct preload_repair {
+  bool is_needed;  // The program may be the rank's MPI program, and would not load this library.
+  size_t entry_count;
+  const char *libraries;  // The value of LD_PRELOAD.
+};
+
+static bool has_prefix(const char *entry, const char *prefix) { return strncmp(entry, prefix, strlen(prefix)) == 0; }
+
+static struct preload_repair inspect_environment(char *const *environment) {
+  struct preload_repair repair = {.libraries = ""};
+  for (; environment && environment[repair.entry_count]; repair.entry_count++) {
+    const char *entry = environment[repair.entry_count];
+    if (has_prefix(entry, preload_prefix)) repair.libraries = entry + strlen(preload_prefix);
+    repair.is_needed |= has_prefix(entry, pmi_prefix);
+  }
+  repair.is_needed = repair.is_needed && own_path && !strstr(repair.libraries, own_path);
+  return repair;
+}
+
+// Fills entries with environment, in which preload replaces LD_PRELOAD.
+static void repair_environment(char *const *environment, const char *libraries, char **entries, char *preload) {
+  stpcpy(stpcpy(stpcpy(stpcpy(preload, preload_prefix), libraries), *libraries ? ":" : ""), own_path);
+  for (; *environment; environment++) {
+    if (!has_prefix(*environment, preload_prefix)) *entries++ = *environment;
+  }
+  entries[0] = preload, entries[1] = NULL;
+}
+
+// Returns the result of call, in which the variable environment names this library.
+#define RETURN_WITH_PRELOAD(call)                                                       \
+  struct preload_repair repair = inspect_environment(environment);                      \
+  if (!repair.is_needed) return call;                                                   \
+  char *entries[repair.entry_count + 2];                                                \
+  char preload[sizeof preload_prefix + strlen(repair.libraries) + 1 + strlen(own_path)]; \
+  repair_environment(environment, repair.libraries, entries, preload);                  \
+  environment = entries;                                                                \
+  return call
+
+EXPORT int execve(const char *path, char *const arguments[], char *const environment[]) {
+  RETURN_WITH_PRELOAD(RESOLVE(execve)(path, arguments, environment));
+}
+
+EXPORT int execvpe(const char *file, char *const arguments[], char *const environment[]) {
+  RETURN_WITH_PRELOAD(RESOLVE(execvpe)(file, arguments, environment));
+}
+
+EXPORT int execv(const char *path, char *const arguments[]) { return execve(path, arguments, environ); }
+
+EXPORT int execvp(const char *file, char *const arguments[]) { return execvpe(file, arguments, environ); }
+
+EXPORT int posix_spawn(pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions, const posix_spawnattr_t *attributes,
+                       char *const arguments[], char *const environment[]) {
+  RETURN_WITH_PRELOAD(RESOLVE(posix_spawn)(pid, path, actions, attributes, arguments, environment));
+}
+
+EXPORT int posix_spawnp(pid_t *pid, const char *file, const posix_spawn_file_actions_t *actions, const posix_spawnattr_t *attributes,
+                        char *const arguments[], char *const environment[]) {
+  RETURN_WITH_PRELOAD(RESOLVE(posix_spawnp)(pid, file, actions, attributes, arguments, environment));
+}
