@@ -4,8 +4,6 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -22,29 +20,15 @@ const disturbedRank = 1
 // of disturbedRank once the job has a history of steps.
 func startBusyModel(t *testing.T, layout tc.NoiseLayout) (*fixture, execution, tc.Host) {
 	t.Helper()
+	if len(layout.Options.CPUs) < 2 {
+		t.Skip("a straggler needs two CPUs")
+	}
 	// Compiling after the hosts have started would be noise.
 	model := filepath.Join(getExamples(t, mpitest.FindMPICH(t)), "shallow_water")
 	f := newFixture(t, layout.Options)
 	job := f.start(jobName, workload{rankCount: layout.RankCount, command: []string{model, "--steps", "1000000", "--history-interval", "0"}})
-	f.separateRanks()
 	f.check(job.WaitForStdout(f.ctx, "step 60 "))
 	return f, job, tc.Must(f.GetHostOfRank(f.ctx, jobName, disturbedRank))(t)
-}
-
-// separateRanks moves disturbedRank if its host shares its CPUs with that of rank 0, which can
-// happen with fewer CPUs than hosts. Noise that slows every rank alike makes no straggler.
-func (f *fixture) separateRanks() {
-	f.t.Helper()
-	sharedCPUs := tc.Must(f.GetHostOfRank(f.ctx, jobName, 0))(f.t).CPUs
-	if !slices.Equal(tc.Must(f.GetHostOfRank(f.ctx, jobName, disturbedRank))(f.t).CPUs, sharedCPUs) {
-		return
-	}
-	hosts := tc.Must(f.ListHosts(f.ctx))(f.t)
-	index := slices.IndexFunc(hosts, func(host tc.Host) bool { return !slices.Equal(host.CPUs, sharedCPUs) })
-	if index < 0 {
-		f.t.Skip("a straggler needs two CPUs")
-	}
-	f.run("migrate", jobName, strconv.Itoa(disturbedRank), "--to", hosts[index].Name)
 }
 
 // waitForRankEvent waits for an event about disturbedRank after afterSequence.
