@@ -9,6 +9,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -56,8 +57,10 @@ type Host struct {
 	Capacity Resources
 	Used     Resources
 	// Noise is the share of reserved CPU time lost to other work, and AverageNoise its long-term mean.
-	Noise         float64
-	AverageNoise  float64
+	Noise        float64
+	AverageNoise float64
+	// EpisodeCount is that of the host's StragglerHistory.
+	EpisodeCount  int
 	BatchJobCount int
 	// ReplicaCount is the number of second copies that running jobs send to this host.
 	ReplicaCount int
@@ -83,6 +86,11 @@ func (h *Host) countTotalSlots(demand Resources) int {
 // so its average counts too.
 func (h *Host) getNoiseLevel() int {
 	return max(0, min(int((h.Noise+h.AverageNoise/2)/noiseStep), maxNoiseLevel))
+}
+
+// compareNoise orders hosts by their noise, and then by how often they have slowed ranks.
+func compareNoise(a, b *Host) int {
+	return cmp.Or(cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), cmp.Compare(a.EpisodeCount, b.EpisodeCount))
 }
 
 // Cluster is a working copy of the hosts, on which the caller tries out reservations.

@@ -180,7 +180,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 		return cmp.Or(cmp.Compare(rackSlots[b], rackSlots[a]), cmp.Compare(a, b))
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
+		return cmp.Or(compareNoise(a.Host, b.Host), cmp.Compare(b.freeSlots, a.freeSlots), compareRacks(a.Rack, b.Rack))
 	})
 	deferSharedCPUs(candidates)
 	slots := make([]string, 0, slotCount)
@@ -201,7 +201,7 @@ func packSlots(candidates []candidate, slotCount int) []string {
 func findTightestFit(candidates []candidate, slotCount int) candidate {
 	best := candidates[0]
 	for _, host := range candidates[1:] {
-		if host.freeSlots >= slotCount && host.freeSlots < best.freeSlots && host.Rack == best.Rack && host.getNoiseLevel() == best.getNoiseLevel() {
+		if host.freeSlots >= slotCount && host.freeSlots < best.freeSlots && host.Rack == best.Rack && compareNoise(host.Host, best.Host) == 0 {
 			best = host
 		}
 	}

@@ -20,7 +20,8 @@ type MigrationRequest struct {
 	Holders []string
 }
 
-// SelectDestination returns the quietest host with room for all the ranks, or nil.
+// SelectDestination returns the quietest host with room for all the ranks, or nil. Among equal ones it
+// takes the fullest, because cache and I/O noise make all ranks of a host move, to an empty one.
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
@@ -28,10 +29,10 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
-			cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()),
+			compareNoise(a, b),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
 			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
-			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
+			cmp.Compare(b.Used.CPUs, a.Used.CPUs),
 		)
 	})
 }

@@ -52,6 +52,7 @@ const (
 
 type host struct {
 	*scheduler.Host
+	stragglers scheduler.StragglerHistory
 	// episodes are those that have not ended, in the order of their start. current is a prefix.
 	episodes, current []episode
 	throttleEnd       time.Duration
@@ -94,6 +95,7 @@ func (h *host) updateNoise(now time.Duration) {
 			freeNoise, freeCount = freeNoise+noise, freeCount+1
 		}
 	}
+	h.EpisodeCount = h.stragglers.CountEpisodes(origin.Add(now))
 	h.Noise = max(meanNoise, freeNoise/max(1, freeCount))
 	h.AverageNoise += (meanNoise - h.AverageNoise) / averageTimeConstant.Seconds()
 }

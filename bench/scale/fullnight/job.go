@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/scheduler"
 	"github.com/gang-cluster/gang/internal/straggler"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
@@ -160,7 +161,12 @@ func (r *rank) advanceSample(s slowdowns, stretch float64) {
 }
 
 func (j *job) mitigate() error {
-	actions, _ := j.mitigator.Decide(j.getTime(), j.runTime-j.savedRunTime)
+	actions, events := j.mitigator.Decide(j.getTime(), j.runTime-j.savedRunTime)
+	for _, event := range events {
+		if event.Type == gangpb.EventStragglerDetected {
+			j.hostsByName[event.Host].stragglers.Add(j.getTime())
+		}
+	}
 	for _, action := range actions {
 		switch action.Kind {
 		case straggler.Throttle:

@@ -118,6 +118,11 @@ func (j *job) startMigration(action straggler.Action) {
 	request := scheduler.MigrationRequest{
 		RankCount: len(action.Ranks), Demand: j.demand, ExcludedHosts: append([]string{action.Host}, action.AvoidHosts...), MaxNoise: action.MaxNoise,
 	}
+	for _, index := range action.Ranks {
+		if replica := j.ranks[index].replica; replica != nil {
+			request.Holders = append(request.Holders, replica.Name)
+		}
+	}
 	selected := j.cluster.SelectDestination(request)
 	if selected == nil {
 		j.migration = nil

@@ -32,6 +32,8 @@ type host struct {
 	jobs          map[string]*job
 	// replicaCount is the number of second copies that the jobs' current plans send here.
 	replicaCount int
+	// stragglers covers this term only.
+	stragglers scheduler.StragglerHistory
 
 	// session is 0 while the agent is not connected.
 	session  SessionID
@@ -156,6 +158,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 			Used:           h.used,
 			Noise:          h.load.GetNoise(),
 			AverageNoise:   h.load.GetAverageNoise(),
+			EpisodeCount:   h.stragglers.CountEpisodes(c.now),
 			BatchJobCount:  h.batchJobCount,
 			ReplicaCount:   h.replicaCount,
 			StoreFreeBytes: h.load.GetStoreFreeBytes(),

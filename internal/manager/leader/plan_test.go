@@ -26,3 +26,21 @@ func TestCutWaitsForAnotherJobsCut(t *testing.T) {
 		t.Errorf("delay is %v for a cut that cannot wait, expected 0", delay)
 	}
 }
+
+func TestMoveAvoidsAHostThatHadAStraggler(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.run(newSpec(1))
+	selectDestination := func(operation uint64) string {
+		response, err := h.core.ReserveMigration(job.GetCoordinator(), &gangpb.ReserveMigrationRequest{
+			Job: getFence(job), Migration: &gangpb.Migration{Operation: operation, Ranks: []uint32{0}},
+		})
+		h.check(err)
+		return response.GetDestination()
+	}
+	first := selectDestination(1)
+	event := &gangpb.Event{Type: gangpb.EventStragglerDetected, Job: job.GetId(), Host: first}
+	h.core.PublishEvents(job.GetCoordinator(), &gangpb.EventBatch{Events: []*gangpb.Event{event}})
+	if second := selectDestination(2); second == first {
+		t.Errorf("destination is still %s, which had a straggler", first)
+	}
+}

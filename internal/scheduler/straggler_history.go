@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	stragglerHalfLife = 12 * time.Hour
+	// minEpisodeGap makes the ranks that one episode slows, and its recurrences, count once.
+	minEpisodeGap = time.Minute
+)
+
+// StragglerHistory counts the episodes in which a host slowed ranks. Noise returns to the same hosts,
+// but a host that its ranks have left shows nothing of cache or I/O noise, and it has the most room.
+type StragglerHistory struct {
+	// count is the decayed number of episodes at lastTime.
+	count    float64
+	lastTime time.Time
+}
+
+// Add records that a straggler was named on the host.
+func (h *StragglerHistory) Add(now time.Time) {
+	if h.count == 0 || now.Sub(h.lastTime) >= minEpisodeGap {
+		h.count, h.lastTime = h.getDecayedCount(now)+1, now
+	}
+}
+
+// CountEpisodes returns the number of recent episodes. A single one is forgotten after stragglerHalfLife.
+func (h *StragglerHistory) CountEpisodes(now time.Time) int {
+	return int(math.Round(h.getDecayedCount(now)))
+}
+
+func (h *StragglerHistory) getDecayedCount(now time.Time) float64 {
+	if h.count == 0 {
+		return 0
+	}
+	return h.count * math.Exp2(-max(now.Sub(h.lastTime), 0).Hours()/stragglerHalfLife.Hours())
+}
