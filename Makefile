@@ -33,7 +33,7 @@ test: setup build ## Run all tests; those that start VMs need root
 test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
 
-night: setup build examples ## Run the night benchmark, 15 minutes for the reference and each mode; takes NIGHT_FLAGS
+night: setup build examples ## Run the night benchmark, 16 minutes for each mode and 15 once for the expected output; takes NIGHT_FLAGS
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
 	bin/night $(NIGHT_FLAGS)
 

@@ -29,11 +29,11 @@ type cluster struct {
 	layout layout
 	// Logs go to logPrefix-NODE.log, and outlast the data directory.
 	dataDirectory, logPrefix string
-	// address is a loopback address of this cluster alone.
-	address string
-	token   string
-	manager daemon
-	agents  []daemon
+	// address is, on one machine, a loopback address of this cluster alone.
+	address         string
+	managers, token string
+	manager         daemon
+	agents          []daemon
 }
 
 func newCluster(binary, pathPrefix string, l layout) *cluster {
@@ -58,8 +58,9 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if err := os.RemoveAll(c.dataDirectory); err != nil {
 		return err
 	}
+	c.managers = c.getAddress(-1, 0)
 	command := newCommand(context.Background(), c.layout.poolCPUs, c.Binary, "manager", "--data-dir", c.Directory,
-		"--listen", c.getAddress(-1, 0), "--peer-listen", c.getAddress(-1, 1))
+		"--listen", c.managers, "--peer-listen", c.getAddress(-1, 1))
 	if c.manager, err = startDaemon(command, c.logPrefix+"-manager.log"); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (c *cluster) start(ctx context.Context) (err error) {
 func (c *cluster) startAgent(hostIndex int) (err error) {
 	name, cpus := getHostName(hostIndex), c.layout.listHostCPUs(hostIndex)
 	command := newCommand(context.Background(), cpus, c.Binary, "agent", "--name", name, "--data-dir", filepath.Join(c.dataDirectory, name),
-		"--managers", c.getAddress(-1, 0), "--join-token", c.token, "--advertise-host", c.address,
+		"--managers", c.managers, "--join-token", c.token, "--advertise-host", c.address,
 		"--listen", c.getAddress(hostIndex, 0), "--stream-listen", c.getAddress(hostIndex, 1),
 		"--cpus", config.CPUList(cpus).String(), "--reserved-cpus", "1", "--reserved-memory", "1GiB")
 	c.agents[hostIndex], err = startDaemon(command, c.logPrefix+"-"+name+".log")

@@ -17,28 +17,33 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/nightplan"
 )
 
-// gangRun is one run of all jobs on a new cluster.
+// gangRun is one run of all jobs under gang.
 type gangRun struct {
 	*benchmark
-	name    string
-	cluster *cluster
-	result  runResult
+	name   string
+	client harness.Cluster
+	// local is nil on separate machines, which make their own outside noise and crash.
+	local  *cluster
+	result runResult
 	// hostNames is by the host indexes of the plan, and jobIDs by job index.
 	hostNames, jobIDs []string
-	// restartedHosts is the placement of the job that the crash hit, after its restart.
-	restartedHosts []int
+	// restartedHosts has each job's placement after the crash.
+	restartedHosts [][]int
 }
 
-func (b *benchmark) runUnderGang(ctx context.Context, name string, episodes []episode) (_ runResult, err error) {
-	pathPrefix := filepath.Join(b.directory, name)
-	r := &gangRun{benchmark: b, name: name, cluster: newCluster(b.gang, pathPrefix, b.layout)}
-	defer func() { err = errors.Join(err, r.cluster.stop()) }()
-	if err := r.cluster.start(ctx); err != nil {
+func (b *benchmark) runUnderGang(ctx context.Context, name string) (_ runResult, err error) {
+	local := newCluster(b.gang, filepath.Join(b.directory, name), b.layout)
+	defer func() { err = errors.Join(err, local.stop()) }()
+	if err := local.start(ctx); err != nil {
 		return runResult{}, err
 	}
-	r.result = b.newRunResult(episodes)
-	err = r.runJobs(ctx)
-	events, eventsError := r.cluster.SaveEvents(context.WithoutCancel(ctx), pathPrefix+"-events.json")
+	return (&gangRun{benchmark: b, name: name, client: local.Cluster, local: local}).run(ctx)
+}
+
+func (r *gangRun) run(ctx context.Context) (runResult, error) {
+	r.result = r.newRunResult(r.listEpisodes(r.name))
+	err := r.runJobs(ctx)
+	events, eventsError := r.client.SaveEvents(context.WithoutCancel(ctx), filepath.Join(r.directory, r.name+"-events.json"))
 	for _, event := range events {
 		r.addEvent(event)
 	}
@@ -56,9 +61,10 @@ func (r *gangRun) runJobs(ctx context.Context) (err error) {
 		cancel()
 		return errors.Join(err, jobs.Wait())
 	}
-	noise := startNoise(ctx, r.result.episodes, r.result.origin, r.runLoad)
+	episodes := slices.DeleteFunc(slices.Clone(r.result.episodes), func(e episode) bool { return r.local == nil && !e.IsCommodity })
+	noise := startNoise(ctx, episodes, r.result.origin, r.runLoad)
 	if modes[r.name].hasCrash {
-		jobs.Go(func() error { return r.crashHost(jobContext) })
+		jobs.Go(func() error { return r.followCrash(jobContext) })
 	}
 	jobError := jobs.Wait()
 	r.result.noise, err = noise.stop()
@@ -70,7 +76,7 @@ func (r *gangRun) runJob(ctx context.Context, jobIndex int) error {
 	if err != nil {
 		return err
 	}
-	command := r.cluster.NewCommand(ctx, slices.Concat([]string{
+	command := r.client.NewCommand(ctx, slices.Concat([]string{
 		"run", "-n", strconv.Itoa(r.layout.rankCount), "--name", getJobName(jobIndex), "--mitigation", modes[r.name].mitigation,
 		"--checkpoint-interval", modes[r.name].interval.String(), "--memory-per-rank", fmt.Sprintf("%dMiB", r.layout.rankMebibytes+128),
 		"--", r.model,
@@ -87,17 +93,20 @@ func (r *gangRun) runJob(ctx context.Context, jobIndex int) error {
 	return nil
 }
 
-// findHosts gives the hosts their indexes by the first placement, so that a rank meets the same
-// noise in every mode until it moves.
+// findHosts records the first placement. On one machine, it gives the hosts their indexes by that
+// placement, so that a rank meets the same noise in every mode until it moves.
 func (r *gangRun) findHosts(ctx context.Context) error {
+	var jobs []harness.Job
 	for index := range r.layout.jobCount {
-		job, err := r.cluster.WaitUntilRunning(ctx, getJobName(index))
+		job, err := r.client.WaitUntilRunning(ctx, getJobName(index))
 		if err != nil {
 			return err
 		}
-		r.jobIDs = append(r.jobIDs, job.ID)
+		jobs, r.jobIDs = append(jobs, job), append(r.jobIDs, job.ID)
 		for _, rank := range job.Ranks {
-			r.hostNames = append(r.hostNames, rank.Host)
+			if r.local != nil {
+				r.hostNames = append(r.hostNames, rank.Host)
+			}
 		}
 	}
 	for index := range r.layout.hostCount {
@@ -105,7 +114,17 @@ func (r *gangRun) findHosts(ctx context.Context) error {
 			r.hostNames = append(r.hostNames, name)
 		}
 	}
+	for index, job := range jobs {
+		r.result.jobs[index].placements[0].hostIndexes = r.listHostIndexes(job)
+	}
 	return nil
+}
+
+func (r *gangRun) listHostIndexes(job harness.Job) (hostIndexes []int) {
+	for _, rank := range job.Ranks {
+		hostIndexes = append(hostIndexes, slices.Index(r.hostNames, rank.Host))
+	}
+	return hostIndexes
 }
 
 // findAgentIndex returns a host's index in the layout, which differs from its index in the plan.
@@ -119,7 +138,7 @@ func (r *gangRun) runLoad(ctx context.Context, e episode, load harness.Load) (ha
 	if !e.IsCommodity {
 		return load.Run(ctx)
 	}
-	result, err := r.cluster.RunBatch(ctx, name, load)
+	result, err := r.client.RunBatch(ctx, name, load)
 	if err != nil && ctx.Err() == nil {
 		// The crash can end a batch job. All of its work counts as lost.
 		fmt.Printf("the batch job on %s from %.0f s to %.0f s failed\n", name, e.Start.Seconds(), e.End.Seconds())
@@ -127,26 +146,36 @@ func (r *gangRun) runLoad(ctx context.Context, e episode, load harness.Load) (ha
 	return result, nil
 }
 
-func (r *gangRun) crashHost(ctx context.Context) error {
-	if !harness.SleepUntil(ctx, r.result.origin.Add(r.plan.crash.Time)) {
-		return nil
+// followCrash crashes a local host, and records where the jobs run once the host has returned.
+func (r *gangRun) followCrash(ctx context.Context) error {
+	crashTime := r.result.origin.Add(r.plan.crash.Time)
+	returnTime := crashTime.Add(min(nightplan.RebootTime, r.duration/5))
+	if r.local != nil && harness.SleepUntil(ctx, crashTime) {
+		if err := r.crashHost(ctx, returnTime); err != nil {
+			return err
+		}
 	}
-	job, err := r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
+	harness.SleepUntil(ctx, returnTime)
+	for index := range r.layout.jobCount {
+		job, err := r.client.GetJob(ctx, getJobName(index))
+		if err != nil {
+			return err
+		}
+		r.restartedHosts = append(r.restartedHosts, r.listHostIndexes(job))
+	}
+	return nil
+}
+
+func (r *gangRun) crashHost(ctx context.Context, returnTime time.Time) error {
+	job, err := r.client.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
 	if err != nil {
 		return err
 	}
 	agentIndex := r.findAgentIndex(job.Ranks[r.plan.crash.RankIndex].Host)
-	r.cluster.agents[agentIndex].stop(syscall.SIGKILL)
-	harness.SleepUntil(ctx, time.Now().Add(min(nightplan.RebootTime, r.duration/5)))
+	r.local.agents[agentIndex].stop(syscall.SIGKILL)
+	harness.SleepUntil(ctx, returnTime)
 	// The agent also starts after ctx has ended, because it removes its predecessor's cgroups.
-	if err := r.cluster.startAgent(agentIndex); err != nil {
-		return err
-	}
-	job, err = r.cluster.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
-	for _, rank := range job.Ranks {
-		r.restartedHosts = append(r.restartedHosts, slices.Index(r.hostNames, rank.Host))
-	}
-	return err
+	return r.local.startAgent(agentIndex)
 }
 
 // addEvent adds an event to its job, and follows the job's placement.
@@ -162,8 +191,8 @@ func (r *gangRun) addEvent(event harness.Event) {
 	case event.Type == "migration_completed":
 		hostIndexes[event.Rank] = slices.Index(r.hostNames, event.Host)
 		job.curedSeconds += r.plan.getCuredStall(slices.Index(r.hostNames, event.Source), event.Time.Sub(r.result.origin), job.end.Sub(r.result.origin))
-	case event.Type == "job_restarted" && jobIndex == r.plan.crash.JobIndex && r.restartedHosts != nil:
-		hostIndexes = r.restartedHosts
+	case event.Type == "job_restarted" && jobIndex < len(r.restartedHosts) && len(r.restartedHosts[jobIndex]) == len(hostIndexes):
+		hostIndexes = r.restartedHosts[jobIndex]
 	default:
 		return
 	}

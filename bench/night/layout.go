@@ -15,7 +15,7 @@ const (
 	// cpusPerPoolCPU is the product's default ratio of a host's CPUs to its unreserved ones.
 	cpusPerPoolCPU = 4
 
-	minCPUCount      = 5
+	minHostCount     = 4
 	maxRankMebibytes = 256
 	targetJobCount   = 4
 )
@@ -31,21 +31,39 @@ type layout struct {
 	reservedCPUs, poolCPUs             []int
 	hostCount                          int
 	jobCount, rankCount, rankMebibytes int
+	// hasLinks: the hosts are separate machines.
+	hasLinks bool
 }
 
-func newLayout(cpus []int, memoryBytes uint64) (layout, error) {
-	if len(cpus) < minCPUCount {
-		return layout{}, fmt.Errorf("%d CPUs are available, expected at least %d", len(cpus), minCPUCount)
-	}
-	var l layout
-	maxHostCount := len(cpus) - len(cpus)/cpusPerPoolCPU
+// divideHosts returns a layout of at most maxHostCount hosts, without CPUs.
+func divideHosts(maxHostCount int) (l layout) {
 	spareCount := max(minSpareCount, int(math.Ceil(spareShare*float64(maxHostCount))))
 	l.rankCount = max(2, (maxHostCount-spareCount)/targetJobCount)
 	l.jobCount = (maxHostCount - spareCount) / l.rankCount
 	l.hostCount = l.jobCount*l.rankCount + spareCount
+	return l
+}
+
+func newLayout(cpus []int, memoryBytes uint64) (layout, error) {
+	if len(cpus) <= minHostCount {
+		return layout{}, fmt.Errorf("%d CPUs are available, expected more than %d", len(cpus), minHostCount)
+	}
+	l := divideHosts(len(cpus) - len(cpus)/cpusPerPoolCPU)
 	l.reservedCPUs, l.poolCPUs = cpus[:l.hostCount], cpus[l.hostCount:]
 	// A rank's memory also exists in staging memory and, as two copies of two cuts, in the page cache.
 	l.rankMebibytes = min(maxRankMebibytes, int(memoryBytes>>20)/(8*l.hostCount))
+	return l, nil
+}
+
+// newSeparateLayout is the layout as one of hostCount machines sees it: whichever host it is, its
+// reserved CPU is its last. Interrupts and other programs favor the first.
+func newSeparateLayout(cpus []int, hostCount int) (layout, error) {
+	l := divideHosts(hostCount)
+	if len(cpus) < 2 || hostCount < minHostCount || l.hostCount != hostCount {
+		return layout{}, fmt.Errorf("--machines is %d and %d CPUs are available, expected %d and at least 2", hostCount, len(cpus), max(l.hostCount, minHostCount))
+	}
+	last := len(cpus) - 1
+	l.reservedCPUs, l.poolCPUs, l.rankMebibytes, l.hasLinks = slices.Repeat(cpus[last:], hostCount), cpus[:last], maxRankMebibytes, true
 	return l, nil
 }
 
@@ -70,10 +88,15 @@ func countSteps(duration time.Duration) int { return int(duration / stepTime) }
 // listModelArguments returns the options of a job. With the sweep, the storm and the messages, a
 // step takes about stepTime on the CPU for which the model's --step-ms is calibrated.
 func (l layout) listModelArguments(jobIndex, stepCount int) []string {
-	return []string{
+	arguments := []string{
 		"--steps", strconv.Itoa(stepCount), "--step-ms", "43",
 		"--imbalance-percent", "10", "--imbalance-period", strconv.Itoa(imbalancePeriods[jobIndex%len(imbalancePeriods)]),
 		"--memory-mib", strconv.Itoa(l.rankMebibytes), "--dirty-percent", "40", "--sweep-mib", "6",
 		"--report-interval", "100", "--history-interval", "1200", "--timestamps", "--work-times",
 	}
+	if l.hasLinks {
+		// The fewest round trips that the model allows.
+		arguments = append(arguments, "--solver-iterations", "4")
+	}
+	return arguments
 }

@@ -64,24 +64,33 @@ func (j jobResult) listOperations() (operations []operation) {
 	return operations
 }
 
-// computeLosses charges each step's excess over the reference to one cause. The steps that a restart
-// repeats are not printed again, so the step that spans it holds the whole rollback.
-func (r runResult) computeLosses(job jobResult, ref reference) (result losses) {
+// listCauses returns one cause for each of the job's steps after step 0.
+func (r runResult) listCauses(job jobResult) []cause {
 	operations, noise := job.listOperations(), plan{episodes: r.episodes}
-	for index := 1; index < len(job.steps); index++ {
-		start, end := job.steps[index-1], job.steps[index]
-		stepCause := causeQuiet
+	causes := make([]cause, len(job.workSeconds))
+	for index := range causes {
+		start, end := job.steps[index], job.steps[index+1]
+		causes[index] = causeQuiet
 		if hosts := job.findHosts(start); noise.isNoisy(hosts, false, start.Sub(r.origin)) {
-			stepCause = causeOutsideNoise
+			causes[index] = causeOutsideNoise
 		} else if noise.isNoisy(hosts, true, start.Sub(r.origin)) {
-			stepCause = causeCommodityNoise
+			causes[index] = causeCommodityNoise
 		}
 		for _, o := range operations {
 			if !o.start.After(end) && !start.After(o.end) {
-				stepCause = min(stepCause, o.cause)
+				causes[index] = min(causes[index], o.cause)
 			}
 		}
-		result[stepCause] += end.Sub(start).Seconds() - ref.stepRatio*job.workSeconds[index-1]
+	}
+	return causes
+}
+
+// computeLosses charges each step's excess over the reference to its cause. The steps that a restart
+// repeats are not printed again, so the step that spans it holds the whole rollback.
+func (r runResult) computeLosses(job jobResult, ref reference) (result losses) {
+	stepSeconds := job.steps.ListSeconds()
+	for index, stepCause := range r.listCauses(job) {
+		result[stepCause] += stepSeconds[index] - ref.stepRatio*job.workSeconds[index]
 	}
 	result[causeLaunch] = job.getLaunchSeconds() - ref.launchSeconds
 	return result

@@ -35,6 +35,7 @@ type benchmark struct {
 	duration            time.Duration
 	layout              layout
 	plan                plan
+	machines            separateMachines
 }
 
 func main() {
@@ -47,6 +48,7 @@ func main() {
 	flag.DurationVar(&b.duration, "duration", 15*time.Minute, "length of a job on quiet hosts; the interval and the episode statistics do not depend on it")
 	seed := flag.Uint64("seed", 1, "seed of the noise and the crash")
 	modeList := flag.String("modes", "gang", modesUsage)
+	b.machines.addFlags()
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -70,12 +72,17 @@ func (b *benchmark) prepare(seed uint64) (err error) {
 	if err := errors.Join(cpuError, memoryError, harness.EnterDirectory(&b.directory, &b.gang, &b.model)); err != nil {
 		return err
 	}
-	if b.layout, err = newLayout(cpus, memoryBytes); err != nil {
+	if b.machines.hostCount > 0 {
+		b.layout, err = newSeparateLayout(cpus, b.machines.hostCount)
+	} else {
+		b.layout, err = newLayout(cpus, memoryBytes)
+	}
+	if err != nil {
 		return err
 	}
 	l := b.layout
 	b.plan = newPlan(l, seed, b.duration, timeoutFactor*b.duration)
-	fmt.Printf("night of %s, seed %d: %d hosts that share %d unreserved CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
+	fmt.Printf("night of %s, seed %d: %d hosts, %d unreserved CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
 		b.duration, seed, l.hostCount, len(l.poolCPUs), l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crash.Time.Seconds())
 	return confineProcess(l.poolCPUs)
 }
@@ -89,6 +96,9 @@ func (b *benchmark) runModes(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		_, err := b.getExpectedDigests(ctx)
 		return err
+	}
+	if b.machines.hostCount > 0 {
+		return b.runOnSeparateMachines(ctx, names)
 	}
 	for _, name := range names {
 		fmt.Println("mode:", name)
@@ -113,28 +123,40 @@ func (b *benchmark) measureMode(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	expected, err := b.getExpectedDigests(ctx)
-	if err != nil {
+	if err := b.verifyOutput(ctx, result); err != nil {
 		return err
 	}
-	if err := result.verifyOutput(expected, countSteps(b.duration)); err != nil {
-		return err
+	for index := range result.jobs {
+		fmt.Printf("job %d: mpirun's step was %.4f times its work before the night, and %.4f after\n",
+			index, newReference(before.jobs[index]).stepRatio, newReference(after.jobs[index]).stepRatio)
 	}
-	result.printReport(before, after)
+	fmt.Printf("outside noise got %.4f of its CPU time\n", getReceivedShare(result.noise.outside))
+	result.printReport(func(jobIndex int) reference { return newReference(before.jobs[jobIndex], after.jobs[jobIndex]) })
 	return nil
 }
 
 func (b *benchmark) runMode(ctx context.Context, name string) (runResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutFactor*b.duration)
 	defer cancel()
-	var episodes []episode
-	if modes[name].hasNoise {
-		episodes = b.plan.episodes
-	}
 	if modes[name].usesMPIRun {
-		return b.runUnderMPIRun(ctx, name, countSteps(b.duration), episodes)
+		return b.runUnderMPIRun(ctx, name, countSteps(b.duration), b.listEpisodes(name))
 	}
-	return b.runUnderGang(ctx, name, episodes)
+	return b.runUnderGang(ctx, name)
+}
+
+func (b *benchmark) listEpisodes(modeName string) []episode {
+	if !modes[modeName].hasNoise {
+		return nil
+	}
+	return b.plan.episodes
+}
+
+func (b *benchmark) verifyOutput(ctx context.Context, result runResult) error {
+	expected, err := b.getExpectedDigests(ctx)
+	if err != nil {
+		return err
+	}
+	return result.verifyOutput(expected, countSteps(b.duration))
 }
 
 // createOutputDirectory returns an empty directory for one job of a run.

@@ -27,10 +27,7 @@ var tcpEnvironment = []string{
 // runUnderMPIRun has no zones, so all of episodes run on the CPUs of the ranks.
 func (b *benchmark) runUnderMPIRun(ctx context.Context, name string, stepCount int, episodes []episode) (result runResult, err error) {
 	result = b.newRunResult(episodes)
-	noise := startNoise(ctx, episodes, result.origin, func(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
-		load.CPU = b.layout.reservedCPUs[e.HostIndex]
-		return load.Run(ctx)
-	})
+	noise := startNoise(ctx, episodes, result.origin, b.runOnReservedCPU)
 	jobs, ctx := errgroup.WithContext(ctx)
 	for index := range result.jobs {
 		jobs.Go(func() error {
@@ -44,6 +41,11 @@ func (b *benchmark) runUnderMPIRun(ctx context.Context, name string, stepCount i
 	jobError := jobs.Wait()
 	result.noise, err = noise.stop()
 	return result, errors.Join(jobError, err)
+}
+
+func (b *benchmark) runOnReservedCPU(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
+	load.CPU = b.layout.reservedCPUs[e.HostIndex]
+	return load.Run(ctx)
 }
 
 // newMPIRunCommand returns a command that runs one rank of the model on each of cpus.

@@ -77,3 +77,17 @@ func (p plan) isNoisy(hostIndexes []int, isCommodity bool, instant time.Duration
 		return e.IsCommodity == isCommodity && e.Start <= instant && instant < e.End && slices.Contains(hostIndexes, e.HostIndex)
 	})
 }
+
+// findCrashHost returns the host that crashes on separate machines, where a host does not know which
+// rank it runs. From the drawn rank's host on, it is the first that starts with a rank and has no
+// outside noise before the crash, so that it still has one.
+func (p plan) findCrashHost(l layout) int {
+	first, busyCount := l.listInitialHosts(p.crash.JobIndex)[p.crash.RankIndex], l.jobCount*l.rankCount
+	for offset := range busyCount {
+		index := (first + offset) % busyCount
+		if !slices.ContainsFunc(p.episodes, func(e episode) bool { return e.HostIndex == index && !e.IsCommodity && e.Start < p.crash.Time }) {
+			return index
+		}
+	}
+	return first
+}

@@ -16,7 +16,7 @@ func createLayout(t *testing.T, cpuCount int) layout {
 }
 
 func TestLayoutFitsTheMachineAndKeepsSpareHosts(t *testing.T) {
-	for cpuCount := minCPUCount; cpuCount <= 256; cpuCount++ {
+	for cpuCount := minHostCount + 1; cpuCount <= 256; cpuCount++ {
 		l := createLayout(t, cpuCount)
 		spareCount := l.hostCount - l.jobCount*l.rankCount
 		if l.hostCount+len(l.poolCPUs) != cpuCount || len(l.poolCPUs) == 0 || l.jobCount < 1 || 10*spareCount < l.hostCount {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // calibrationStepCount is the length of the quiet mpirun runs before and after a night.
@@ -35,6 +36,18 @@ func newReference(calibrations ...jobResult) (r reference) {
 	return r
 }
 
+// newOwnReference takes a job's quiet steps for those of mpirun, and its launch as wholly lost.
+func (r runResult) newOwnReference(job jobResult) reference {
+	var quietSeconds, quietWorkSeconds []float64
+	stepSeconds := job.steps.ListSeconds()
+	for index, stepCause := range r.listCauses(job) {
+		if stepCause == causeQuiet {
+			quietSeconds, quietWorkSeconds = append(quietSeconds, stepSeconds[index]), append(quietWorkSeconds, job.workSeconds[index])
+		}
+	}
+	return reference{stepSeconds: getMean(quietSeconds), stepRatio: getMean(quietSeconds) / getMean(quietWorkSeconds)}
+}
+
 // getGoodputs returns the job's goodput, and its goodput if the speed of its CPUs is taken as constant.
 func (r reference) getGoodputs(job jobResult) (goodput, uncorrected float64) {
 	getGoodput := func(stepSeconds float64) float64 {
@@ -57,6 +70,11 @@ func (b *benchmark) getExpectedDigests(ctx context.Context) (expected []digests,
 		return expected, errors.Join(err, json.Unmarshal(contents, &expected))
 	}
 	fmt.Println("running plain mpirun to create", path)
+	if b.layout.hasLinks {
+		// The ranks cannot all run on this machine's one reserved CPU.
+		cpus := b.layout.listHostCPUs(0)
+		b.layout.reservedCPUs = slices.Repeat(cpus, b.layout.hostCount)
+	}
 	result, err := b.runUnderMPIRun(ctx, "expected", stepCount, nil)
 	if err != nil {
 		return nil, err

@@ -8,17 +8,16 @@ import (
 )
 
 // printReport prints the mean goodput last.
-func (r runResult) printReport(before, after runResult) {
+func (r runResult) printReport(getReference func(jobIndex int) reference) {
 	var goodputs, uncorrectedGoodputs []float64
 	var migrationSeconds, curedSeconds, storedBytes float64
 	eventCounts := map[string]int{}
 	for index, job := range r.jobs {
-		ref := newReference(before.jobs[index], after.jobs[index])
+		ref := getReference(index)
 		goodput, uncorrected := ref.getGoodputs(job)
 		goodputs, uncorrectedGoodputs = append(goodputs, goodput), append(uncorrectedGoodputs, uncorrected)
-		fmt.Printf("job %d: goodput %.4f (uncorrected %.4f), %.1f s against %.1f s, output identical; mpirun's step was %.4f times the work before and %.4f after\n",
-			index, goodput, uncorrected, job.getWallSeconds(), goodput*job.getWallSeconds(),
-			newReference(before.jobs[index]).stepRatio, newReference(after.jobs[index]).stepRatio)
+		fmt.Printf("job %d: goodput %.4f (uncorrected %.4f), %.1f s against %.1f s, output identical\n",
+			index, goodput, uncorrected, job.getWallSeconds(), goodput*job.getWallSeconds())
 		lost := r.computeLosses(job, ref)
 		fmt.Println("  seconds lost:", lost)
 		migrationSeconds, curedSeconds = migrationSeconds+lost[causeMigration], curedSeconds+job.curedSeconds
@@ -34,8 +33,7 @@ func (r runResult) printReport(before, after runResult) {
 			eventCounts["checkpoint_committed"], storedBytes/(1<<30), eventCounts["job_held"], eventCounts["straggler_detected"],
 			eventCounts["zone_throttled"], eventCounts["job_restarted"], eventCounts["migration_completed"], migrationSeconds, curedSeconds)
 	}
-	fmt.Printf("outside noise got %.4f of its CPU time; without the correction for CPU speed, the mean goodput is %.4f\n",
-		getReceivedShare(r.noise.outside), getMean(uncorrectedGoodputs))
+	fmt.Printf("without the correction for CPU speed, the mean goodput is %.4f\n", getMean(uncorrectedGoodputs))
 	fmt.Printf("analytics %.4f, worst job %.4f, mean goodput %.4f\n", getReceivedShare(r.noise.analytics), slices.Min(goodputs), getMean(goodputs))
 }
 

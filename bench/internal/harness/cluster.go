@@ -114,16 +114,22 @@ func (c Cluster) ListHosts(ctx context.Context) (map[string]Host, error) {
 	return hosts, nil
 }
 
+// GetJob returns the job's status.
+func (c Cluster) GetJob(ctx context.Context, name string) (job Job, err error) {
+	output, err := c.Run(ctx, "status", name, "--json")
+	if err != nil {
+		return job, err
+	}
+	err = json.Unmarshal(output, &job)
+	return job, err
+}
+
 // WaitUntilRunning returns the job's status as soon as its state is running.
 func (c Cluster) WaitUntilRunning(ctx context.Context, name string) (Job, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		var job Job
-		output, err := c.Run(ctx, "status", name, "--json")
-		if err == nil {
-			err = json.Unmarshal(output, &job)
-		}
+		job, err := c.GetJob(ctx, name)
 		if err == nil && job.State == "running" {
 			return job, nil
 		}
