@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 )
@@ -100,25 +101,34 @@ func getLiveAddress(job *gangpb.Job) *gangpb.HostAddress {
 // ReadEvents calls handle once for each event of a job, or of the cluster if idOrName is empty,
 // in order. With follow it continues until ctx ends.
 func (c *Client) ReadEvents(ctx context.Context, idOrName string, follow bool, handle func(*gangpb.Event) error) error {
-	var lastSequence uint64
+	return c.ReadEventBatches(ctx, &gangpb.ListEventsRequest{Job: idOrName, Follow: follow}, func(events []*gangpb.Event) error {
+		for _, event := range events {
+			if err := handle(event); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ReadEventBatches is ReadEvents for any request. It passes on the events that arrive together.
+func (c *Client) ReadEventBatches(ctx context.Context, request *gangpb.ListEventsRequest, handle func([]*gangpb.Event) error) error {
+	request = proto.CloneOf(request)
 	read := func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := c.ListEvents(ctx, &gangpb.ListEventsRequest{Job: idOrName, Follow: follow, AfterSequence: lastSequence})
+		stream, err := c.ListEvents(ctx, proto.CloneOf(request))
 		if err != nil {
 			return err
 		}
 		return receiveAll(stream, func(batch *gangpb.EventBatch) error {
 			for _, event := range batch.GetEvents() {
-				if err := handle(event); err != nil {
-					return err
-				}
-				lastSequence = event.GetSequence()
+				request.AfterSequence = event.GetSequence()
 			}
-			return nil
+			return handle(batch.GetEvents())
 		})
 	}
-	if follow {
+	if request.GetFollow() {
 		return repeatStream(ctx, read)
 	}
 	return repeatTransfer(ctx, read)

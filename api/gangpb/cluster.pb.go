@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -530,6 +531,8 @@ type ListEventsRequest struct {
 	Job           string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Follow        bool   `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
 	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// If set, the list starts at the first event that is not older.
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +588,13 @@ func (x *ListEventsRequest) GetAfterSequence() uint64 {
 	return 0
 }
 
+func (x *ListEventsRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
 type EventBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -633,7 +643,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\"M\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\"p\n" +
@@ -663,11 +673,13 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\vHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"8\n" +
 	"\x11ListHostsResponse\x12#\n" +
-	"\x05hosts\x18\x01 \x03(\v2\r.gang.v1.HostR\x05hosts\"d\n" +
+	"\x05hosts\x18\x01 \x03(\v2\r.gang.v1.HostR\x05hosts\"\x9f\x01\n" +
 	"\x11ListEventsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"4\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x129\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xfe\b\n" +
@@ -711,76 +723,78 @@ func file_api_gangpb_cluster_proto_rawDescGZIP() []byte {
 
 var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_gangpb_cluster_proto_goTypes = []any{
-	(*ConfirmOutputRequest)(nil), // 0: gang.v1.ConfirmOutputRequest
-	(*CreateJobRequest)(nil),     // 1: gang.v1.CreateJobRequest
-	(*CreateJobResponse)(nil),    // 2: gang.v1.CreateJobResponse
-	(*JobRequest)(nil),           // 3: gang.v1.JobRequest
-	(*ListJobsRequest)(nil),      // 4: gang.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),     // 5: gang.v1.ListJobsResponse
-	(*MigrateRankRequest)(nil),   // 6: gang.v1.MigrateRankRequest
-	(*SignalJobRequest)(nil),     // 7: gang.v1.SignalJobRequest
-	(*HostRequest)(nil),          // 8: gang.v1.HostRequest
-	(*ListHostsResponse)(nil),    // 9: gang.v1.ListHostsResponse
-	(*ListEventsRequest)(nil),    // 10: gang.v1.ListEventsRequest
-	(*EventBatch)(nil),           // 11: gang.v1.EventBatch
-	(*JobSpec)(nil),              // 12: gang.v1.JobSpec
-	(*Job)(nil),                  // 13: gang.v1.Job
-	(*Host)(nil),                 // 14: gang.v1.Host
-	(*Event)(nil),                // 15: gang.v1.Event
-	(*emptypb.Empty)(nil),        // 16: google.protobuf.Empty
-	(*Chunk)(nil),                // 17: gang.v1.Chunk
+	(*ConfirmOutputRequest)(nil),  // 0: gang.v1.ConfirmOutputRequest
+	(*CreateJobRequest)(nil),      // 1: gang.v1.CreateJobRequest
+	(*CreateJobResponse)(nil),     // 2: gang.v1.CreateJobResponse
+	(*JobRequest)(nil),            // 3: gang.v1.JobRequest
+	(*ListJobsRequest)(nil),       // 4: gang.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 5: gang.v1.ListJobsResponse
+	(*MigrateRankRequest)(nil),    // 6: gang.v1.MigrateRankRequest
+	(*SignalJobRequest)(nil),      // 7: gang.v1.SignalJobRequest
+	(*HostRequest)(nil),           // 8: gang.v1.HostRequest
+	(*ListHostsResponse)(nil),     // 9: gang.v1.ListHostsResponse
+	(*ListEventsRequest)(nil),     // 10: gang.v1.ListEventsRequest
+	(*EventBatch)(nil),            // 11: gang.v1.EventBatch
+	(*JobSpec)(nil),               // 12: gang.v1.JobSpec
+	(*Job)(nil),                   // 13: gang.v1.Job
+	(*Host)(nil),                  // 14: gang.v1.Host
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Event)(nil),                 // 16: gang.v1.Event
+	(*emptypb.Empty)(nil),         // 17: google.protobuf.Empty
+	(*Chunk)(nil),                 // 18: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	12, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
 	13, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
 	13, // 2: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
 	14, // 3: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	15, // 4: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	1,  // 5: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	3,  // 6: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	3,  // 7: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	4,  // 8: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	3,  // 9: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	3,  // 10: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	6,  // 11: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	3,  // 12: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	3,  // 13: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	3,  // 14: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	7,  // 15: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 16: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	3,  // 17: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	16, // 18: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	8,  // 19: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	8,  // 20: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	8,  // 21: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	10, // 22: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	16, // 23: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	16, // 24: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	2,  // 25: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	13, // 26: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	13, // 27: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	5,  // 28: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	13, // 29: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	13, // 30: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	13, // 31: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	13, // 32: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	13, // 33: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	13, // 34: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	16, // 35: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	16, // 36: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	16, // 37: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	9,  // 38: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	14, // 39: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	14, // 40: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	16, // 41: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	11, // 42: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	17, // 43: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	16, // 44: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	25, // [25:45] is the sub-list for method output_type
-	5,  // [5:25] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 4: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	16, // 5: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	1,  // 6: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	3,  // 7: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	3,  // 8: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	4,  // 9: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	3,  // 10: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	3,  // 11: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	6,  // 12: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	3,  // 13: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	3,  // 14: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	3,  // 15: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	7,  // 16: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 17: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	3,  // 18: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	17, // 19: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	8,  // 20: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	8,  // 21: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	8,  // 22: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	10, // 23: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	17, // 24: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	17, // 25: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	2,  // 26: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	13, // 27: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	13, // 28: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	5,  // 29: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	13, // 30: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	13, // 31: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	13, // 32: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	13, // 33: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	13, // 34: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	13, // 35: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	17, // 36: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	17, // 37: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	17, // 38: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	9,  // 39: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	14, // 40: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	14, // 41: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	17, // 42: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	11, // 43: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	18, // 44: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	17, // 45: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	26, // [26:46] is the sub-list for method output_type
+	6,  // [6:26] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }

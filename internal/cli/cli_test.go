@@ -11,6 +11,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -59,17 +61,28 @@ func FuzzSplitPrograms(f *testing.F) {
 }
 
 func TestEventJSONIsFlat(t *testing.T) {
-	var output bytes.Buffer
-	err := writeJSON(&output, flattenEvent(&gangpb.Event{
+	output := appendEventJSON(nil, &gangpb.Event{
 		Time:    timestamppb.New(time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC)),
 		Type:    gangpb.EventCheckpointCommitted,
 		Numbers: map[string]float64{"stored_bytes": 1 << 41, "ratio": math.Inf(1)},
-		Labels:  map[string]string{"cause": "a<b", "type": "shadowed"},
-	}), "")
-	const expected = `{"cause":"a<b","host":"","job":"","message":"","rank":null,"ratio":null,"sequence":0,` +
-		`"stored_bytes":2199023255552,"time":"2027-01-02T03:04:05.000Z","type":"checkpoint_committed"}` + "\n"
-	if diff := cmp.Diff(expected, output.String()); err != nil || diff != "" {
-		t.Errorf("error %v, difference:\n%s", err, diff)
+		Labels:  map[string]string{"cause": `a"b`, "type": "shadowed"},
+	})
+	const expected = `{"time":"2027-01-02T03:04:05.000Z","type":"checkpoint_committed","job":"","rank":null,"host":"","message":"","sequence":0,` +
+		`"cause":"a\"b","ratio":null,"stored_bytes":2199023255552}` + "\n"
+	if diff := cmp.Diff(expected, string(output)); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestConnectionErrorsOmitTheWrappingOfGRPC(t *testing.T) {
+	for cause, expected := range map[string]string{
+		"dial tcp 192.0.2.1:7400: connect: connection refused":                           "the cluster is unavailable: dial tcp 192.0.2.1:7400: connect: connection refused",
+		`tls: x509: certificate signed by unknown authority (possibly because of \"x\")`: "the cluster has an unknown authority: your credentials are for another cluster, or its authority was replaced",
+	} {
+		err := status.Error(codes.Unavailable, `connection error: desc = "transport: Error while dialing: `+cause+`"`)
+		if actual := formatError(err); actual != expected {
+			t.Errorf("message %q, expected %q", actual, expected)
+		}
 	}
 }
 

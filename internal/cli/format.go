@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -18,10 +19,15 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // table aligns rows of cells in columns.
-type table struct{ writer *tabwriter.Writer }
+type table struct {
+	writer *tabwriter.Writer
+	// buffer saves a system call for each cell.
+	buffer *bufio.Writer
+}
 
 func newTable(output io.Writer) table {
-	return table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	buffer := bufio.NewWriter(output)
+	return table{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer}
 }
 
 // addRow shows an empty cell as "-", so that every row has the same number of fields.
@@ -41,7 +47,7 @@ func (t table) addField(name, value string) {
 }
 
 func (t table) flush() error {
-	return t.writer.Flush()
+	return cmp.Or(t.writer.Flush(), t.buffer.Flush())
 }
 
 // replaceControlCharacters keeps users' text from breaking a table or commanding the terminal.

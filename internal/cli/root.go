@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"regexp"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,6 +33,9 @@ const (
 	exitRefused    = 3
 	exitSignalBase = 128
 )
+
+// clientGCPercent spares a client, whose live heap is small, most collections while it decodes a long list.
+const clientGCPercent = 800
 
 // exitCode ends a command whose outcome needs no further message. It may be 0.
 type exitCode int
@@ -160,14 +164,20 @@ func (a *application) reportError(ctx context.Context, command *cobra.Command, e
 	return exitError
 }
 
-var grpcErrorPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
+var (
+	grpcErrorPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
+	grpcDialError   = regexp.MustCompile(`connection error: desc = "transport: Error while dialing: (.*)"`)
+)
 
 func formatError(err error) string {
-	message := grpcErrorPrefix.ReplaceAllString(err.Error(), "")
-	if status.Code(err) == codes.Unavailable {
-		return "the cluster is unavailable: " + message
+	message := grpcDialError.ReplaceAllString(grpcErrorPrefix.ReplaceAllString(err.Error(), ""), "$1")
+	switch {
+	case status.Code(err) != codes.Unavailable:
+		return message
+	case strings.Contains(message, "certificate signed by unknown authority"):
+		return "the cluster has an unknown authority: your credentials are for another cluster, or its authority was replaced"
 	}
-	return message
+	return "the cluster is unavailable: " + message
 }
 
 // printMessage writes one of gang's own messages.
@@ -200,6 +210,7 @@ func (a *application) addTimeoutFlag(command *cobra.Command) {
 }
 
 func (a *application) openClient() (*client.Client, error) {
+	debug.SetGCPercent(clientGCPercent)
 	cluster, err := client.Open(a.configPath)
 	if err != nil {
 		return nil, err

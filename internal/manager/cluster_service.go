@@ -149,6 +149,15 @@ func (s *clusterService) ListEvents(request *gangpb.ListEventsRequest, stream ga
 		}
 	}
 	sequence := request.GetAfterSequence()
+	if startTime := request.GetStartTime(); startTime != nil && sequence == 0 {
+		err := r.execute(r.ctx, func(core *leader.Core) error {
+			sequence = core.FindSequenceBefore(startTime.AsTime())
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return r.watch(r.ctx, anyChange, func() (bool, error) {
 		for {
 			batch := &gangpb.EventBatch{}

@@ -21,7 +21,7 @@ import (
 )
 
 // startDaemon runs `gang kind` with the packaged configuration until the test ends.
-func startDaemon(t *testing.T, c *testcluster.Cluster, kind, name, directory string, arguments ...string) {
+func startDaemon(t testing.TB, c *testcluster.Cluster, kind, name, directory string, arguments ...string) {
 	arguments = append([]string{kind, "--config", repositoryRoot + "/packaging/config/" + kind + ".yaml", "--name", name, "--data-dir", directory}, arguments...)
 	process := testcluster.Must(c.Start(context.WithoutCancel(t.Context()), "", arguments...))(t)
 	t.Cleanup(func() {
@@ -30,6 +30,10 @@ func startDaemon(t *testing.T, c *testcluster.Cluster, kind, name, directory str
 			t.Errorf("%s: error %v, log:\n%s", name, err, process.GetStderr())
 		}
 	})
+}
+
+func pickLoopbackHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 
 func fetchText(ctx context.Context, t *testing.T, method, url, token string) string {
@@ -51,7 +55,7 @@ func TestDaemons(t *testing.T) {
 	directory, program := t.TempDir(), newModel(t, 400)
 	c := &testcluster.Cluster{Options: testcluster.Options{Binary: testcluster.GetTestBinary(t), Directory: filepath.Join(directory, "manager")}}
 	ctx := newContext(t)
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	host := pickLoopbackHost()
 	startDaemon(t, c, "manager", "manager", c.Directory, "--listen", host+":7400", "--metrics-listen", host+":7402", "--certificate-lifetime", "20s")
 	tokenPath := filepath.Join(directory, "token")
 	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "the manager issues a token", func() (bool, error) {

@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -69,4 +70,16 @@ func (c *Core) ListEvents(jobID string, afterSequence uint64) (events []*gangpb.
 		}
 	}
 	return events, afterSequence
+}
+
+// FindSequenceBefore returns the afterSequence with which ListEvents starts at the first event that is
+// not older than startTime.
+func (c *Core) FindSequenceBefore(startTime time.Time) (sequence uint64) {
+	for _, event := range c.events.events {
+		if !event.GetTime().AsTime().Before(startTime) {
+			break
+		}
+		sequence = event.GetSequence()
+	}
+	return sequence
 }
