@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -38,6 +40,13 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 	program, err := b.compileGuest(ctx, "mpicc"+b.mpiSuffix, "memory")
 	if err != nil {
 		return err
+	}
+	if b.clusterDirectory != "" {
+		// Other machines receive the program as input.
+		if err := os.Rename(program, filepath.Join(b.getJobDirectory(), "memory")); err != nil {
+			return err
+		}
+		program = "./memory"
 	}
 	return b.forEachMemoryCase(func(c memoryCase) error {
 		limits, err := measureRoofline(b.directory, 2*int(c.getDirtyBytes()))

@@ -22,7 +22,7 @@ enum {
 
 static const uint64_t INCREMENT = 0x9e3779b97f4a7c15;
 static volatile sig_atomic_t is_stop_requested;
-static struct { int64_t end_time, rewrite_duration; } steps[MAX_STEP_COUNT];
+static int64_t end_times[MAX_STEP_COUNT], rewrite_durations[MAX_STEP_COUNT];
 
 static void request_stop(int signal_number) { is_stop_requested = signal_number != 0; }
 
@@ -100,18 +100,21 @@ int main(int argument_count, char **arguments) {
       for (size_t index = 0; index < UNIT_WORD_COUNT; index++) unit[index] += INCREMENT;
       write_counts[dirty_units[i]]++;
     }
-    steps[step].rewrite_duration = read_clock(CLOCK_THREAD_CPUTIME_ID) - rewrite_start_time;
+    rewrite_durations[step] = read_clock(CLOCK_THREAD_CPUTIME_ID) - rewrite_start_time;
     stops = is_stop_requested;
 #ifndef WITHOUT_MPI
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
 #endif
-    steps[step].end_time = read_clock(CLOCK_REALTIME);
+    end_times[step] = read_clock(CLOCK_REALTIME);
   }
 
+#ifndef WITHOUT_MPI
+  MPI_Bcast(end_times, step, MPI_INT64_T, 1, MPI_COMM_WORLD);  // Rank 1 never migrates to another clock.
+#endif
   size_t wrong_count = count_wrong_words(memory, write_counts, unit_count);
   if (wrong_count > 0) fprintf(stderr, "%zu words are wrong\n", wrong_count);
   for (int index = 0; rank == 0 && index < step; index++) {
-    printf("step %lld %lld\n", (long long)steps[index].end_time, (long long)steps[index].rewrite_duration);
+    printf("step %lld %lld\n", (long long)end_times[index], (long long)rewrite_durations[index]);
   }
 #ifndef WITHOUT_MPI
   MPI_Finalize();
