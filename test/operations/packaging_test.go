@@ -34,6 +34,8 @@ func TestDebianPackage(t *testing.T) {
 	}
 
 	requireProgram(t, "systemd-analyze")
+	// The package depends on procps for ExecReload.
+	runProgram(t, "install", "-D", "/bin/true", filepath.Join(root, "bin/kill"))
 	for _, name := range []string{"gang-agent.service", "gang-manager.service"} {
 		command := exec.CommandContext(t.Context(), "systemd-analyze", "verify", "--man=no", "--recursive-errors=no", "--root", root, name)
 		if output, err := command.CombinedOutput(); err != nil || len(output) > 0 {
