@@ -66,3 +66,18 @@ operation takes one. Writes to a file that several hosts use at once take one ea
 The probe first went to the mount that had acquired the lock. After a migration that mount no longer exists, and
 under load `TestLocksSurviveRestartAndMigration` saw `EAGAIN` for a closed file. The probe now goes to the rank's
 current mount.
+
+## Memory mappings
+
+A mapping is the only place where the kernel caches contents, and at first nothing invalidated it. A rank that had a file mapped
+kept seeing old pages after another rank's write. A read missed another rank's stores until `msync`, or until a cut flushed them,
+so a result could depend on checkpoint times. Both were silent.
+
+| Option | Assessment |
+|---|---|
+| Fail the job when a mapped file changes | Breaks correct programs: `numpy.memmap` in a loop keeps the old mapping while the next version is written. Not built |
+| Invalidate when a lease is recalled | Misses ranks on the same host, and contended files, which have no leases. Not built |
+| The server invalidates the mapping before it answers a change, or a read of a writably mapped file | Chosen. It costs one round trip at a descriptor's first page fault, and writes to a mapped file are synchronous |
+
+An invalidation waits in the kernel for page locks, and so for this process's own replies. Reads that fill a mapping therefore never
+wait for an invalidation, and closing a mount fails the outstanding reads and writes until its invalidations have returned.

@@ -41,6 +41,9 @@ difference from `mpirun` is below the noise there.
 
 - After one guest's `shutdown`, a reset of that stream is found only by the next cut.
 - The kernel discards a closed socket's unsent bytes after some minutes with a zero window. A cut pulls them to the receiver;
-  a hold of that length without a cut does not. The receiver then gets `ECONNRESET`, which counts as the peer's own close.
+  a hold of that length without a cut did not, and the receiver got `ECONNRESET`, which counts as the peer's own close. Now the
+  receiver's agent does the same every 10 s of a freeze (`long_freeze.go`). It asks the sender's host for the socket's TCP state
+  first, because a larger window for a live peer would let the bytes in flight grow with every hold. `net.ipv4.tcp_orphan_retries`
+  above `tcp_retries2` should also keep such a socket, but it would change every socket of the host, so it was not tried.
 - Each context of 512 requests counts against `fs.aio-max-nr` (65536). When none is left the agent logs a warning, and further
   streams are checked only at cuts.
