@@ -106,7 +106,7 @@ neither. Five recordings (`bench/episodes/testdata`, `--detector`), stragglers n
 
 These recordings were used for tuning; docs/performance.md has other seeds. Timing alone is faster when it works (p50 0.21 s against 0.43 s), but it cannot
 see noise that slows all ranks, as a shared disk or memory does. The window detector, with the new probe, named 0 of 7 memory stragglers on one machine for the same reason,
-and CPU noise after 0.79 s where the tests take 0.50 s. Reports and decisions for 256 ranks take 0.28 ms in every 100 ms, against 3 ms.
+and CPU noise after 0.71 s (p50) where the tests take 0.45 s. Reports and decisions for 256 ranks take 0.28 ms in every 100 ms, against 3 ms.
 
 What each change gained by itself, on the recordings:
 
