@@ -46,6 +46,7 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 	}
 	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
 	addHugePageAdvice(j, p.saved.Mappings, uniteExtents(extents, omitted))
+	addJobFileReads(j, p.saved.Mappings, extents)
 	if err := j.flush(); err != nil {
 		return err
 	}
@@ -63,6 +64,19 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
 	}
 	return memory.LoadOverlay(ctx, p.pid, region, overlay, omitted)
+}
+
+// addJobFileReads makes the guest fault in the pages of job files that the load will overwrite. The
+// calling process would otherwise wait for its own FUSE server, and could not exit if it were killed.
+func addJobFileReads(j *injector, mappings []*vmpb.Mapping, pages []sparse.Extent) {
+	for _, mapping := range mappings {
+		if mapping.File.GetKind() != vmpb.File_KIND_JOB {
+			continue
+		}
+		for _, extent := range intersectExtents(pages, []sparse.Extent{getMappingExtent(mapping)}) {
+			j.Add("read a mapped file", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_POPULATE_READ).AllowFailure()
+		}
+	}
 }
 
 // loadPrecopiedPages tolerates pages that do not fit their file mapping. A precopy reads the layout
