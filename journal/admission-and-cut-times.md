@@ -27,7 +27,4 @@ different racks, share some image, and its job then waits for one of the two hos
 
 ## Cut times
 
-Each job books its next cut, with the share of each host's bandwidth or staging memory that its last cut used. A cut takes the latest
-start at which no host exceeds its budget, or else the start with the least excess. It never starts before a quarter of the longest
-safe delay, since otherwise an overloaded cluster would answer with even more cuts. The slack before the deadline is half of the
-expected duration, plus 2.5% of the deadline and 50 ms. [goodput.md](goodput.md) compares it with the first, larger one.
+[staggering.md](staggering.md) has how cuts are kept apart, and [goodput.md](goodput.md) how often they are taken.

@@ -59,11 +59,26 @@ lock held.
   `MPI_ANY_SOURCE`. It does so under plain mpirun without the library (10 of 10 runs of `message_check`).
   OFI does not, and ranks use OFI.
 
-## Open: a slow state on a virtual machine
+## A slow state on shared CPUs
 
 Four ranks of `shallow_water` with 50 ms steps sometimes took 84 to 88 ms a step, for a whole run, with over 90% of their CPU time in
-the model's own arithmetic. It happened under `gang`, and once under `mpirun` over TCP with this library preloaded, each time while
-other work ran on the machine. Three runs of `mpirun` over TCP without the library took 51 to 53 ms, but so did two of the three runs with
-it that alternated with them. The guess was that the hypervisor puts virtual CPUs that wake each other on one core. Spinning for 2, 20
-and 200 ms before blocking gave 52-56, 51-55 and 53-55 ms in four alternating runs each. The slow state did not occur in them, so they
-decide nothing, and the spin stays at 2 ms.
+the model's own arithmetic. It happened under `gang`, and once under `mpirun` with this library preloaded, each time while other work ran.
+
+The first guess was that the hypervisor puts virtual CPUs that wake each other on one core. It was wrong. `--work-times` showed that the
+arithmetic took its usual CPU time in the slow state, and 3,800 probes of it on a loaded machine all lay between 41 and 55 µs.
+The ranks were waiting for a CPU.
+
+Two busy loops reproduce it on an idle machine of 8 CPUs. The four ranks may use four CPUs, and the loops all eight. Step times in ms, three runs each:
+
+| Busy loops | Ranks may use all four CPUs | Each rank pinned to one | Arithmetic |
+|---|---|---|---|
+| 0 | 69, 66, 67 | 62, 66, 66 | 56 to 62 |
+| 2 | 87, 90, 85 | 63, 62, 63 | 53 to 57 |
+| 4 | 88, 87, 89 | 60, 61, 62 | 51 to 54 |
+| 6 | 115, 109, 116 | 94, 96, 94 | 51 to 54 |
+
+So CPUs were idle while ranks waited. The probable mechanism is that a rank that blocks leaves its CPU to a loop, and on waking is moved to
+another rank's CPU. A pinned rank stays, and the kernel moves the loop instead. The migrations were not traced.
+
+Hosts with CPUs of their own pin their ranks, so only hosts that share CPUs have the slow state. Pinning there too was rejected, without a
+measurement: such hosts do not know each other's ranks, so two would pin ranks to the same CPU for good, as after every migration on a machine of four CPUs.

@@ -25,8 +25,23 @@ These come from the kernel's interfaces, not from comparisons. The alternatives 
 `GetSignals`, with its memory probe, takes 0.32 ms on a loaded 32-vCPU machine (`BenchmarkGetSignals`), or
 0.3% of a core at 10 calls a second.
 
+`bench/zones` runs storms beside a job. [performance.md](../docs/performance.md#zones) has the figures. Its first version compared
+plain step times, which differed by up to 8% either way between two quiet windows. Dividing by the CPU time of the model's arithmetic
+brought that to 1%.
+
+## The commodity zone's memory
+
+The limit was the machine's memory less the reserved zone's, which left nothing for staging memory, the agent or the kernel. A full
+reserved zone and a memory storm would then exhaust the machine, and the kernel kills the largest process, which is a rank or the agent.
+This was found by reading. A storm in QEMU did not show it, because its ranks used little of their reservation. The limit now leaves
+both out, and batch jobs have the highest `oom_score_adj`, which also covers several hosts on one machine.
+
+## Two ranks on one CPU
+
+With more hosts than CPUs, `gang up` gives several hosts the same CPU. The scheduler took the quietest hosts, which were those on the
+quietest CPU, so it put a whole job there. Noise on that CPU then slowed all ranks alike and named none. Hosts with the same address
+and the same first CPU now get a job's ranks last. The noise test passed 5 of 5 runs on two CPUs without the migration that its set-up had needed.
+
 ## Not tested on a real kernel
 
-The test machine has its controllers on v1, and no resctrl. cgroup v1, v2 without controllers and the
-fallbacks are tested with real processes. The v2 control files and resctrl are tested against plain files
-only, and the move into `gang-agents` not at all.
+No test machine has resctrl, so the cache partition is tested against plain files only. cgroup v2 runs only in QEMU.
