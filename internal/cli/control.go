@@ -10,8 +10,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -28,11 +26,13 @@ func (a *application) newJobControlCommands() []*cobra.Command {
 		a.newJobCallCommand("resume", "Continue a job that is suspended, or that failed because it could not be restarted", gangpb.ClusterClient.ResumeJob, describeJob),
 		a.newSignalCommand(),
 		a.newJobCallCommand("cancel", "End a job", gangpb.ClusterClient.CancelJob, describeJob),
-		a.newOperationCommand("remove JOB", "Delete a finished job's record and stored output", "atlantic", a.completeJob,
-			func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
+		a.newOperationCommand(operation{
+			use: "remove JOB", summary: "Delete a finished job's record and stored output",
+			perform: func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
 				_, err := cluster.RemoveJob(ctx, &gangpb.JobRequest{Job: idOrName})
 				return "removed job " + idOrName, err
-			}),
+			},
+		}),
 	}
 }
 
@@ -41,58 +41,37 @@ func (a *application) newHostControlCommands() []*cobra.Command {
 		return fmt.Sprintf("host %s is %s", host.GetDescription().GetName(), host.GetState().FormatName()), err
 	}
 	return []*cobra.Command{
-		a.newOperationCommand("drain HOST", "Move all ranks and checkpoint copies off a host", "host-2", a.completeHost,
-			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+		a.newOperationCommand(operation{
+			use: "drain HOST", summary: "Move all ranks and checkpoint copies off a host",
+			// Otherwise ranks could move to a host that is drained next.
+			isConcurrent: true,
+			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
 				return describeHost(cluster.DrainHost(ctx, &gangpb.HostRequest{Host: host}))
-			}),
-		a.newOperationCommand("undrain HOST", "Let a drained host take work again", "host-2", a.completeHost,
-			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+			},
+		}),
+		a.newOperationCommand(operation{
+			use: "undrain HOST", summary: "Let a drained host take work again",
+			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
 				return describeHost(cluster.UndrainHost(ctx, &gangpb.HostRequest{Host: host}))
-			}),
-		a.newOperationCommand("remove-host HOST", "Forget a host that is down", "host-2", a.completeHost,
-			func(ctx context.Context, cluster *client.Client, host string) (string, error) {
+			},
+		}),
+		a.newOperationCommand(operation{
+			use: "remove-host HOST", summary: "Forget a host that is down",
+			perform: func(ctx context.Context, cluster *client.Client, host string) (string, error) {
 				_, err := cluster.RemoveHost(ctx, &gangpb.HostRequest{Host: host})
 				return "removed host " + host, err
-			}),
-	}
-}
-
-// newOperationCommand returns a command that performs operate on each argument in turn, also after
-// one has failed, and prints its result. use is the command's name and the name of its arguments.
-func (a *application) newOperationCommand(use, summary, exampleArgument string, complete cobra.CompletionFunc,
-	operate func(ctx context.Context, cluster *client.Client, argument string) (result string, err error)) *cobra.Command {
-	name, argumentName, _ := strings.Cut(use, " ")
-	command := &cobra.Command{
-		Use:               use + "...",
-		Short:             summary,
-		Example:           "  gang " + name + " " + exampleArgument,
-		Args:              expectSomeArguments(argumentName),
-		ValidArgsFunction: complete,
-		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			var failure error
-			for _, argument := range arguments {
-				result, err := operate(ctx, cluster, argument)
-				switch {
-				case err == nil:
-					fmt.Fprintln(a.stdout, result)
-				case len(arguments) == 1 || ctx.Err() != nil || status.Code(err) == codes.Unavailable:
-					return err
-				default:
-					a.printMessage("%s", formatError(err))
-					failure = exitCode(exitError)
-				}
-			}
-			return failure
+			},
 		}),
 	}
-	a.addTimeoutFlag(command)
-	return command
 }
 
 func (a *application) newJobCallCommand(name, summary string, call jobCall, describe func(*gangpb.Job) string) *cobra.Command {
-	return a.newOperationCommand(name+" JOB", summary, "atlantic", a.completeJob, func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
-		job, err := call(cluster, ctx, &gangpb.JobRequest{Job: idOrName})
-		return describe(job), err
+	return a.newOperationCommand(operation{
+		use: name + " JOB", summary: summary,
+		perform: func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
+			job, err := call(cluster, ctx, &gangpb.JobRequest{Job: idOrName})
+			return describe(job), err
+		},
 	})
 }
 
@@ -118,7 +97,9 @@ func (a *application) newMigrateCommand() *cobra.Command {
 		}),
 		ValidArgsFunction: completeInOrder(a.completeJob),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
+			progress := a.startProgress(fmt.Sprint("moving rank ", request.Rank))
 			job, err := cluster.MigrateRank(ctx, request)
+			progress.stop()
 			if err != nil {
 				return err
 			}

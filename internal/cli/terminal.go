@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 )
 
@@ -60,7 +62,27 @@ func (r foregroundReader) Read(buffer []byte) (int, error) {
 	}
 }
 
-// progress shows the bytes of a transfer that takes longer than progressInterval, on a terminal.
+// watchQuitKey calls quit when q is pressed on terminal. The caller must call restore before it exits.
+func watchQuitKey(terminal *os.File, quit func()) (restore func()) {
+	descriptor := int(terminal.Fd())
+	original, err := unix.IoctlGetTermios(descriptor, unix.TCGETS)
+	if group, groupErr := unix.IoctlGetInt(descriptor, unix.TIOCGPGRP); err != nil || groupErr != nil || group != unix.Getpgrp() {
+		return func() {}
+	}
+	// Unlike raw mode, this keeps signals and output processing. A failure only disables the key.
+	unbuffered := *original
+	unbuffered.Lflag &^= unix.ICANON | unix.ECHO
+	_ = unix.IoctlSetTermios(descriptor, unix.TCSETS, &unbuffered)
+	go func() {
+		if _, err := bufio.NewReader(terminal).ReadString('q'); err == nil {
+			quit()
+		}
+	}()
+	return func() { _ = unix.IoctlSetTermios(descriptor, unix.TCSETS, original) }
+}
+
+// progress shows the elapsed time of work that takes longer than progressInterval, and the bytes of a
+// transfer, on a terminal.
 type progress struct {
 	byteCount atomic.Int64
 	stop      func()
@@ -75,13 +97,18 @@ func (a *application) startProgress(activity string) *progress {
 	p.stop = func() { close(stopping); <-stopped }
 	go func() {
 		defer close(stopped)
+		startTime := time.Now()
 		for cleanup := ""; ; cleanup = eraseLine {
 			select {
 			case <-stopping:
 				fmt.Fprint(a.stderr, cleanup)
 				return
 			case <-time.After(progressInterval):
-				fmt.Fprintf(a.stderr, "%sgang: %s: %s", eraseLine, activity, humanize.IBytes(uint64(p.byteCount.Load())))
+				state := time.Since(startTime).Round(time.Second).String()
+				if byteCount := p.byteCount.Load(); byteCount > 0 {
+					state = humanize.IBytes(uint64(byteCount)) + " in " + state
+				}
+				fmt.Fprintf(a.stderr, "%sgang: %s: %s", eraseLine, activity, state)
 			}
 		}
 	}()

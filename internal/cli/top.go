@@ -20,7 +20,7 @@ func (a *application) newTopCommand() *cobra.Command {
 		Use:   "top [JOB]",
 		Short: "Show active jobs and the noisiest hosts, or one job's ranks, live",
 		Long: "Show active jobs and the noisiest hosts, or one job's heat map, step time and lost time.\n" +
-			"On a terminal it refreshes every second; otherwise it prints once.",
+			"On a terminal it refreshes every second until you press q; otherwise it prints once.",
 		Example:           "  gang top\n  gang top atlantic",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeInOrder(a.completeJob),

@@ -32,6 +32,10 @@ func (a *application) completeViewCommand(command *cobra.Command, options *viewO
 	command.Flags().BoolVarP(&options.watch, "watch", "w", false, "print again every second")
 	command.Flags().BoolVar(&options.noHeader, "no-header", false, "omit the headers of tables")
 	command.RunE = a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		quit := make(chan struct{})
+		if options.watch && isTerminal(a.stdout) {
+			defer watchQuitKey(a.stdin, func() { close(quit) })()
+		}
 		for {
 			result, err := fetch(ctx, cluster, arguments)
 			if err == nil {
@@ -43,6 +47,8 @@ func (a *application) completeViewCommand(command *cobra.Command, options *viewO
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
+			case <-quit:
+				return nil
 			case <-time.After(watchInterval):
 			}
 		}
