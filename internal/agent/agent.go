@@ -57,6 +57,7 @@ type agent struct {
 
 	zones        *zone.Zones
 	store        *store.Store
+	pacingRate   uint64
 	worker       *worker.Host
 	batch        *batch.Runner
 	coordinators *coordinators
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
-	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.openZones, a.openStore, a.openWorker, a.describeHost} {
+	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openZones, a.openStore, a.openWorker, a.describeHost} {
 		if err := open(); err != nil {
 			a.close()
 			return err
@@ -170,6 +171,7 @@ func (a *agent) openZones() (err error) {
 }
 
 func (a *agent) openStore() (err error) {
+	a.pacingRate = selectPacingRate(a.ctx, a.config)
 	a.store, err = store.Open(store.Config{
 		Directory: a.getPath(storeDirectoryName),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -177,10 +179,11 @@ func (a *agent) openStore() (err error) {
 			if err != nil {
 				return nil, err
 			}
-			return transport.NewBulkConn(conn), nil
+			return transport.NewBulkConn(conn, a.pacingRate), nil
 		},
-		OnDamage: a.reportDamage,
-		Logger:   a.config.Logger,
+		PacingBytesPerSecond: a.pacingRate,
+		OnDamage:             a.reportDamage,
+		Logger:               a.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -218,18 +221,20 @@ func (a *agent) openWorker() error {
 	return nil
 }
 
+// selectAdvertiseHost applies the default of Config.AdvertiseHost.
+func (a *agent) selectAdvertiseHost() (err error) {
+	switch address := a.mux.Addr().(*net.TCPAddr).IP; {
+	case a.config.AdvertiseHost != "":
+	case !address.IsUnspecified():
+		a.config.AdvertiseHost = address.String()
+	default:
+		a.config.AdvertiseHost, err = os.Hostname()
+	}
+	return err
+}
+
 func (a *agent) describeHost() error {
-	control, stream := a.mux.Addr().(*net.TCPAddr), a.streams.Addr().(*net.TCPAddr)
-	host := a.config.AdvertiseHost
-	if host == "" && !control.IP.IsUnspecified() {
-		host = control.IP.String()
-	}
-	if host == "" {
-		var err error
-		if host, err = os.Hostname(); err != nil {
-			return err
-		}
-	}
+	host, control, stream := a.config.AdvertiseHost, a.mux.Addr().(*net.TCPAddr), a.streams.Addr().(*net.TCPAddr)
 	a.description = &gangpb.HostDescription{
 		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version,
 		Address: &gangpb.HostAddress{
@@ -264,7 +269,7 @@ func (a *agent) serve(tasks *errgroup.Group) {
 	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
 	for _, service := range []func() error{
 		func() error { return server.Serve(calls) },
-		func() error { return a.store.Serve(transport.NewBulkListener(blocks)) },
+		func() error { return a.store.Serve(transport.NewBulkListener(blocks, a.pacingRate)) },
 		func() error { return a.worker.ServeDirectories(directories) },
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },

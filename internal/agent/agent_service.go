@@ -100,6 +100,7 @@ func (s *agentService) CopyImage(ctx context.Context, request *gangpb.CopyImageR
 		return nil, convertStoreError(err)
 	}
 	defer image.Close()
+	image.PaceReads()
 	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
 	storeID := s.store.GetID()
 	if err := image.Pin(ctx, convertGeneration(request.Generation)); err != nil {

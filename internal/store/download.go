@@ -22,12 +22,13 @@ const (
 type source interface {
 	// readBlocks fills data with what the source has for blocks. The caller verifies it. The call
 	// fails if the source is silent for timeout.
-	readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration) error
+	readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration, isPaced bool) error
 }
 
 // sourceSet spreads requests over the sources of an image.
 type sourceSet struct {
 	sources []source
+	isPaced bool
 
 	mu           sync.Mutex
 	requestCount int
@@ -167,15 +168,16 @@ func (l *lineage) removePresent(blocks []block) []block {
 
 // download is a batch of blocks that may come from several sources.
 type download struct {
-	blocks []block
-	data   []byte
+	blocks  []block
+	data    []byte
+	isPaced bool
 	// missing holds the indexes of the blocks for which data is not yet verified.
 	missing []int
 }
 
 // readSources asks each source with a short timeout, then the silent ones with a long timeout.
 func (i *Image) readSources(ctx context.Context, blocks []block, data []byte) error {
-	d := download{blocks: blocks, data: data, missing: make([]int, len(blocks))}
+	d := download{blocks: blocks, data: data, isPaced: i.sources.isPaced, missing: make([]int, len(blocks))}
 	for index := range d.missing {
 		d.missing[index] = index
 	}
@@ -237,7 +239,7 @@ func (d *download) readSource(ctx context.Context, candidate source, timeout tim
 		defer batchBuffers.Put(scratch)
 		received = scratch[:len(d.missing)*pageSize]
 	}
-	if err := candidate.readBlocks(ctx, selectBlocks(d.blocks, d.missing), received, timeout); err != nil {
+	if err := candidate.readBlocks(ctx, selectBlocks(d.blocks, d.missing), received, timeout, d.isPaced); err != nil {
 		return err
 	}
 	var stillMissing []int

@@ -139,9 +139,13 @@ func (i *Image) ReadAt(ctx context.Context, buffer []byte, offset uint64) error 
 		return i.wrapError("read", err)
 	}
 	pages := pageRange{offset / pageSize, (extent.End() + pageSize - 1) / pageSize}
+	subtree, err := i.getTree(ctx).narrow(pages)
+	if err != nil {
+		return i.wrapError("read", err)
+	}
 	var filled []pageRange
 	selectPages := selectRange(pages)
-	err := i.processPages(ctx, i.getTree(ctx), func(blocks []block) ([]block, error) {
+	err = i.processPages(ctx, subtree, func(blocks []block) ([]block, error) {
 		blocks, err := selectPages(blocks)
 		for _, b := range blocks {
 			if b.level == 0 {

@@ -38,15 +38,18 @@ func (p peer) call(ctx context.Context, request *storepb.Request, payload, buffe
 	return received, p.decodeError(&response)
 }
 
-func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration) error {
+func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration, isPaced bool) error {
 	request := p.newRequest()
-	request.Operation = &storepb.Request_Get{Get: &storepb.Get{Blocks: encodeBlocks(blocks)}}
+	request.Operation = &storepb.Request_Get{Get: &storepb.Get{Blocks: encodeBlocks(blocks), IsPaced: isPaced}}
 	received, err := p.call(ctx, request, nil, data, timeout)
 	clear(data[len(received):])
 	return err
 }
 
 func (p peer) putRuns(ctx context.Context, runs []pageRun, data []byte, streamStartPage *uint64, timeout time.Duration) error {
+	if err := p.lineage.store.pacer.waitToSend(ctx, data); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
+	}
 	put := &storepb.Put{Checksum: xxh3.Hash(data), StreamStartPage: streamStartPage}
 	for _, run := range runs {
 		put.Runs = append(put.Runs, &storepb.PageRun{SegmentId: run.segmentID, FirstPage: run.page, PageCount: run.pageCount})

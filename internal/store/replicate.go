@@ -120,7 +120,7 @@ type demandSource struct {
 }
 
 // readBlocks ignores timeout: the sender decides how long to wait, and serverTimeout bounds its silence.
-func (d *demandSource) readBlocks(ctx context.Context, blocks []block, data []byte, _ time.Duration) error {
+func (d *demandSource) readBlocks(ctx context.Context, blocks []block, data []byte, _ time.Duration, _ bool) error {
 	id, result := d.addDemand()
 	if err := d.control.send(&storepb.Response{Demand: &storepb.Demand{Id: id, Blocks: encodeBlocks(blocks)}}, nil); err != nil {
 		return fmt.Errorf("demand blocks: %w: %w", ErrUnavailable, err)

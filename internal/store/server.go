@@ -100,6 +100,9 @@ func (s *Store) serveGet(request *storepb.Request, buffer *batchBuffer) ([]byte,
 	for _, index := range missing {
 		clear(getPage(data, index))
 	}
+	if request.GetGet().GetIsPaced() {
+		return data, s.pacer.waitToSend(s.ctx, data)
+	}
 	return data, nil
 }
 

@@ -31,6 +31,8 @@ type Config struct {
 	// OnDamage is optional. It is called on its own goroutine when a block of a pinned image fails
 	// verification, and not again for that image until a Pin has repaired it.
 	OnDamage func(jobID string, reference Reference)
+	// PacingBytesPerSecond limits replication, and the reads of images with PaceReads. 0 means no limit.
+	PacingBytesPerSecond uint64
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -48,6 +50,7 @@ type Store struct {
 	nodes            nodeCache
 	writeback        writebackQueue
 	pool             *connectionPool
+	pacer            pacer
 	writeSlots       taskSlots
 	readSlots        taskSlots
 	collectionWakeup chan struct{}
@@ -68,6 +71,7 @@ func Open(config Config) (*Store, error) {
 		fs:               config.FS,
 		logger:           config.Logger,
 		pool:             newConnectionPool(config.Dial),
+		pacer:            newPacer(config.PacingBytesPerSecond),
 		writeSlots:       make(taskSlots, sharedSlotCount),
 		readSlots:        make(taskSlots, sharedSlotCount),
 		collectionWakeup: make(chan struct{}, 1),

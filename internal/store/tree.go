@@ -43,6 +43,16 @@ func (t tree) find(start block, target span) (block, error) {
 	return start, nil
 }
 
+// narrow returns the smallest subtree that has all of the tree's pages within pages.
+func (t tree) narrow(pages pageRange) (tree, error) {
+	enclosing := span{firstPage: pages.first}
+	for enclosing.getEndPage() < pages.end {
+		enclosing = enclosing.getParent()
+	}
+	top, err := t.find(t.root, enclosing)
+	return tree{top, t.load}, err
+}
+
 // findChildren returns the topmost block within parent, and the children of parent.
 func (t tree) findChildren(parent span) (block, *node, error) {
 	top, err := t.find(t.root, parent)

@@ -66,8 +66,9 @@ func NewBatchedConn(conn net.Conn) net.Conn {
 	return &bulkConn{Conn: secure, raw: secure.NetConn().(*batchingConn)}
 }
 
-// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks.
-func NewBulkConn(conn net.Conn) net.Conn {
+// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks. Unless
+// bytesPerSecond is 0, the kernel spaces them at that rate, so that a large write builds no queue.
+func NewBulkConn(conn net.Conn, bytesPerSecond uint64) net.Conn {
 	raw := conn.(*tls.Conn).NetConn().(*batchingConn)
 	if socket, err := raw.Conn.(syscall.Conn).SyscallConn(); err == nil {
 		// The options affect only speed, and one of the first two fails, depending on the address family.
@@ -75,6 +76,9 @@ func NewBulkConn(conn net.Conn) net.Conn {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
+			if bytesPerSecond > 0 {
+				_ = unix.SetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+			}
 		})
 	}
 	return NewBatchedConn(conn)
@@ -91,15 +95,20 @@ func (c *bulkConn) Write(data []byte) (int, error) {
 	return length, err
 }
 
-type bulkListener struct{ net.Listener }
+type bulkListener struct {
+	net.Listener
+	bytesPerSecond uint64
+}
 
 // NewBulkListener applies NewBulkConn to the connections of a listener from a Mux.
-func NewBulkListener(listener net.Listener) net.Listener { return bulkListener{listener} }
+func NewBulkListener(listener net.Listener, bytesPerSecond uint64) net.Listener {
+	return bulkListener{listener, bytesPerSecond}
+}
 
 func (l bulkListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return NewBulkConn(conn), nil
+	return NewBulkConn(conn, l.bytesPerSecond), nil
 }

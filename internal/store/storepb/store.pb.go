@@ -236,7 +236,9 @@ func (*Request_GetOverlay) isRequest_Operation() {}
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded block pointers.
-	Blocks        []byte `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Blocks []byte `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// The response is subject to the store's pacing rate.
+	IsPaced       bool `protobuf:"varint,2,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *Get) GetBlocks() []byte {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *Get) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
 }
 
 // GetOverlay reads pages that the writer of an image left out of it. The response's payload has the
@@ -861,9 +870,10 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\rdemand_result\x18\a \x01(\v2\x1b.gang.store.v1.DemandResultH\x00R\fdemandResult\x12<\n" +
 	"\vget_overlay\x18\b \x01(\v2\x19.gang.store.v1.GetOverlayH\x00R\n" +
 	"getOverlayB\v\n" +
-	"\toperation\"\x1d\n" +
+	"\toperation\"8\n" +
 	"\x03Get\x12\x16\n" +
-	"\x06blocks\x18\x01 \x01(\fR\x06blocks\"[\n" +
+	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x19\n" +
+	"\bis_paced\x18\x02 \x01(\bR\aisPaced\"[\n" +
 	"\n" +
 	"GetOverlay\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12/\n" +
