@@ -61,6 +61,19 @@ func (r recording) getStepSeconds(start, end time.Time) float64 {
 	return harness.GetQuantile(r.Steps.GetRange(start, end).ListSeconds(), 0.5)
 }
 
+// getQuietStepSeconds returns the median step time just before the episodes. Progress in that unit
+// does not depend on the speed that the machine happened to have.
+func (r recording) getQuietStepSeconds() float64 {
+	if len(r.Injections) == 0 {
+		return r.getStepSeconds(r.Start, r.End)
+	}
+	var seconds []float64
+	for _, i := range r.Injections {
+		seconds = append(seconds, r.Steps.GetRange(i.Start.Add(-quietTime), i.Start).ListSeconds()...)
+	}
+	return harness.GetQuantile(seconds, 0.5)
+}
+
 func (r recording) analyzeInjection(i injection) outcome {
 	quietSeconds := r.getStepSeconds(i.Start.Add(-quietTime), i.Start)
 	o := outcome{injection: i, recoverySeconds: math.Inf(1), deadlineSeconds: minDeadline.Seconds(), detectionSeconds: r.getDetectionSeconds(i)}

@@ -90,7 +90,7 @@ func (n neighbor) readInput(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	readBytes := int(n.Level*mebibyte) &^ (os.Getpagesize() - 1)
+	readBytes := int(min(1, 2.5*n.Level)*mebibyte) &^ (os.Getpagesize() - 1)
 	buffer := make([]byte, mebibyte) // Go aligns an object of this size to a page.
 	for err == nil && ctx.Err() == nil {
 		_, err = file.ReadAt(buffer[:readBytes], drawOffset())

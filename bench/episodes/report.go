@@ -107,7 +107,7 @@ func formatSeconds(seconds []float64) string {
 func writeComparison(output io.Writer, mitigated, unmitigated []recording) error {
 	countSteps := func(r recording) int { return len(r.Steps.GetRange(r.Start, r.End)) }
 	for _, r := range mitigated {
-		index := slices.IndexFunc(unmitigated, func(other recording) bool { return other.Seed == r.Seed })
+		index := slices.IndexFunc(unmitigated, func(other recording) bool { return other.Seed == r.Seed && len(other.Injections) == len(r.Injections) })
 		if index < 0 {
 			continue
 		}
@@ -119,8 +119,9 @@ func writeComparison(output io.Writer, mitigated, unmitigated []recording) error
 		for _, event := range r.listEvents(r.Start, r.End, gangpb.EventMigrationCompleted, gangpb.EventMigrationAborted) {
 			blackoutSeconds += event.BlackoutSeconds
 		}
-		fmt.Fprintf(output, "seed %d: %d steps against %d with mitigation off, ratio %.4f; blackouts %.2f%% of the time\n",
-			r.Seed, countSteps(r), countSteps(other), float64(countSteps(r))/float64(countSteps(other)), 100*blackoutSeconds/r.End.Sub(r.Start).Seconds())
+		ratio := float64(countSteps(r)) / float64(countSteps(other))
+		fmt.Fprintf(output, "seed %d: %d steps against %d with mitigation off, ratio %.4f, in quiet steps %.4f; blackouts %.2f%% of the time\n",
+			r.Seed, countSteps(r), countSteps(other), ratio, ratio*r.getQuietStepSeconds()/other.getQuietStepSeconds(), 100*blackoutSeconds/r.End.Sub(r.Start).Seconds())
 	}
 	return nil
 }

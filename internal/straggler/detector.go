@@ -167,17 +167,21 @@ func (d *detector) evaluate(now time.Time) (findings []finding) {
 	quietPace := getQuietPace(current)
 	for position, rank := range current {
 		if rank.loss.cause != "" {
-			findings = append(findings, finding{
-				rank: indexes[position], host: rank.host, cause: rank.loss.cause, rates: rank.window, probeRatio: rank.window.getProbeRatio(rank.quiet),
-				lostShare: rank.loss.share, stallShare: max(0, min(rank.loss.share, rank.window.getBusy()-quietPace)),
-				isOngoing: rank.isOngoing, isDedicated: rank.sample.GetDedicatedCpus(),
-			})
+			findings = append(findings, rank.getFinding(indexes[position], quietPace))
 		}
 	}
 	if len(findings) == 0 {
 		d.spanSeconds = max(minSpanSeconds, min(spanSteps*d.getStepSeconds(), maxSpanSeconds))
 	}
 	return findings
+}
+
+func (r *rankHistory) getFinding(rank int, quietPace float64) finding {
+	return finding{
+		rank: rank, host: r.host, cause: r.loss.cause, rates: r.window, probeRatio: r.window.getProbeRatio(r.quiet),
+		lostShare: r.loss.share, stallShare: max(0, min(r.loss.share, r.window.getBusy()-quietPace)),
+		isOngoing: r.isOngoing, isDedicated: r.sample.GetDedicatedCpus(),
+	}
 }
 
 // getQuietPace returns the busy share of the rank that would set the job's pace without noise.

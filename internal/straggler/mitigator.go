@@ -7,6 +7,7 @@
 //   - An action that moves ranks is issued only after the noise has cost as much as that action is
 //     predicted to, which is the ski-rental rule, or if the job's credit covers the difference.
 //     The credit grows by creditRate of the running time, which bounds the loss to early moves.
+//     moveBudget also bounds the loss to moves that turn out not to pay.
 //   - No rank moves on CauseCommodity unless two throttles have confirmed that cause.
 package straggler
 
@@ -94,8 +95,8 @@ func (m *Mitigator) NoteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64,
 	m.costs.noteCheckpoint(sizeBytesByRank, storedBytes, max(duration, pause), pause, m.hostCount)
 }
 
-// Decide returns the remedies to apply now, and the events since the previous call. Call it about
-// every 100 ms. workAtRisk is the running time that a restart would lose. The events have no job.
+// Decide returns the remedies to apply now, and the events since the previous call. Call it at
+// least once for each report of a host. workAtRisk is the running time that a restart would lose. The events have no job.
 func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, []*gangpb.Event) {
 	interval := max(0, min(now.Sub(m.decideTime), maxSampleAge))
 	m.decideTime = now

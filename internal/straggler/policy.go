@@ -81,42 +81,47 @@ func (m *Mitigator) chooseActions(now time.Time, host *hostState, workAtRisk tim
 
 // chooseMove returns a migration or a restart, once the noise and the credit have paid for it.
 func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAtRisk time.Duration) []Action {
-	e := host.episode
-	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
-	// The agent outranks whatever takes a rank's CPU, so only other noise slows the copy.
-	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), max(0, e.worst.lostShare-e.worst.rates.getLostCPU()))
-	isTrial := e.lacksDestination && e.stall >= trialStallRatio*action.PredictedCost && !m.trialBackoff.isActive(now)
-	// Hosts that share CPUs measure each other's ranks as noise.
-	if e.worst.isDedicated && !isTrial {
-		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
-	}
-	// The running time that the noise has stalled holds no work.
-	lostWork := workAtRisk - min(e.stall, toDuration(e.worst.stallShare*workAtRisk.Seconds()))
-	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(now, host, restartCost, action.PredictedCost) {
-		action.Kind, action.PredictedCost = Restart, restartCost
-	}
-	if m.move != nil && action.Kind != Restart || host.moveBackoff.isActive(now) && (!isTrial || e.hadTrial) {
+	e, planned := host.episode, m.planMove(now, host, workAtRisk)
+	action := &planned.action
+	if m.move != nil && action.Kind != Restart || host.moveBackoff.isActive(now) && (!planned.isTrial || e.hadTrial) {
 		return nil
 	}
-	refusal := m.findRefusal(now, host)
-	if refusal == "" && (action.Kind == Restart && costSoFar < action.PredictedCost || action.Kind == Migrate && !m.budget.approve(e, costSoFar, action.PredictedCost)) {
-		refusal = "the noise has not yet cost enough to justify it"
-	}
-	if refusal != "" {
-		m.reportRefusal(now, e, action, refusal)
+	if refusal := m.findRefusal(now, host, *action, costSoFar); refusal != "" {
+		m.reportRefusal(now, e, *action, refusal)
 		return nil
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
 		e.worst.describe(), costSoFar.Seconds(), action.Kind, action.PredictedCost.Seconds())
 	m.nameRank(now, e, e.worst)
-	e.hadTrial = e.hadTrial || isTrial
-	m.move, m.summary = &move{action: action, startTime: now, pace: m.detector.getPace(), stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil, isTrial: isTrial}, action.Reason
+	e.hadTrial = e.hadTrial || planned.isTrial
+	planned.pace = m.detector.getPace()
+	m.move, m.summary = planned, action.Reason
 	if action.Kind == Restart {
-		// The restart ends this Mitigator, so only the lost work is known.
-		m.move.actualCost = lostWork
-		m.reportAssessment(now, action, resultStarted, action.Reason, m.move)
+		m.reportAssessment(now, *action, resultStarted, action.Reason, planned)
 	}
-	return []Action{action}
+	return []Action{*action}
+}
+
+// planMove returns the better of a migration and a restart, whether or not it pays.
+func (m *Mitigator) planMove(now time.Time, host *hostState, workAtRisk time.Duration) *move {
+	e := host.episode
+	planned := &move{startTime: now, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil}
+	action := &planned.action
+	*action = Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
+	// The agent outranks whatever takes a rank's CPU, so only other noise slows the copy.
+	action.PredictedCost = m.costs.predictMigration(len(action.Ranks), max(0, e.worst.lostShare-e.worst.rates.getLostCPU()))
+	planned.isTrial = e.lacksDestination && e.stall >= trialStallRatio*action.PredictedCost && !m.trialBackoff.isActive(now)
+	// Hosts that share CPUs measure each other's ranks as noise.
+	if e.worst.isDedicated && !planned.isTrial {
+		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
+	}
+	// The running time that the noise has stalled holds no work.
+	lostWork := workAtRisk - min(e.stall, toDuration(e.worst.stallShare*workAtRisk.Seconds()))
+	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(now, host, restartCost, action.PredictedCost) {
+		// The restart ends this Mitigator, so the lost work is all that it learns of the actual cost.
+		action.Kind, action.PredictedCost, planned.actualCost = Restart, restartCost, lostWork
+	}
+	return planned
 }
 
 // isRestartBetter reports whether host is too slow, or too broken, to move from.
@@ -141,18 +146,20 @@ func (m *Mitigator) HasNoiseEnded() bool {
 	return host == nil || host.episode == nil
 }
 
-// findRefusal returns why a move would not help, or "".
-func (m *Mitigator) findRefusal(now time.Time, host *hostState) string {
-	if m.rankBackoffs[host.episode.worst.rank].isActive(now) {
+// findRefusal returns why action would not help or not pay, or "".
+func (m *Mitigator) findRefusal(now time.Time, host *hostState, action Action, costSoFar time.Duration) string {
+	e, noisyCount := host.episode, m.countNoisyHosts()
+	switch {
+	case m.rankBackoffs[e.worst.rank].isActive(now):
 		return "it was as slow after its last move"
-	}
-	if m.budget.isWasted(host.episode.worst) {
+	case m.budget.isWasted(e.worst):
 		return "the last moves did not make the job faster"
-	}
 	// Two hosts can be noisy by chance, but only measurable noise can be ruled out at a destination.
-	noisyCount := m.countNoisyHosts()
-	if 2*noisyCount > m.hostCount && (noisyCount > 2 || noisyCount == 2 && !host.isNoiseMeasurable) {
+	case 2*noisyCount > m.hostCount && (noisyCount > 2 || noisyCount == 2 && !host.isNoiseMeasurable):
 		return "most of the job's hosts are noisy"
+	case action.Kind == Restart && costSoFar < action.PredictedCost,
+		action.Kind == Migrate && !m.budget.approve(e, costSoFar, action.PredictedCost):
+		return "the noise has not yet cost enough to justify it"
 	}
 	return ""
 }
