@@ -101,7 +101,7 @@ func (a *application) runChecks(ctx context.Context) findingListView {
 		return append(findings, finding{"cluster", findingError, formatError(err)})
 	}
 	findings = append(findings, finding{"cluster", findingOK, "a leader answers"}, checkHosts(hosts),
-		checkUniformity("host classes", hosts, func(host hostView) string { return host.CPUClass }, "a job runs, moves and restarts within one class of CPU and kernel"),
+		checkUniformity("host classes", hosts, func(host hostView) string { return host.CPUClass }, "a job runs, moves and restarts within one class of CPU features"),
 		checkUniformity("host versions", hosts, func(host hostView) string { return host.Version }, "an upgrade is unfinished"))
 	return append(findings, checkIsolation(hosts)...)
 }

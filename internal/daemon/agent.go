@@ -106,6 +106,9 @@ func (a *Agent) applyDefaults() (err error) {
 		return err
 	}
 	a.ReservedMemory = cmp.Or(a.ReservedMemory, config.Size(machine.GetDefaultReservedMemory(memoryBytes)))
+	if uint64(a.ReservedMemory) > memoryBytes {
+		a.Logger.Warn("the reserved zone exceeds the machine's memory, so admitted ranks can run out of it", "reserved_memory", a.ReservedMemory, "memory", config.Size(memoryBytes))
+	}
 	if a.AdvertiseHost == "" {
 		a.AdvertiseHost, err = findAdvertiseHost(a.ListenAddress, a.Managers[0])
 	}
