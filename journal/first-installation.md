@@ -19,3 +19,36 @@ equaled those of `mpirun` over TCP, which had the guest library preloaded so tha
 differed from step 10 on, because it used `--sleep --step-ms 0` to finish sooner, and that changes the model's physics.
 
 `go install github.com/gang-cluster/gang/cmd/gang@latest` worked with git's `insteadOf` pointing that URL at a local clone.
+
+## On separate machines
+
+The second trial had eight virtual machines: three managers and a login node of one core each, and four hosts of four cores. Each got the
+package through `dpkg`. They had no systemd, so the units' commands were run by hand, and an HTTP server stood in for `scp`. The
+operator guide's set-up needed no correction.
+
+An unprivileged user ran the user guide's night file, and Debian's LAMMPS (Open MPI 4.1, 4 ranks, 32,000 atoms, 40,000 steps, a 20 s interval).
+One attached `gang run` of LAMMPS lasted through CPU and cache noise with several moves, the destruction of a host, a fetch of its files,
+an upgrade of all managers and hosts to a later build, and the restore of all three managers from a backup. Its thermodynamic output, its
+74 MB dump and its final data file equaled those of `mpirun` on another machine. So did the output and the 42 files of both night jobs.
+The three drains took 1.3 to 1.8 s each. The guide's replacement of the authority then worked, with a suspended job.
+
+| Finding | Change |
+|---|---|
+| `gang doctor` failed on the login node, whose user cannot open /dev/fuse | It checks the machine only for root or a local cluster |
+| A `client.yaml` of mode 644 passed silently, and nothing showed a lost manager, mixed CPU classes or an unfinished upgrade | `gang doctor` warns about each |
+| `gang hosts` was over 150 columns wide | ISOLATION is a count |
+| Each step of the upgrade counted as `host_failed` | A drained host gives `host_stopped` |
+| `gang drain A B` could move ranks from A to B, and long operations printed nothing | The drains run together; a terminal shows the elapsed time |
+| `gang cancel A B` stopped at a wrong A | It continues, and exits with 1 |
+| `-hostfile` gave "unknown shorthand flag: 'o' in -ostfile", and `--ntasks` was unknown | Equivalent flags are translated, and the others name their replacement |
+| Credentials of a replaced authority gave three nested gRPC and TLS messages | One sentence |
+
+Left alone: output passes in whole lines, so a prompt without a newline appears late, because passing it on would mix the lines of ranks.
+The heat map starts again at a restart, because keeping it would add about half a megabyte to each checkpoint of 256 ranks.
+
+## Under systemd
+
+`test/qemu/run-systemd` ran the units for the first time. Readiness, delegation, restart after a kill, stop and reboot worked as written.
+The units had no `ExecReload`, and a purge left the join token in /etc/gang. One run of four stalled in its kill step, at a load average of 60
+on the emulating machine, while an earlier guest was still running. That version of the script had no timeout there and left no evidence.
+It has one now, and the stall has not returned.
