@@ -24,3 +24,27 @@ Three rules keep the leader from blaming hosts for its own trouble:
 Measured with `go test -bench SingleManager -benchtime 1x ./internal/manager`, four runs: a crash is visible to clients after 5.9 to
 10.9 ms, and a pause that begins just after a report after 2.99 to 3.01 s. In the failovers of `manager-scale.md`, with 1,200 agents
 that took up to 7.4 s to reconnect, no host was declared down. Other timeouts were not measured.
+
+## Overload
+
+With 1,200 agents on 8 cores, the rules above did not hold: never half of the hosts were silent at once, but a few were all the time.
+
+| Option | Result |
+|---|---|
+| A longer timeout for everyone | Only as a setting, `--failure-timeout`. It delays every recovery from a pause |
+| Wait longer whenever several hosts are silent | Only from 5% of the hosts. Below that, it would delay the recovery from the loss of a rack |
+| A timeout for each host, from the spread of its heartbeats | Not built. A host's first long silence comes before it has any history |
+| Learn from hosts that return | Chosen. Dead hosts do not return, and a paused one returns alone. Three whose silences overlapped extend all timeouts for 30 s |
+
+The leader passes its timeout to the hosts, and each coordinator applies the same rule to its own. Agents' timers for the leader, for
+replica hosts and for stream probes now count uptime too.
+
+`bench/scale --interval 60s` on one machine of 8 cores for 80 s, just before and with commit a675864, alternately:
+
+| Version | Hosts declared failed | Restarts |
+|---|---|---|
+| Before | 153, 112 | 50, 38 |
+| After | 0, 0 | 0, 1 |
+
+The rules were not measured apart, and the machine was given back before a third pair had finished. On 4 cores, neither version
+reliably kept a leader until all hosts had joined.

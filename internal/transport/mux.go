@@ -49,7 +49,7 @@ type Mux struct {
 
 // Listen opens address. The caller gets its listeners before it accepts on any of them.
 func Listen(address string, credentials *pki.Credentials) (*Mux, error) {
-	listener, err := (&net.ListenConfig{Control: limitRetransmissionTimeout}).Listen(context.Background(), "tcp", address)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +101,10 @@ func (m *Mux) routeConnection(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
 	revocable := &revocableConn{TCPConn: raw.(*net.TCPConn)}
+	// The listener cannot pass the limit on: it is a multipath socket, which lacks the option.
+	if socket, err := revocable.SyscallConn(); err == nil {
+		_ = limitRetransmissionTimeout("", "", socket)
+	}
 	conn := tls.Server(&batchingConn{Conn: revocable}, &tls.Config{GetConfigForClient: m.selectConfig})
 	if conn.HandshakeContext(ctx) != nil {
 		raw.Close()
