@@ -65,7 +65,7 @@ Four ranks of `shallow_water` with 50 ms steps sometimes took 84 to 88 ms a step
 the model's own arithmetic. It happened under `gang`, and once under `mpirun` with this library preloaded, each time while other work ran.
 
 The first guess was that the hypervisor puts virtual CPUs that wake each other on one core. It was wrong. `--work-times` showed that the
-arithmetic took its usual CPU time in the slow state, and 3,800 probes of it on a loaded machine all lay between 41 and 55 µs.
+arithmetic took its usual CPU time in the slow state, and the medians of 3,800 probes of it on a loaded machine all lay between 41 and 55 µs.
 The ranks were waiting for a CPU.
 
 Two busy loops reproduce it on an idle machine of 8 CPUs. The four ranks may use four CPUs, and the loops all eight. Step times in ms, three runs each:

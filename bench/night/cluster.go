@@ -32,6 +32,7 @@ type cluster struct {
 	// address is, on one machine, a loopback address of this cluster alone.
 	address         string
 	managers, token string
+	agentFlags      []string
 	manager         daemon
 	agents          []daemon
 }
@@ -84,6 +85,7 @@ func (c *cluster) startAgent(hostIndex int) (err error) {
 		"--managers", c.managers, "--join-token", c.token, "--advertise-host", c.address,
 		"--listen", c.getAddress(hostIndex, 0), "--stream-listen", c.getAddress(hostIndex, 1),
 		"--cpus", config.CPUList(cpus).String(), "--reserved-cpus", "1", "--reserved-memory", "1GiB")
+	command.Args = append(command.Args, c.agentFlags...)
 	c.agents[hostIndex], err = startDaemon(command, c.logPrefix+"-"+name+".log")
 	return err
 }

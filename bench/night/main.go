@@ -131,7 +131,7 @@ func (b *benchmark) measureMode(ctx context.Context, name string) error {
 			index, newReference(before.jobs[index]).stepRatio, newReference(after.jobs[index]).stepRatio)
 	}
 	fmt.Printf("outside noise got %.4f of its CPU time\n", getReceivedShare(result.noise.outside))
-	result.printReport(func(jobIndex int) reference { return newReference(before.jobs[jobIndex], after.jobs[jobIndex]) })
+	result.printReport(func(jobIndex int) reference { return selectReference(before.jobs[jobIndex], after.jobs[jobIndex]) })
 	return nil
 }
 

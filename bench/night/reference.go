@@ -36,6 +36,19 @@ func newReference(calibrations ...jobResult) (r reference) {
 	return r
 }
 
+// selectReference averages two calibrations. If other work disturbed one, which would raise the
+// goodput, it uses only the other.
+func selectReference(before, after jobResult) reference {
+	const maxDisagreement = 1.03
+	switch first, second := newReference(before), newReference(after); {
+	case first.stepRatio > maxDisagreement*second.stepRatio:
+		return second
+	case second.stepRatio > maxDisagreement*first.stepRatio:
+		return first
+	}
+	return newReference(before, after)
+}
+
 // newOwnReference takes a job's quiet steps for those of mpirun, and its launch as wholly lost.
 func (r runResult) newOwnReference(job jobResult) reference {
 	var quietSeconds, quietWorkSeconds []float64

@@ -38,6 +38,15 @@ func TestSlowerCPUIsNoLoss(t *testing.T) {
 	}
 }
 
+func TestDisturbedCalibrationIsLeftOut(t *testing.T) {
+	quiet, disturbed := createJob(appendSteps(harness.Steps{testOrigin}, 100, 0.1), 0.1), createJob(appendSteps(harness.Steps{testOrigin}, 100, 0.2), 0.1)
+	for _, ref := range []reference{selectReference(quiet, disturbed), selectReference(disturbed, quiet)} {
+		if math.Abs(ref.stepRatio-1) > 1e-6 {
+			t.Errorf("step ratio is %v, expected 1", ref.stepRatio)
+		}
+	}
+}
+
 func TestJumpOfTheCPUClockIsIgnored(t *testing.T) {
 	actual := harness.ParseWorkSeconds("step 0 time 1.0 work 0.0E+00\nstep 1 time 1.1 work 4.0E-02\nnotice\nstep 2 time 1.2 work -9.0E+01\nstep 3 time 1.3 work 5.0E-02\n")
 	if expected := []float64{0.04, 0.04, 0.05}; !slices.Equal(actual, expected) {

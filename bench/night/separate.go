@@ -23,6 +23,7 @@ type separateMachines struct {
 	hostCount, hostIndex     int
 	startUnixSeconds         int64
 	managers, token, address string
+	storageBandwidth         string
 }
 
 func (m *separateMachines) addFlags() {
@@ -32,6 +33,7 @@ func (m *separateMachines) addFlags() {
 	flag.StringVar(&m.managers, "managers", "", "with --host: `addresses` of the managers")
 	flag.StringVar(&m.token, "join-token", "", "with --host: a `token` from gang token")
 	flag.StringVar(&m.address, "address", "", "with --host: the `name` at which the other machines reach this one")
+	flag.StringVar(&m.storageBandwidth, "storage-bandwidth", "", "with --host: the agent's flag of that name, for a link that does not report its `speed`")
 }
 
 func (m *separateMachines) getOrigin() time.Time { return time.Unix(m.startUnixSeconds, 0) }
@@ -64,6 +66,9 @@ func (b *benchmark) serveHost(ctx context.Context, name string) (err error) {
 	}
 	c := newCluster(b.gang, filepath.Join(b.directory, name), b.layout)
 	c.managers, c.token, c.address = m.managers, m.token, m.address
+	if m.storageBandwidth != "" {
+		c.agentFlags = []string{"--storage-bandwidth", m.storageBandwidth}
+	}
 	defer func() { err = errors.Join(err, c.stop()) }()
 	var episodes []episode
 	for _, e := range b.listEpisodes(name) {
