@@ -115,6 +115,7 @@ What each change gained by itself, on the recordings:
 | The agent's CPU time was subtracted from the run-queue delay although it ran on other CPUs. A 17% loss read as 9% | Subtract only its rise, and what the rank has been seen to wait for | The 2 late ones of 135 CPU episodes came in time; slowest 0.60 s against 1.07 s |
 | Steal time comes in steps of 10 ms for a whole host, and a rank that wakes often is charged 7% | Steal is evidence for slower work, not a loss of its own | 6 false detections in 100 s of the disk-bound job, then 0. The same edit raised the weight of long spans, which brought an eightfold slowdown from 1.28 s into time |
 | A batch job slowed both hosts of a machine, and one rank's probe happened not to rise, so that rank seemed to set the pace | A memory-bound job blames a commodity zone that became busy, whatever its peers do | 1 late episode of 13 |
+| A rank slowed by 40% as six neighbors started, and its probes read as before | A job that is measured to be bound by memory needs no slower probe then | 1 missed episode of 40 |
 | A sleeping test program was named 1 s after its start, for memory | No comparison with the history in the first 15 spans, and memory explains only time on a CPU | Not measured apart |
 | A steady loss of 8 to 12% was reported every few seconds | An episode lasts while there is any loss | Simulated: one event |
 
@@ -123,3 +124,5 @@ What each change gained by itself, on the recordings:
 - Comparing every rank with its peers first. It hides noise that reaches all of them, so it now applies only where the program itself could be the cause.
 - A memory load that allocates its own buffer. First touches took up to a second on these guests, so the onset was unknown and 4 of 10 episodes seemed late.
   The load now reads the page cache.
+- Naming slow memory without a visible neighbor only once a minute, against the events that other tenants cause. It cut 13 such detections to 10 in one recording, and would
+  hide real noise from another virtual machine. Not kept.

@@ -73,6 +73,9 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 	case rates[commodityThrottled] > 0 && r.loss.cause != "":
 		// A throttle removes the signals. Whether it also removes the slowdown is the test.
 		consider(CauseCommodity, workRatio/b.workRatio)
+	case hasBecomeBusy(rates, quiet, neighborCPU) && b.isMemoryBound:
+		// The few probes of a window can miss the contention.
+		consider(CauseMemory, workRatio)
 	case hasBecomeBusy(rates, quiet, neighborCPU) && probeRatio >= minNeighborProbeRatio:
 		consider(CauseMemory, b.limitToProbe(workRatio, probeRatio))
 	}
@@ -113,6 +116,8 @@ const (
 	sensitivityDecay = 0.98
 	// minSensitivity is above what chance gives a job that does not depend on memory.
 	minSensitivity = 0.25
+	// From this weight on, about ten changes, the slope is a measurement and not an assumption.
+	minMeasuredWeight = 10 * priorWeight
 )
 
 // memorySensitivity regresses changes in a job's work on changes in its memory probes. On a shared
@@ -132,4 +137,8 @@ func (s *memorySensitivity) add(before, after usage) {
 
 func (s memorySensitivity) getSlope() float64 {
 	return (priorWeight + s.products) / (priorWeight + s.squares)
+}
+
+func (s memorySensitivity) isMemoryBound() bool {
+	return s.squares >= minMeasuredWeight && s.getSlope() >= minSensitivity
 }

@@ -19,6 +19,8 @@ type baseline struct {
 	workRatio, probeRatio     float64
 	// memorySensitivity is the job's slowdown for each slowdown of the memory probe.
 	memorySensitivity float64
+	// isMemoryBound: that has been measured, and is not negligible.
+	isMemoryBound bool
 }
 
 // getBaseline compares ranks, which must not be empty. On one host, they have only their history.
@@ -46,7 +48,7 @@ func getBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseline {
 	getContention := func(r *rankHistory) float64 { return r.measures.contention }
 	b := baseline{
 		contention: min(getRankQuantile(ranks, 0.25, getContention), getHostQuantile(0.25, getContention)),
-		workRatio:  1, probeRatio: 1, memorySensitivity: sensitivity.getSlope(),
+		workRatio:  1, probeRatio: 1, memorySensitivity: sensitivity.getSlope(), isMemoryBound: sensitivity.isMemoryBound(),
 	}
 	if len(byHost) >= minSpreadHostCount {
 		lower, upper := getHostQuantile(0.25, getContention), getHostQuantile(0.75, getContention)
