@@ -53,22 +53,49 @@ Thread CPU time of a C program that copies 1 GiB into huge pages, three alternat
 
 The intermediate buffer gained nothing: reading into a cached buffer alone took 340 to 440 with small
 pages, so the source is the limit. Non-temporal stores from inside the guest would be about 1.6 times
-faster for small pages. That needs injected code and is not built.
+faster for small pages. That needs injected code and is not built, because huge pages gain more.
 
-## Result
+## Huge pages
 
-Time lost in the steady state, with dirty runs of 64 KiB, from `go test -bench Capture` in
-`internal/vm/memory`. Each cell is one run of 2 or 3 captures, small pages / huge pages.
+Wall time on one CPU of the same machine when it was nearly idle, two runs of a C program:
 
-| Size, CPUs | 1% | 40% | 100% |
-|---|---|---|---|
-| 64 MiB, 1 | 24 / 12 | 736 / 377 | 723 / 298 |
-| 1 GiB, 1 | 18 / 10 | 541 / 256 | 601 / 257 |
-| 1 GiB, 4 | not measured | not measured | 184 / 102 |
-| 8 GiB, 1 | not measured / 11 | not measured | not measured |
+| Method, 1 GiB | Small pages | After `MADV_COLLAPSE` |
+|---|---|---|
+| Non-temporal stores within the process (roofline) | 66, 68 | 57, 79 |
+| `process_vm_readv` into staging memory | 265, 307 | 86, 105 |
+| The same through a 256 KiB buffer, then non-temporal stores | 343, 346 | 95, 87 |
+| `process_vm_writev` into populated memory | 221, 262 | 71, 66 |
+| `process_vm_writev` into new memory | 664, 623 | |
+| `munmap` | 169, 215 | 6, 4 |
 
-The 1% target is met, except for 64 MiB of small pages. The 100% target is missed on one CPU, where
-the best plain copy took 124 to 135. Huge pages in the guest halve the time, and so do more CPUs.
+Pinning is the whole gap, so with huge pages a copy from outside is within half of the roofline. The ways to get them:
+
+| Option | Verdict |
+|---|---|
+| `glibc.malloc.hugetlb=1` | Misses Fortran's static arrays, can add memory, and makes each large `malloc` a notified `madvise`. Not built |
+| **`process_madvise(MADV_COLLAPSE)` on full, unshared, unprotected chunks** | Chosen for running ranks. It adds no memory, leaves no flag, and repairs what write protection split. It needs root |
+| One touch and a collapse, before a load | 280 to 500 per GiB under the address space's lock, since each collapse interrupts every CPU. No better than small faults on two CPUs |
+| **`MADV_HUGEPAGE` on mappings that a load fills to 63/64** | Chosen for restores |
+
+By itself the collapse took the pause of an all-dirty rank of 1 GiB from 122-191 to 74-114, on two CPUs.
+
+These virtual machines return free memory to their host in units of 2 MiB, and the first touch of such a page costs 4 s per GiB. Small pages
+mostly escape that, by reusing fragments. So here a collapse takes seconds, and a restore with huge pages can be slower than one without. A
+machine that keeps its memory has neither cost.
+
+Copy-on-write capture was judged and not built. After a fork, the first write to a huge page splits it and copies 4 KiB at a time. Synchronous
+write protection needs a privileged userfaultfd for writes by system calls, and a mapping cannot have both that and the asynchronous one.
+It would gain for a model that sweeps its memory much more slowly than one CPU copies it, at most the 80 per GiB that the pause now costs.
+
+## Tracking from a restore
+
+A restored process had a new tracker, so its next two checkpoints copied everything: at 1% dirty, twice 90 to 300 per GiB, which was more than
+the migration itself. An image now lists the chunks that a checkpoint found stable. The restore protects them before anything else writes to the
+process, and counts them as equal to the image, except for what came through the overlay. The next snapshot of a 1 GiB rank took 14 ms on a loaded
+machine. Chunks that only a pre-copy protected are not listed, because its samples are a fraction of a second apart.
+
+After a start, the first two checkpoints that see the memory still copy it. Protecting a chunk that turns out hot costs about 340 per GiB and its
+huge page, and a needless copy costs 90.
 
 ## What write protection does not report
 

@@ -70,12 +70,20 @@ Only a shuffle gains anything, and this scalar one is slower than the 1.3 GB/s t
 by at most a quarter, on links below about 2.5 Gbit/s for each spare core. Zero pages are already holes in images. Compression was not built
 into the product, so this is an estimate, and not a comparison of two builds.
 
+## Streaming the last image
+
+The destination read the last image's tree level by level, in nine round trips, and its first write waited for the writeback of some old batch. The source
+now streams new blocks to the destination, small writes wait for no disk, and a pre-copy opens the overlay's 16 connections. From the end of the capture
+to the start of the load, a trace showed 12 ms before and 4 ms after, both on a loaded machine. The connections had taken 16 ms of a blackout in which
+pre-copy had sent nothing.
+
 ## What remains
 
-A trace at 1% showed 7 ms to freeze and capture, 3 ms to write the image, 9 ms to open it and list its changes, 18 ms to resolve job files beside a sweep, 3 ms to commit and 7 to 15 ms to
-reconnect and resume. The overlay took 23 ms for 6 MiB. New TLS connections were the first suspect, but a trace showed none in the
-blackout. Smaller and preallocated buffers were the second, and were not kept: the blackout of 64 MiB at 20% was 50 to 143 ms with them and
-46 to 103 ms without, on a loaded machine. The first touch of 16 sets of cold buffers, in both agents and the kernel, remains a candidate.
+A blackout of 29 ms at 1% had 8 ms to freeze and capture, 3 ms to write and stream the image, 5 ms for 6.5 MiB of overlay, 4.5 ms for the rest of the
+load, 2 ms to commit, 5 ms to place, reconnect and resume, and round trips.
+
+For large overlays, all four CPUs of the two hosts are 90% busy. Go's AES-GCM, which does not use VAES, takes a third of that, the copies in and
+around `crypto/tls` a tenth, and TCP a quarter. That is about 2 GB/s with two CPUs on each side.
 
 A migration of 8 GiB on a machine with 31 GiB made hosts unreachable for seconds, and the job restarted twice. Two VMs and two staging pools
 need more than 32 GiB, so lack of memory is the likely cause, but it is not confirmed. On a machine with 125 GiB, four such moves in two runs

@@ -54,6 +54,18 @@ damage makes the next fetch verify the whole lineage and heal it from a recent p
   addresses. Three escaped at first, one because its test raced with the asynchronous `OnDamage`. Each
   now fails a test.
 
+## Audit of crashes and damage
+
+| Assumption | Finding | Fix |
+|---|---|---|
+| Pins verify every copy | A suspended or finished job takes no pin, so damage, a lost pin record or an older disk went unnoticed | The leader has each holder pin again, with the other as its source: after an hour, daily, and after the agent restarts |
+| A scrub of an idle image covers all of it | It began where the last one had stopped, and ended at the image's end | It starts at the beginning |
+| A scrub reads the disk | It read the page cache, which can hide damage until the next boot | A scrub after an idle hour drops the cache first |
+| A new process sees earlier writeback errors | Not if its predecessor received them. The pages stay cached as clean, pass verification and sync without an error | Opening the store drops the cache |
+
+A scrub inside the store was the first plan. It cannot find a pin that the store has forgotten. The scrubs of a running job still read through the cache.
+The order of syncs for segments, directories and records, and of the floor before a sweep, was reread and needed no change.
+
 ## Limits
 
 - Segments are sparse, so their apparent size says nothing about disk use.

@@ -63,4 +63,24 @@ One change did gain. A fetch tries each batch locally first, which read and hash
 batches that had already arrived. One `SEEK_DATA` before the read, measured with the mutex in both
 variants, took a fetch from 389, 378 and 444 MB/s to 517, 565 and 565 MB/s.
 
-Not tried: kernel TLS, compression, and skipping the replica's second read of demanded blocks.
+## CPU time
+
+With one housekeeping CPU, the sender is 98% busy. Its shares: page cache and writeback 40%, encryption and its copies 17%, TCP 15%, hashing and
+the base's nodes 14%. Milliseconds for 1 GiB in writes of 1 MiB, from a C program on one CPU, two or three runs:
+
+| Method | Wall | CPU |
+|---|---|---|
+| Buffered | 436-482 | 342-422 |
+| **Buffered, after `fallocate` of each batch** | 332-438 | 221-252 |
+| `O_DIRECT` from huge pages | 547-637 | 85-111 |
+| `O_DIRECT` from small pages | 1085 | 237-281 |
+
+That explains the earlier loss of direct I/O: its buffers had small pages. It would still need nodes in separate, buffered files, since a pin and a
+sweep read 4096 of them per GiB one by one, and every survivor of a crash would read its image from the disk. It is the next step if one CPU must
+carry more than 600 MB/s. Testing for present pages before descending into the base cut a replica's pin of 1 GiB from 232 to 50 ms (one trace each).
+A mutex for writes and fewer deadline updates were not measured by themselves.
+
+A read that downloads no longer waits for the disk, and a restart fetches only after it has loaded. Before, a restart ran at the pace of its own
+disk, or behind a repair that did.
+
+Not tried: kernel TLS, which these kernels lack, compression, and skipping the replica's second read of demanded blocks.
