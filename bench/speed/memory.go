@@ -53,13 +53,14 @@ func (b *benchmark) measureMemoryCases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if b.linkMegabits > 0 {
-			limits.linkRate = b.linkMegabits * 1e6 / 8
-		}
 		size := fmt.Sprintf("%dMiB", c.mebibytes+overheadMebibytes)
 		options := testcluster.Options{
 			HostCount: 3, HostCPUCount: b.hostCPUCount, ReservedCPUCount: 1, ReservedMemory: size,
 			ExtraArguments: []string{"--staging-memory", size},
+		}
+		if b.linkMegabits > 0 {
+			limits.linkRate = b.linkMegabits * 1e6 / 8
+			options.ExtraArguments = append(options.ExtraArguments, "--storage-bandwidth", fmt.Sprintf("%.0fB", limits.linkRate))
 		}
 		run := func(cluster *testcluster.Cluster) (err error) {
 			ctx, cancel := context.WithCancel(ctx)
