@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/gang-cluster/gang/internal/hostfile/hostfilepb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
@@ -137,4 +138,19 @@ func TestSubstituteWithOtherContentsIsRejected(t *testing.T) {
 	if _, err := destination.FetchSubstitute(t.Context(), Digest{1}, "library"); err == nil {
 		t.Error("FetchSubstitute succeeded, expected an error")
 	}
+}
+
+func FuzzReadArchive(f *testing.F) {
+	f.Add(make([]byte, len(Digest{})), uint64(sparse.PageSize), uint64(1))
+	f.Add([]byte{1}, uint64(1<<63), uint64(1<<63))
+	f.Fuzz(func(t *testing.T, digest []byte, offset, length uint64) {
+		writer, index := sparsetest.NewWriter(nil), &hostfilepb.Index{Entries: []*hostfilepb.Entry{{Digest: digest, Offset: offset, Length: length}}}
+		must(0, sparse.WriteMessage(t.Context(), writer, indexRegion, archiveFormatVersion, index))
+		archive, _ := ReadArchive(t.Context(), writer.Finish())
+		for _, stream := range archive.streams {
+			if stream.Offset < contentRegion.Offset || stream.End() < stream.Offset || padExtent(stream).End() > contentRegion.End() {
+				t.Errorf("the stream %+v is outside the content region", stream)
+			}
+		}
+	})
 }

@@ -172,8 +172,11 @@ func (c *descriptorCapture) captureOpenFile(ctx context.Context, pid, number int
 	}
 	reference.isDescriptor, reference.isPathOnly = true, flags&unix.O_PATH != 0
 	file, err := c.files.describeFile(ctx, reference)
-	if err != nil || reference.mode&unix.S_IFMT != unix.S_IFIFO || reference.isPathOnly {
-		return file, err
+	if err != nil {
+		return nil, err
+	}
+	if reference.mode&unix.S_IFMT != unix.S_IFIFO || reference.isPathOnly {
+		return file, c.files.addFingerprint(reference, file)
 	}
 	if inode := c.snapshot.state.Inodes[file.Inode]; inode.PipeCapacity == 0 {
 		err = capturePipe(reference, inode)

@@ -98,6 +98,18 @@ func TestLargeOpenFileIsCopiedOnceItIsReplaced(t *testing.T) {
 	r.expectOutput("old\n")
 }
 
+func TestLargeOpenFileMayGrowButNotChange(t *testing.T) {
+	t.Parallel()
+	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
+	r.freezeAndSave()
+	r.vm.Kill()
+	check(t, os.Truncate(directory+"/data", 2*maxOpenCopyBytes))
+	check(t, r.prepareRestore().Load(r.ctx, r.image, nil))
+	replaceFile(t, directory+"/data")
+	check(t, os.Truncate(directory+"/data", maxOpenCopyBytes+1))
+	expectError(t, "Load with another data set", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
+}
+
 func TestOpenFileThatKeepsChangingIsReopenedByPath(t *testing.T) {
 	t.Parallel()
 	r, directory := launchMountedShell(t, 4)

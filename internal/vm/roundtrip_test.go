@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sys/unix"
 )
 
 const stepCount = 6
@@ -119,5 +120,15 @@ func TestInterruptedSystemCallsContinue(t *testing.T) {
 				t.Errorf("output is %q, expected \"done\"", output)
 			}
 		})
+	}
+}
+
+func TestRestorerLeavesRoomForLargeStack(t *testing.T) {
+	t.Parallel()
+	r := launchRank(t, newConfig(t), "sleep", "60")
+	var limit unix.Rlimit
+	check(t, unix.Prlimit(r.prepareRestore().GetPID(), unix.RLIMIT_STACK, nil, &limit))
+	if expected := min(limit.Max, 64<<30); limit.Cur < expected {
+		t.Errorf("the restorer was executed with a stack limit of %d bytes, expected at least %d", limit.Cur, expected)
 	}
 }

@@ -175,6 +175,10 @@ func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err er
 	}, command.Files)
 }
 
+// restorerStackLimitBytes keeps the later mappings of a restored process out of the way of its
+// stack. execve fixes where mmap starts, from the limit at that time.
+const restorerStackLimitBytes = 64 << 30
+
 // StartRestorer starts a single-threaded child of the init and returns its host PID. The process
 // has executed config.Executable and is in a SIGSTOP group stop before its first instruction,
 // without a tracer. It holds CAP_CHECKPOINT_RESTORE, CAP_SYS_ADMIN and CAP_SYS_RESOURCE in the
@@ -185,7 +189,7 @@ func (s *Sandbox) StartRestorer(ctx context.Context, config RestorerConfig) (hos
 		return 0, fmt.Errorf("start restorer: guest PID %d is less than %d", config.GuestPID, MainPID)
 	}
 	return s.spawn(ctx, spawnRequest{
-		GuestPID: config.GuestPID, Path: config.Executable, IsRestorer: true,
+		GuestPID: config.GuestPID, Path: config.Executable, IsRestorer: true, StackLimitBytes: restorerStackLimitBytes,
 		Clocks: computeClockShift(config.Monotonic, config.Boottime),
 	}, config.Files)
 }

@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -1077,10 +1077,12 @@ func (x *Mapping) GetKernelName() string {
 
 // File says how to find a file again.
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          File_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.vm.v1.File_Kind" json:"kind,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Inode         uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  File_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.vm.v1.File_Kind" json:"kind,omitempty"`
+	Path  []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Inode uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	// Set for a large open file of KIND_HOST, which has no HostFile.
+	Fingerprint   *Fingerprint `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,66 @@ func (x *File) GetInode() uint64 {
 	return 0
 }
 
+func (x *File) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+// Fingerprint is a hash of samples from the first size bytes of a file.
+type Fingerprint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Hash          uint64                 `protobuf:"varint,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fingerprint) Reset() {
+	*x = Fingerprint{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprint) ProtoMessage() {}
+
+func (x *Fingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
+func (*Fingerprint) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Fingerprint) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // HostFile identifies the contents of a read-only file that is mapped or open.
 type HostFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,7 +1213,7 @@ type HostFile struct {
 
 func (x *HostFile) Reset() {
 	*x = HostFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1225,7 @@ func (x *HostFile) String() string {
 func (*HostFile) ProtoMessage() {}
 
 func (x *HostFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1238,7 @@ func (x *HostFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFile.ProtoReflect.Descriptor instead.
 func (*HostFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostFile) GetPath() []byte {
@@ -1231,7 +1293,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1305,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1318,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inode) GetMode() uint32 {
@@ -1346,7 +1408,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1420,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1433,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1403,7 +1465,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1477,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1490,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -1479,7 +1541,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1553,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1566,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -1546,7 +1608,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1620,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1633,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -1617,7 +1679,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1691,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1704,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -1812,7 +1874,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1886,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1899,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -1927,7 +1989,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2001,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2014,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2005,7 +2067,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2079,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2092,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 type EventCounter struct {
@@ -2043,7 +2105,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2117,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2130,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2096,7 +2158,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2170,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2183,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2154,7 +2216,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2228,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2241,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2300,18 +2362,22 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\vfile_offset\x18\a \x01(\x04R\n" +
 	"fileOffset\x12\x1f\n" +
 	"\vkernel_name\x18\b \x01(\tR\n" +
-	"kernelName\"\xb5\x01\n" +
+	"kernelName\"\xf0\x01\n" +
 	"\x04File\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.gang.vm.v1.File.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"X\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x129\n" +
+	"\vfingerprint\x18\x04 \x01(\v2\x17.gang.vm.v1.FingerprintR\vfingerprint\"X\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_HOST\x10\x01\x12\f\n" +
 	"\bKIND_JOB\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_SAVED\x10\x03\x12\r\n" +
-	"\tKIND_PROC\x10\x04\"a\n" +
+	"\tKIND_PROC\x10\x04\"5\n" +
+	"\vFingerprint\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x04R\x04hash\"a\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +
@@ -2433,7 +2499,7 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),        // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),        // 1: gang.vm.v1.Lock.Kind
@@ -2446,36 +2512,37 @@ var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(*Extent)(nil),        // 8: gang.vm.v1.Extent
 	(*Mapping)(nil),       // 9: gang.vm.v1.Mapping
 	(*File)(nil),          // 10: gang.vm.v1.File
-	(*HostFile)(nil),      // 11: gang.vm.v1.HostFile
-	(*Inode)(nil),         // 12: gang.vm.v1.Inode
-	(*Link)(nil),          // 13: gang.vm.v1.Link
-	(*Descriptor)(nil),    // 14: gang.vm.v1.Descriptor
-	(*Lock)(nil),          // 15: gang.vm.v1.Lock
-	(*EpollEntry)(nil),    // 16: gang.vm.v1.EpollEntry
-	(*Description)(nil),   // 17: gang.vm.v1.Description
-	(*UnixSocket)(nil),    // 18: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil), // 19: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),         // 20: gang.vm.v1.Epoll
-	(*EventCounter)(nil),  // 21: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),     // 22: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),    // 23: gang.vm.v1.SignalFile
-	nil,                   // 24: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                   // 25: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                   // 26: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*Fingerprint)(nil),   // 11: gang.vm.v1.Fingerprint
+	(*HostFile)(nil),      // 12: gang.vm.v1.HostFile
+	(*Inode)(nil),         // 13: gang.vm.v1.Inode
+	(*Link)(nil),          // 14: gang.vm.v1.Link
+	(*Descriptor)(nil),    // 15: gang.vm.v1.Descriptor
+	(*Lock)(nil),          // 16: gang.vm.v1.Lock
+	(*EpollEntry)(nil),    // 17: gang.vm.v1.EpollEntry
+	(*Description)(nil),   // 18: gang.vm.v1.Description
+	(*UnixSocket)(nil),    // 19: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil), // 20: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),         // 21: gang.vm.v1.Epoll
+	(*EventCounter)(nil),  // 22: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),     // 23: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),    // 24: gang.vm.v1.SignalFile
+	nil,                   // 25: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                   // 26: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                   // 27: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	17, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	12, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	13, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	11, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	18, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	13, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	14, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	12, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
 	9,  // 5: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
 	8,  // 6: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
 	8,  // 7: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
 	8,  // 8: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
 	10, // 9: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
 	10, // 10: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	14, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	15, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
 	4,  // 12: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
 	6,  // 13: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
 	5,  // 14: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
@@ -2483,25 +2550,26 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	7,  // 16: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
 	10, // 17: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
 	0,  // 18: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	15, // 19: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	16, // 20: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 21: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	10, // 22: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	18, // 23: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	20, // 24: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	21, // 25: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	22, // 26: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	23, // 27: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	19, // 28: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	24, // 29: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	25, // 30: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	26, // 31: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	7,  // 32: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 19: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	16, // 20: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	17, // 21: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 22: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	10, // 23: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	19, // 24: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	21, // 25: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	22, // 26: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	23, // 27: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	24, // 28: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	20, // 29: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	25, // 30: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	26, // 31: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	27, // 32: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	7,  // 33: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -2510,7 +2578,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -2520,14 +2588,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
