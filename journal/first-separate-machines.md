@@ -13,5 +13,5 @@ A 16-rank `shallow_water` job under MPICH 4.0.2, with a 10 s interval, on virtua
 
 ## What it showed
 
-The CPU class includes a hash of the vDSO, because a guest holds pointers into it. Two kernel builds therefore make two classes, even
-on equal processors. A cluster that is halfway through a kernel upgrade needs spare slots in both.
+The CPU class included a hash of the vDSO, because a guest holds pointers into it. Two kernel builds therefore made two classes, even
+on equal processors. [kernel-upgrades.md](kernel-upgrades.md) has the fix.

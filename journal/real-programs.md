@@ -56,6 +56,11 @@ ranks, so the guest library replaces eight of them and leaves the rest to the pr
 `PMIx_Init` and `PMIx_Finalize` nest: Open MPI calls the pair once more in the middle of `MPI_Init`. Open MPI 5 is the one case where a
 correct start depends on the guest library.
 
+A wrapper that replaced `LD_PRELOAD` therefore gave N jobs of one rank and no error. `/etc/ld.so.preload` would be the sturdiest fix, but a
+new entry in the read-only `/etc` costs a mount for each of its other entries, in every sandbox. Instead the library adds itself again in
+`execve` and `posix_spawn`. If it is still missing, an unknown component in `PMIX_MCA_psec` stops libpmix with a message; `PMIX_MCA_ptl` had
+no effect. For other libraries that ignore `PMI_FD`, it checks the size of `MPI_COMM_WORLD` after `MPI_Init`.
+
 ## Applications
 
 - MITgcm's baroclinic gyre tutorial (4 ranks, 400 steps, MPICH 4, a run directory of links) went through 29 checkpoints, 2 migrations, a
@@ -71,15 +76,15 @@ correct start depends on the guest library.
 | Kind | Test |
 |---|---|
 | Files that moved on after the cut | `TestStaticFortranModelInheritsShellSettings` (appended logs, overwritten files), `TestMPIIO` |
-| Files that are missing or differ | `TestProcessState` (deleted files), `TestRestartAfterTheUserReplacedFiles` |
+| Files that are missing or differ | `TestProcessState` (deleted files), `TestRestartAfterTheUserReplacedFiles`; `TestImageSurvivesUpgradeOfSystemFiles` in `internal/vm` |
 | Standard streams | Every comparison; `TestSeveralProgramsWithLargeOutput`, `TestShellWrapper` |
 | The second generation | Every comparison checkpoints, moves and restarts a restarted job |
-| A cut inside a collective; message matching | `TestCommunication` |
+| A cut inside a collective; message matching | `TestCommunication`; `TestTransfersSurviveFreezes` in `internal/vm` |
 | Time, identity, memory shape, threads and signals | `TestProcessState` |
 | Language bindings | `TestFortranBindings` |
-| Silence | `TestFailuresNameTheirCause` |
+| Silence | `TestFailuresNameTheirCause`, `TestOpenMPI5WithoutGuestLibraryFails`; `TestFailuresAreExplained` in `guest` |
 | Sleeps and timeouts across a restore | `TestClocksStandStillWhileVMIsSaved` in `internal/vm` |
 | Draining that never ends | `TestStreamToCrashedHostIsNotProgramFailure` in `internal/vnet`; `internal/coordinator/testdata/liveness` |
 | Half-written checkpoints | `TestPowerLoss` in `internal/store` |
 | Dirty tracking | `TestImageEqualsMemoryAfterRandomMutations` and `TestChangesThatCauseNoWriteFault` in `internal/vm/memory` |
-| Different machines | `TestLoadRejectsIncompatibleHost` in `internal/vm` |
+| Different machines | `TestLoadRejectsIncompatibleHost` and `TestClocksWorkUnderAnotherKernel` in `internal/vm` |

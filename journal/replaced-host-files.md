@@ -20,20 +20,36 @@ Sizes for one rank of `message_check`, from `/proc/PID/maps` and `gang events`:
 | Debian's MPICH 4 | 47 MiB in 19 files | 22 KiB | 3.3 MiB |
 | MPICH 5 in `/opt` | 91 MiB in 26 files | 22 KiB | 10 MiB |
 
-1. **Copy every mapped file.** This closes every window. The store shares no blocks between ranks, so 256 ranks would store 12 to
-   23 GiB for each replica, and every restart and migration would move the copies. The target is 1.2 times the changed bytes plus
-   1 MiB a rank. Rejected on these sizes; not timed.
+1. **Copy every mapped file into each rank's image.** This closes every window. The store shares no blocks between ranks, so 256 ranks
+   would store 12 to 23 GiB for each replica, and every restart and migration would move the copies. Rejected on these sizes.
 2. **Copy a file once it is replaced.** Free until then, but it leaves the window.
-3. **Copy the files of mounts at once, and system files once replaced.** Chosen. Users rebuild their own programs often and
-   without notice, whereas an operator can take a checkpoint after an upgrade. The limit of 128 MiB a file keeps mapped data sets out.
+3. **Copy the files of mounts at once, and system files once replaced.** Built in `4343ff9` and removed in `1d2963c`. A routine upgrade
+   of all hosts still left jobs unable to restart. With MPI in a mount, each rank stored 47 to 90 MiB, and every round of the fault
+   campaign exceeded its bound of 144 MiB a host, by up to three times.
+4. **One archive for the job** (chosen). It is one more image in each checkpoint, so replication, repair and collection need nothing new.
 
-The cost of 3 falls on a job whose MPI is itself a mount, such as a conda environment in a home directory: its first checkpoint
-stores about 90 MiB more for each rank, which misses the target once. One image of host files for each job would make option 1
-affordable, and is the next step.
+## The archive
 
-A copy is read after the ranks resume, and is not read again once an accepted image has it. The pause gains an `open` and an `fstat`
-for each mapped file; this was not timed. A restore prefers the host's file, so that ranks share its page cache. Otherwise it maps a
-sealed memfd. It compares the digests again at the end, because the restorer opens files by path.
+Each host keeps its ranks' files open, so a replaced file stays readable, also without root. After the ranks resume, the coordinator's
+host asks every host for its digests, and fetches the files that the previous archive lacks. Asking needs no new step of the cut and
+no waiting for reports. Files that no rank uses any more are dropped. A restart reads the archive, and a migration asks its source,
+only for a file that differs on the new host. The ranks of that host share one sealed memfd of it.
+
+Zstandard's fastest level turns the 45 MiB of Debian's MPICH 4 into 15 MiB, in 0.5 to 0.8 s of one overloaded CPU (three runs). A job
+pays that in its first checkpoint, outside the pause, and again whenever the image gets a new holder. The first checkpoint therefore
+misses the target for stored bytes.
+
+| Four ranks, MPI in `/opt`, one run on a busy machine | Result |
+|---|---|
+| First checkpoint; the second and third | 31 MiB; 2.9 and 2.5 MiB |
+| Restart with unchanged files | 0.21 s |
+| Restart after the program and its libraries were replaced or deleted | 0.55 and 0.70 s |
+| Output after these, and a migration | Equal to an undisturbed run's |
+
+A round of the fault campaign with MPI in a mount then peaked at 85 MiB a host.
+
+Mapped files above 1 GiB and open files above 128 MiB are usually data sets, and are copied only once they are replaced. A large open
+file is not hashed either, because a checkpoint would wait for that. Eight samples of it are compared.
 
 ## What failed
 

@@ -15,10 +15,14 @@ state than MPI programs use, so each kind is saved, refused or knowingly left to
 - **A second `Load` keeps a mapping** whose attributes are unchanged, and writes only its changed pages. It keeps at most one old
   part per mapping, since two would not merge and the guest's `mremap` would fail.
 - **Mapped read-only files are compared by hash.** Each is hashed once per host, in the background.
+- **The guest faults in the job files whose pages a load overwrites.** A killed agent sometimes never exited, which happens when one of
+  its threads waits for its own FUSE server. Logging every request from one of the agent's threads in two program tests showed one kind:
+  20 reads for copy-on-write faults in the program's data segment. There are none now. The agent still holds a job file for an instant
+  if a guest makes a socket call on one, so a new agent still releases a predecessor that hangs.
 
 ## Refused, with an error that names the feature
 
-System V IPC, netlink sockets, inotify, pidfd and other anonymous inodes, terminals, `O_ASYNC`, leases, descriptors or unaccepted
+System V IPC, unread netlink messages, inotify, pidfd and other anonymous inodes, terminals, `O_ASYNC`, leases, descriptors or unaccepted
 connections queued on an AF_UNIX socket, named pipes and socket files outside `/tmp` and `/dev/shm`, hugetlb and device mappings,
 protection keys, shadow stacks, the guest's own seccomp filters, mappings at `0x100000-0x400000`, a main thread that exits before
 the others, processes that share memory (`vfork`), and sessions or groups that `fork`, `setsid` and `setpgid` cannot rebuild.
@@ -26,7 +30,10 @@ the others, processes that share memory (`vfork`), and sessions or groups that `
 ## Not restored
 
 - The destination decides CPU affinity, priority and NUMA policy, and lowers resource limits to its hard limits.
-- CPU time starts again at zero, and the next PID after the main process's.
+- The kernel's CPU time starts again at zero, since no call sets it. The image holds it, and the guest library adds it in `getrusage`,
+  `times`, `clock` and `clock_gettime`. Answering those through seccomp would cover static programs too, but would send every reading
+  through the agent.
+- The next PID follows the main process's.
 - Temporary files get new inode numbers and lose extended attributes. The agent writes their pages, so its cgroup is charged for them.
 - A connected AF_UNIX stream socket loses its address and peer credentials.
 - Absolute timers on `CLOCK_REALTIME` become relative, and `mlockall(MCL_FUTURE)` ends.
