@@ -43,9 +43,9 @@ func (s *guestStream) replace(t *testing.T) map[FileID]*os.File {
 	return map[FileID]*os.File{getFileID(t, old.sendEnd): s.sendEnd, getFileID(t, old.receiveEnd): s.receiveEnd}
 }
 
-func launchTransfers(t *testing.T) (*rank, *guestStream) {
+func launchTransfers(t *testing.T, arguments []string) (*rank, *guestStream) {
 	const sendDescriptor, receiveDescriptor = 3, 4
-	r := launchRank(t, newConfig(t), compileGuest(t, "transfers.c"))
+	r := launchRank(t, newConfig(t), append([]string{compileGuest(t, "transfers.c")}, arguments...)...)
 	r.waitForStep()
 	frozen, err := r.vm.Freeze(r.ctx)
 	check(t, err)
@@ -67,7 +67,16 @@ func launchTransfers(t *testing.T) (*rank, *guestStream) {
 // Most freezes follow a resume at once, so they find threads on their way back into a system call.
 func TestTransfersSurviveFreezes(t *testing.T) {
 	t.Parallel()
-	r, stream := launchTransfers(t)
+	for name, arguments := range map[string][]string{"without signals": nil, "with signals": {"signals"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			freezeDuringTransfers(t, arguments)
+		})
+	}
+}
+
+func freezeDuringTransfers(t *testing.T, arguments []string) {
+	r, stream := launchTransfers(t, arguments)
 	random := rand.New(rand.NewPCG(1, 2))
 	index := 0
 	for start := time.Now(); time.Since(start) < *freezeDuration; index++ {

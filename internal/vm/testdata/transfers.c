@@ -1,12 +1,23 @@
 // Streams a known sequence from descriptor 3 to descriptor 4, once the test has replaced them by a
 // connected pair, until its input ends. It checks every byte, every count, and that no system call
-// changes a register or the red zone.
+// changes a register or the red zone. With an argument, signal handlers keep interrupting the calls.
 #include "guest.h"
 #include <poll.h>
+#include <sys/time.h>
 
 enum { SEND_END = 3, RECEIVE_END = 4, MAX_TRANSFER_BYTES = 1 << 17, MAX_VECTOR_COUNT = 40, CANARY = 0x5a5a5a5a };
 
 static _Atomic int is_finished;
+static int has_signals;
+
+static int is_valid_count(long count, long size) { return count == size || (has_signals && count > 0 && count < size); }
+
+static int is_empty_wait(long result) { return result == 0 || (has_signals && result == -EINTR); }
+
+static void overwrite_stack(int number) {
+  volatile char frame[4096];
+  for (int index = 0; index < COUNT(frame); index++) frame[index] = number;
+}
 
 static long call_and_check(long number, long first, void *second, long third, long fourth) {
   long result = number, rdi = first, rdx = third, top, bottom;
@@ -50,7 +61,7 @@ static long send_piece(char *buffer, long size, unsigned *seed) {
       EXPECT(count == -EAGAIN || (count > 0 && count <= size));
       return count < 0 ? 0 : count;
   }
-  EXPECT(count == size);
+  EXPECT(is_valid_count(count, size));
   return count;
 }
 
@@ -76,15 +87,15 @@ static long receive_piece(char *buffer, long size, int epoll, unsigned *seed) {
     case 0: count = call_and_check(SYS_recvfrom, RECEIVE_END, buffer, size, MSG_WAITALL); break;
     case 1: count = call_and_check(SYS_recvmsg, RECEIVE_END, &message, MSG_WAITALL, 0); break;
     case 2:
-      while ((count = call_and_check(SYS_epoll_wait, epoll, &event, 1, 3)) == 0) continue;
+      while (is_empty_wait(count = call_and_check(SYS_epoll_wait, epoll, &event, 1, 3))) continue;
       EXPECT(count == 1 && event.data.ptr == &is_finished);
       return call_and_check(SYS_recvfrom, RECEIVE_END, buffer, size, MSG_DONTWAIT);
     default:
-      while ((count = call_and_check(SYS_poll, (long)&(struct pollfd){RECEIVE_END, POLLIN}, (void *)1, 3, 0)) == 0) continue;
+      while (is_empty_wait(count = call_and_check(SYS_poll, (long)&(struct pollfd){RECEIVE_END, POLLIN}, (void *)1, 3, 0))) continue;
       EXPECT(count == 1);
       return call_and_check(SYS_read, RECEIVE_END, buffer, size, 0);
   }
-  EXPECT(count == size || is_finished);
+  EXPECT(is_valid_count(count, size) || is_finished);
   return count;
 }
 
@@ -102,12 +113,19 @@ static void *receive_sequence(void *unused) {
   }
 }
 
-int main(void) {
+int main(int argument_count, char **arguments) {
+  has_signals = argument_count > 1;
   EXPECT(socket(AF_INET, SOCK_STREAM, 0) == SEND_END && socket(AF_INET, SOCK_STREAM, 0) == RECEIVE_END);
   wait_for_step();
   pthread_t sender, receiver;
   pthread_create(&sender, 0, send_sequence, 0);
   pthread_create(&receiver, 0, receive_sequence, 0);
+  if (has_signals) {
+    sigset_t alarm;
+    sigemptyset(&alarm), sigaddset(&alarm, SIGALRM);
+    CHECK(sigprocmask(SIG_BLOCK, &alarm, 0) | sigaction(SIGALRM, &(struct sigaction){.sa_handler = overwrite_stack, .sa_flags = SA_RESTART}, 0));
+    CHECK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 300}, {0, 300}}, 0));
+  }
   while (wait_for_step()) continue;
   is_finished = 1;
   pthread_join(sender, 0), pthread_join(receiver, 0);
