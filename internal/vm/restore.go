@@ -58,6 +58,8 @@ type restorer struct {
 	// loaded is what the address space holds, or nil if it holds nothing of use.
 	loaded         *vmpb.Process
 	kernelMappings map[string]sparse.Extent
+	// hugeExtents holds the mappings that a load has advised to use huge pages.
+	hugeExtents []sparse.Extent
 	// receiveEnd is the descriptor number of the socket pair's receiving end. The sending end follows it.
 	receiveEnd int
 }

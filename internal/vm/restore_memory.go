@@ -16,15 +16,9 @@ import (
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
-const (
-	// maxReservedMappingSize is the size above which a mapping reserves no swap space. The kernel
-	// merges adjacent mappings, and may refuse the sum although it granted each part.
-	maxReservedMappingSize = 4 << 30
-	// A mapping of at least minHugeMappingSize gets huge pages if they add at most
-	// 1/maxHoleShareDivisor to its memory.
-	minHugeMappingSize  = 16 << 20
-	maxHoleShareDivisor = 64
-)
+// maxReservedMappingSize is the size above which a mapping reserves no swap space. The kernel
+// merges adjacent mappings, and may refuse the sum although it granted each part.
+const maxReservedMappingSize = 4 << 30
 
 // loadAddressSpace makes the mappings and pages of p those of p.saved.
 func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image sparse.Reader, changed []sparse.Extent) error {
@@ -45,7 +39,7 @@ func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image s
 		return err
 	}
 	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
-	addHugePageAdvice(j, p.saved.Mappings, uniteExtents(extents, omitted))
+	p.addHugePageAdvice(j, keptSet, uniteExtents(extents, omitted))
 	addJobFileReads(j, p.saved.Mappings, extents)
 	if err := j.flush(); err != nil {
 		return err
@@ -257,24 +251,6 @@ func addMapping(j *injector, mapping *vmpb.Mapping, extent sparse.Extent) {
 			}
 		} else if flag == flagLocked {
 			j.Add("lock memory", unix.SYS_MLOCK, extent.Offset, extent.Length).AllowFailure()
-		}
-	}
-}
-
-// addHugePageAdvice lets the load of each large anonymous mapping that pages almost fill take one fault
-// for each huge page.
-func addHugePageAdvice(j *injector, mappings []*vmpb.Mapping, pages []sparse.Extent) {
-	for _, mapping := range mappings {
-		extent := getMappingExtent(mapping)
-		if mapping.File != nil || extent.Length < minHugeMappingSize || slices.Contains(mapping.Flags, flagNoHugePages) {
-			continue
-		}
-		var holeBytes uint64
-		for _, hole := range subtractExtents([]sparse.Extent{extent}, pages) {
-			holeBytes += hole.Length
-		}
-		if holeBytes <= extent.Length/maxHoleShareDivisor {
-			j.Add("advise huge pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_HUGEPAGE).AllowFailure()
 		}
 	}
 }
