@@ -7,34 +7,71 @@ Goodput must be measured on whatever machine is at hand, and the target of 0.97 
 
 ## The benchmark
 
-- **Spare capacity.** 5% of 6 hosts is no host. Hot and spare hosts are rounded up together, to one and two, so that they
-  keep their ratio. With one spare host, the hot one would be the only destination. The crashed host returns after 30 s.
+- **Spare capacity.** 10% of 6 hosts is less than one. There are at least two spare hosts, because the hot one soon is one of them. The crashed host returns after 30 s.
+- **Hosts share their unreserved CPUs.** With two CPUs for each host, eight cores hold one job, and the crash alone decides the result.
 - **Noise is defined by what it does without zones.** Each load asks for a share of a rank's CPU at real-time priority. Outside
   the manager's control it gets that share, so the slowdown is exact. In the commodity zone the same program is confined.
   Plain cache load on other cores was no option: it needs 7 cores to slow a model, and on one machine it slows all hosts alike.
 - **Overlaps.** The hot host has two episodes at a time on average. The strongest in each zone applies, because their sum can take the whole CPU.
-- **The reference is a separate run,** and that is the weak point. Plain `mpirun` took 50.8 ms a step, and 54.1 ms twenty minutes
-  later, on a machine that others used. The full night's best job has a goodput of 1.02 for that reason. The benchmark prints both
-  median step times, so that the drift shows. A concurrent reference would cancel it, and needs as many CPUs again as there are ranks.
 
-## Where the time goes
+## The reference
 
-In the full night, from the model's timestamps and the events:
+The machines' speed drifts by more than the night costs. The test of a method is an undisturbed `mpirun`, which should score 1.
 
-| Item | Job time |
+| Reference | Result |
 |---|---|
-| The crash: 50 s of work repeated, 1.6 s until the ranks ran again | 51.8 s, one job |
-| 17 checkpoint pauses a job | 1.2 and 1.7 s |
-| Two migrations | 0.75 s |
-| Noise before them: 2 s and 11 s of 20% | not separable from jitter; about 1 s by the detector's estimate |
+| A separate run of 15 minutes | Its step was 50.8 ms, and 54.1 ms twenty minutes later. A job scored 1.02 |
+| Two short runs, before and after | 0.998 and 1.039 for two jobs of one run. Under `gang` without noise, 0.926 to 0.985 |
+| The same, scaled by a concurrent `mpirun` on a CPU of its own (feb01d0, removed in 2f57adb) | 0.958 and 0.967, where the plain ratio was 0.998 |
+| The same, scaled by the CPU time of the job's own arithmetic (chosen) | 0.9965 and 1.0003. Under `gang` without noise, 0.993 to 0.998 |
 
-So with two jobs the crash is nearly the whole loss, and its phase decides the result: it costs from 2 to 59 s, or 0.1 to 3.1% of
-the mean. With 40 jobs the same crash would cost a twentieth of that.
+The guess was that the whole machine drifts. It does not: the control's step varied from 43 to 55 ms within a minute, while four other virtual
+CPUs stayed between 42 and 44 ms. Each probably shares its core with another thread of the server, some of the time.
 
-Cutting every 15 s would win back about 20 s here for 4 s of pauses. It was not done. The interval is the user's choice, and with a
-real night's one to three crashes among 40 jobs, more cuts would cost more than they save.
+The chosen method has two known errors. If the benchmark's own noise slows the arithmetic through a shared core, that is not counted, which
+favors every mode alike. If the server's load changes between the calibrations and the night, jitter is counted as loss or gain. On one busy machine
+the calibrations differed by 2.5%, and the quiet steps lost 1.4%. On an overloaded one they differed by a factor of 2 and the goodput was 1.3, so a
+calibration that is more than 3% slower than the other is now left out.
 
-## Cut times
+## Where the time went
+
+Two full nights before cuts became more frequent, seeds 1 and 2. Seconds, summed over two jobs of about 850 s each:
+
+| Restart | Checkpoint pauses | While saving | Noise before a move | Migrations | Quiet steps | Launch |
+|---|---|---|---|---|---|---|
+| 28.3, 45.3 | 2.1, 2.7 | 0.6, 1.8 | 0.6, 1.4 | 0.5, 0.7 | -3.6, 1.4 | 0.5, 0.0 |
+
+The rollback was nine tenths of the loss, so it came first.
+
+## Cutting more often than the interval
+
+A period `p` loses `pause / p` to cuts and `p / 2` to each failure, which is least at Young's `sqrt(2 x pause x mean time to failure)`.
+
+| Option | Objection |
+|---|---|
+| Always cut at the interval | Loses half an interval to each failure, even if a cut costs 30 ms |
+| Spend a fixed share of the time on cuts | A reliable cluster pays for ever, in disk writes too |
+| Young's period, with the job's own restarts as the failure rate | Every new job seems unreliable |
+| Young's period, with the failure rate of all hosts (chosen) | A new cluster, or a new leader, seems unreliable for a while |
+
+The rate counts one failure more than was seen, over the leader's term. That assumption suits the benchmark, whose new cluster does fail
+once. A rule that waited for the first failure would gain nothing in it. Two bounds were set before measuring: at most four cuts in an
+interval, and at most 5% of the time spent saving. In the benchmark those bounds decide the period, not the formula.
+
+| | At the interval | Earlier |
+|---|---|---|
+| Real, seed 1: mean goodput; restart | 0.983; 28.3 s | 0.975, on the busy machine above; 11.3 s |
+| Real, seed 2 | 0.972; 45.3 s | 0.988; 4.6 s |
+| Real: analytics | 0.96, 0.95 | 0.86, 0.89 |
+| Real: checkpoints; stored | 32, 35; 7.1, 7.8 GiB | 110, 110; 23.0 GiB |
+| Real, 4 minutes without noise or a crash | 0.997 | 0.995 |
+| Modelled, 40 other seeds: mean; lowest; seeds below 0.97 | 0.976; 0.947; 11 | 0.988; 0.968; 1 |
+| Modelled, the same without the crash | 0.996 | 0.994 |
+
+So it gains 1.2% on a night with a crash and costs 0.2% on one without, for three times the disk writes. The analytics group loses because
+six hosts share two unreserved CPUs, on which saving comes first. On the lab's night it changes nothing: saving takes more than 5% of the interval.
+
+## The slack before a cut's deadline
 
 A late commit only holds the job for the excess, whereas each early cut costs a whole pause. So the slack was reduced.
 
@@ -43,5 +80,5 @@ A late commit only holds the job for the excess, whereas each early cut costs a 
 | Slack of half the duration, twice the duration up to 1 s, 2% and 150 ms. A quarter of the interval is assumed for the first cuts | 1.27 s |
 | Slack of half the duration, 2.5% and 50 ms, counted from the end of the pause. An eighth is assumed | 1.72 s |
 
-The first rule gave periods of 0.35 s and then 1.2 s in a real run. With the second, the full night cut every 57 s once its first
-cuts had left the history, and was never held. A 2 s interval gave 154 cuts in about 273 s, one every 1.8 s, and no hold.
+The first rule gave periods of 0.35 s and then 1.2 s in a real run. With the second, a 2 s interval gave 154 cuts in about 273 s, and no hold.
+[staggering.md](staggering.md) adds an allowance for other jobs' cuts.

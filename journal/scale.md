@@ -76,5 +76,5 @@ A sample of every rank every 100 ms would be 3.7 billion samples. The simulation
 only from the noisy hosts and four others. A night then takes 2 minutes of CPU time at one episode in 40 minutes, and 10 at one in 10. It therefore says nothing
 about false alarms.
 
-At one episode in 10 minutes, noise costs 1.3% and 1,099 migrations cost 0.6%. Cache and I/O noise slow a whole host, and moving nine ranks with 3.4 GB of changing memory each
-stops the job for 29 s, which is more than most episodes cost. The scheduler also sees only CPU noise, so it cannot keep ranks off hosts with the other kinds.
+Cache and I/O noise slow a whole host, and moving nine ranks with 3.4 GB of changing memory each stops the job for 29 s, which is more than most episodes cost.
+[destinations.md](destinations.md) has what the simulation showed about the hosts that ranks move to.
