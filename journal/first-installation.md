@@ -51,4 +51,10 @@ The heat map starts again at a restart, because keeping it would add about half 
 `test/qemu/run-systemd` ran the units for the first time. Readiness, delegation, restart after a kill, stop and reboot worked as written.
 The units had no `ExecReload`, and a purge left the join token in /etc/gang. One run of four stalled in its kill step, at a load average of 60
 on the emulating machine, while an earlier guest was still running. That version of the script had no timeout there and left no evidence.
-It has one now, and the stall has not returned.
+It has one now. The stall has not returned, nor in 72 kills of the nodes of a local cluster, each followed by a checkpoint.
+
+## The README on a minimal system
+
+In a fresh Debian 12 root with only git, make and sudo, an ordinary user ran `make demo`, which installed its packages and Go. It passed on
+18 CPUs and on 2. On 2 CPUs, which other work also loaded, the demo fell back to a manual move. `gang up` and `gang run` worked through sudo
+and without it, and so did a binary from `go install`, with git's `insteadOf` pointing the module's URL at a local clone.
