@@ -23,6 +23,7 @@ Tables are now buffered, batches of events are encoded in parallel, and clients 
 | `events`, 100,000 | 1,062, 1,070, 1,427 | 600, 522, 586 |
 | `events --json`, 100,000 | 1,891, 1,862, 2,619 | 656, 616, 555 |
 
-About 5 microseconds an event remain. The likely cause, not profiled, is protobuf's reflective handling of the map fields, which the leader encodes
-and the client decodes on one goroutine each. Printing only the newest events by default would meet 300 ms, but would silently cut what
+On the development machine an event costs 1.9 µs to encode on the leader, 3.2 µs to decode, and 1.2 µs (text) or 3.8 µs (JSON) to format.
+Decoding runs on one goroutine, so 100,000 events need at least 320 ms; spread over four cores, the whole would still need 160 to 220 ms
+besides the start. Printing only the newest events by default would meet 300 ms, but would silently cut what
 scripts read. `--since` and `--job` select on the leader instead.
