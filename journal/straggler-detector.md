@@ -126,3 +126,5 @@ What each change gained by itself, on the recordings:
   The load now reads the page cache.
 - Naming slow memory without a visible neighbor only once a minute, against the events that other tenants cause. It cut 13 such detections to 10 in one recording, and would
   hide real noise from another virtual machine. Not kept.
+- On shared CPUs, a threshold of three mean deviations without an upper limit. One outlier at a checkpoint, and then the onset itself, raised it above a lasting
+  twofold slowdown, which the history then absorbed. The end-to-end test on two busy CPUs showed it. The threshold now stays between 1.3 and 1.5 times the history.

@@ -229,6 +229,25 @@ func TestNoiseOnSharedCPUsIsFound(t *testing.T) {
 	}
 }
 
+// A checkpoint causes such outliers.
+func TestOutliersOnSharedCPUsDoNotHideLaterNoise(t *testing.T) {
+	s := newSimulation(5, 2, 1, false)
+	s.setDedicated(false)
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		switch {
+		case rank == 1 && now >= 2*time.Second && now < 2300*time.Millisecond:
+			return disturbance{cpu: 6}
+		case rank == 1 && now >= 4*time.Second:
+			return disturbance{cpu: 1}
+		}
+		return disturbance{}
+	}
+	s.run(6 * time.Second)
+	if detections := s.listDetections(); len(detections) == 0 || detections[len(detections)-1].time < 4*time.Second {
+		t.Errorf("detections are %v, expected one after 4 s", detections)
+	}
+}
+
 func TestProgressHasStepTimesWithAndWithoutNoise(t *testing.T) {
 	s := newSimulation(6, 4, 1, false)
 	if progress := s.mitigator.GetProgress(); progress.StepTime != nil {

@@ -25,10 +25,12 @@ const (
 	progressMemory = 20
 
 	// Contention is unusual for a rank at minDeviations mean deviations above its history. On shared
-	// CPUs, where it always waits for other ranks, it must also exceed that by a factor.
+	// CPUs, where it always waits for other ranks, the factor stays within limits, so that a few
+	// outliers cannot hide a lasting rise.
 	minDeviations            = 3
 	deviationMemory          = 100
 	minSharedContentionRatio = 1.3
+	maxSharedContentionRatio = 1.5
 	// On shared CPUs, other jobs come and go. Contention that lasts this long becomes the history.
 	maxSharedLossSeconds = 30
 )
@@ -198,7 +200,7 @@ func (r *rankHistory) estimateCPULoss(rates usage, b baseline) float64 {
 	if r.sample.GetDedicatedCpus() {
 		normal, fence = min(normal, b.contention), min(fence, b.contentionFence)
 	} else {
-		fence = max(fence, minSharedContentionRatio*normal)
+		fence = max(minSharedContentionRatio*normal, min(fence, maxSharedContentionRatio*normal))
 	}
 	if rates.getContention() < fence {
 		return 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/mpitest"
@@ -20,19 +21,41 @@ func (f *fixture) waitForCommodityShare(hostName, description string, matches fu
 	}))
 }
 
+// skipIfBatchJobStarves waits for a throttle, and skips the test if other work on the machine leaves
+// the batch job, which has idle priority, too little CPU time to slow a rank.
+func (f *fixture) skipIfBatchJobStarves(batch *tc.Process) {
+	f.t.Helper()
+	const minCPUShare, observationTime = 0.6, 5 * time.Second
+	start := time.Now()
+	f.check(tc.WaitUntil(f.ctx, "the batch job is throttled or has run for a while", func() (bool, error) {
+		return len(f.listEvents(jobName, gangpb.EventZoneThrottled)) > 0 || time.Since(start) > observationTime, nil
+	}))
+	share := getBatchCPUTime(batch).Seconds() / time.Since(start).Seconds()
+	if len(f.listEvents(jobName, gangpb.EventZoneThrottled)) == 0 && share < minCPUShare && !batch.HasExited() {
+		f.t.Skipf("the batch job gets %.2f CPUs, expected at least %v", share, minCPUShare)
+	}
+}
+
+// getBatchCPUTime counts the job's reports.
+func getBatchCPUTime(batch *tc.Process) time.Duration {
+	return time.Duration(strings.Count(batch.GetStdout(), "\n")) * 100 * time.Millisecond
+}
+
 // It is not parallel, because the batch job gets only the CPU time that nothing else needs.
 func TestBatchJobThatSlowsARankIsThrottledAndGetsItsCapacityBack(t *testing.T) {
 	program := mpitest.FindMPICH(t).Compile(t, "testdata/neighbors.c")
 	directory := t.TempDir()
 	lockPath := filepath.Join(directory, "lock")
 	tc.MustSucceed(t, os.WriteFile(lockPath, nil, 0o644))
-	f := newFixture(t, tc.Options{HostCount: 2, HostCPUCount: 1, ReservedCPUCount: 1})
+	idleCPUs := tc.Must(tc.SelectNoiseLayout())(t).Options.CPUs
+	f := newFixture(t, tc.Options{CPUs: idleCPUs, HostCount: 2, HostCPUCount: 1, ReservedCPUCount: 1})
 	job := f.start(jobName, workload{rankCount: 1, command: []string{program, "rank", lockPath}}, "--mount", directory)
 	f.check(job.WaitForStdout(f.ctx, "step 100 "))
 	host := tc.Must(f.GetHostOfRank(f.ctx, jobName, 0))(t).Name
 
 	batch := tc.Must(f.Start(f.ctx, t.TempDir(), "batch", "--host", host, "--mount", directory, "--", program, "batch", lockPath))(t)
 	t.Cleanup(func() { batch.Wait() })
+	f.skipIfBatchJobStarves(batch)
 	throttle := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventZoneThrottled, 0))(t)
 	if throttle.Host != host || throttle.Numbers["commodity_cpus"] <= 0 || throttle.Numbers["slowdown_ratio"] <= 1 {
 		t.Errorf("event is %+v, expected a throttle of %s with its evidence", throttle, host)
@@ -49,9 +72,9 @@ func TestBatchJobThatSlowsARankIsThrottledAndGetsItsCapacityBack(t *testing.T) {
 
 	f.check(os.Remove(lockPath)) // The batch job no longer slows the rank.
 	f.waitForCommodityShare(host, "has its capacity back", func(share float64) bool { return share == 1 })
-	lineCount := strings.Count(batch.GetStdout(), "\n")
+	cpuTime := getBatchCPUTime(batch)
 	f.check(tc.WaitUntil(f.ctx, "the batch job uses another second of CPU time", func() (bool, error) {
-		return strings.Count(batch.GetStdout(), "\n") >= lineCount+10, nil
+		return getBatchCPUTime(batch) >= cpuTime+time.Second, nil
 	}))
 	if migrations := f.listEvents(jobName, gangpb.EventMigrationStarted); len(migrations) > 0 {
 		t.Errorf("migrations are %v, expected none", migrations)
