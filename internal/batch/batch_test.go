@@ -27,7 +27,9 @@ const (
 // fixture is a Runner with real zones and sandboxes.
 type fixture struct {
 	*Runner
-	t       *testing.T
+	t *testing.T
+	// started is closed when the job has been reported as started.
+	started chan struct{}
 	results chan *gangpb.JobResult
 }
 
@@ -47,10 +49,10 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(zones.Close)
-	f := &fixture{t: t, results: make(chan *gangpb.JobResult, 2)}
+	f := &fixture{t: t, started: make(chan struct{}), results: make(chan *gangpb.JobResult, 2)}
 	f.Runner = NewRunner(Config{
 		HostName: "host", Directory: t.TempDir(), Zones: zones, Logger: logger,
-		OnStart: func(context.Context, *gangpb.Job, int) {},
+		OnStart: func(context.Context, *gangpb.Job, int) { close(f.started) },
 		OnEnd:   func(_ context.Context, _ *gangpb.Job, result *gangpb.JobResult) { f.results <- result },
 	})
 	t.Cleanup(f.Close)
@@ -179,8 +181,12 @@ func TestStopRequestSendsSIGTERMAndThenSIGKILL(t *testing.T) {
 
 func TestWithdrawnJobIsKilled(t *testing.T) {
 	f := newFixture(t)
-	f.startScript("echo ready; sleep 600")
-	f.waitForStdout("ready")
+	f.startScript("sleep 600")
+	select {
+	case <-f.started:
+	case result := <-f.results:
+		t.Fatalf("the job ended with %v before it started", result)
+	}
 	f.Assign(nil)
 	f.expectResult(gangpb.JobState_JOB_STATE_FAILED, 128+int32(syscall.SIGKILL), "killed")
 }
