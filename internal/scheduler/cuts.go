@@ -53,13 +53,13 @@ type Cut struct {
 	Shares map[string]float64
 }
 
-// ComputeLatestDelay returns how long the cut can wait and still commit within deadline. The slack
+// computeLatestDelay returns how long the cut can wait and still commit within deadline. The slack
 // covers variance in the duration, the hosts' early hold, and a late timer. It is small because a
 // late commit only holds the job for the excess, whereas every early cut costs a whole pause.
 //
 // A disk completes a sync only after the writes before it, so a short cut that meets a long one takes
 // as long. It therefore allows for the longest of the booked cuts on its hosts, up to a third of deadline.
-func (c Cut) ComputeLatestDelay(deadline time.Duration, booked []Cut) time.Duration {
+func (c Cut) computeLatestDelay(deadline time.Duration, booked []Cut) time.Duration {
 	var blocking time.Duration
 	for _, other := range booked {
 		for host := range c.Shares {
@@ -76,9 +76,12 @@ type competitor struct {
 	excess     float64
 }
 
-// ScheduleCut returns the delay from now after which cut should start: between a quarter of
-// latestDelay and all of it, the one at which contention with the booked cuts and earliness cost least.
-func ScheduleCut(now time.Time, latestDelay time.Duration, cut Cut, booked []Cut) time.Duration {
+// ScheduleCut returns the delay from now after which cut should start, so that it commits within
+// deadline and starts within periodEnd, when the job's period ends. Down to a quarter of the delay that
+// deadline permits, it is the one at which contention with the booked cuts and earliness cost least.
+func ScheduleCut(now time.Time, deadline, periodEnd time.Duration, cut Cut, booked []Cut) time.Duration {
+	permittedDelay := cut.computeLatestDelay(deadline, booked)
+	latestDelay := min(permittedDelay, max(periodEnd, 0))
 	var competitors []competitor
 	// The cost is linear between the delays at which the cut touches another.
 	delays := []time.Duration{latestDelay}
@@ -91,7 +94,7 @@ func ScheduleCut(now time.Time, latestDelay time.Duration, cut Cut, booked []Cut
 	}
 	bestDelay, bestCost := latestDelay, math.Inf(1)
 	for _, delay := range delays {
-		if delay < latestDelay/4 || delay > latestDelay {
+		if delay < min(permittedDelay/4, latestDelay) || delay > latestDelay {
 			continue
 		}
 		earliness := float64(latestDelay-delay) / float64(max(latestDelay, 1))

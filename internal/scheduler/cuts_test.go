@@ -20,8 +20,8 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "job count") {
 			deadline, host := seconds(600, "deadline"), formatHostName(rapid.IntRange(0, 2).Draw(t, "host"))
 			cut := Cut{Duration: seconds(60, "duration"), Shares: map[string]float64{host: 1}}
-			latest := cut.ComputeLatestDelay(deadline, booked)
-			delay := ScheduleCut(now, latest, cut, booked)
+			latest := cut.computeLatestDelay(deadline, booked)
+			delay := ScheduleCut(now, deadline, deadline, cut, booked)
 			if delay < 0 || delay > latest || delay > 0 && delay+cut.Duration*3/2 > deadline {
 				t.Fatalf("delay is %v for deadline %v and duration %v", delay, deadline, cut.Duration)
 			}
@@ -42,6 +42,15 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 			booked = append(booked, cut)
 		}
 	})
+}
+
+func TestContentionDoesNotShortenTheShortestPeriod(t *testing.T) {
+	const periodEnd = modelInterval / maxCutsPerInterval
+	now, shares := time.Unix(0, 0), map[string]float64{"host": 1}
+	booked := []Cut{{Start: now.Add(periodEnd / 2), Duration: periodEnd, Shares: shares}}
+	if delay := ScheduleCut(now, modelInterval, periodEnd, Cut{Duration: time.Second, Shares: shares}, booked); delay != periodEnd {
+		t.Errorf("delay is %v, expected %v", delay, periodEnd)
+	}
 }
 
 const (
@@ -98,7 +107,7 @@ func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, booked
 		j.history.Add(now.Sub(j.cut.Start))
 		j.requestCount, j.savedTime, j.cut.Duration = 0, j.cut.Start, j.history.EstimateDuration(modelInterval)
 		j.cutCount++
-		j.cut.Start = now.Add(ScheduleCut(now, j.cut.ComputeLatestDelay(j.savedTime.Add(modelInterval).Sub(now), booked), j.cut, booked))
+		j.cut.Start = now.Add(ScheduleCut(now, j.savedTime.Add(modelInterval).Sub(now), modelInterval, j.cut, booked))
 	}
 }
 

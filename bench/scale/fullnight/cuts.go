@@ -12,8 +12,7 @@ import (
 func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
 	cut, booked := j.describeCut(previous), j.listBookedCuts()
 	period := scheduler.ComputeCutPeriod(j.interval, j.cutCost, len(j.hosts), j.failures)
-	latestDelay := min(cut.ComputeLatestDelay(deadline, booked), max(deadline-j.interval+period, 0))
-	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), latestDelay, cut, booked)))
+	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), deadline, deadline-j.interval+period, cut, booked)))
 	j.nextCut = cut
 }
 

@@ -131,7 +131,7 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 	}
 	// The deadline is one interval after the previous cut.
 	periodEnd := deadline - interval + c.computeCutPeriod(j)
-	delay := scheduler.ScheduleCut(c.now, min(cut.ComputeLatestDelay(deadline, booked), max(periodEnd, 0)), cut, booked)
+	delay := scheduler.ScheduleCut(c.now, deadline, periodEnd, cut, booked)
 	cut.Start = c.now.Add(delay)
 	j.cut = &cut
 	return delay
