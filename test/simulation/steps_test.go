@@ -135,12 +135,16 @@ func (t *step) prepareRanks(description *gangpb.Job) {
 			}
 		}
 	}
+	// A host reads the host files only if it lacks one of them.
+	if hostFiles := description.Checkpoint.GetHostFiles(); hostFiles != nil && t.drawBool(0.3) {
+		saved = append(saved, hostFiles)
+	}
 	t.reserveSlots(len(indexes), t.now+slotTimeout, func() {
 		for _, index := range indexes {
 			t.members = append(t.members, t.addRank(index))
 		}
 		t.restoreImages(description, saved, func(images []*image) {
-			for position, restored := range images {
+			for position, restored := range images[:min(len(images), len(indexes))] {
 				findRank(t.members, indexes[position]).state = restored.rank
 			}
 			t.finish(nil)
@@ -246,6 +250,9 @@ func (t *step) saveImages(command *workerpb.Save) {
 	if output := t.current.output; output != nil {
 		t.result.Directory = save(t.takeImage(rankState{}, output), command.Plan.DirectoryReplica)
 		t.result.Logs = save(t.takeImage(rankState{}, output), command.Plan.DirectoryReplica)
+		if !t.stopped {
+			t.result.HostFiles = save(t.takeImage(rankState{}, nil), command.Plan.DirectoryReplica)
+		}
 	}
 	complete(nil)
 }
