@@ -59,7 +59,12 @@ int main(void) {
   for (int kind = 0; kind < KIND_COUNT; kind++) workers[kind] = start_worker(kind);
   for (int step = 1;; step++) {
     pid_t children[] = {start_child(0, step), start_child(step % 2 ? SIGTERM : SIGKILL, 0), start_child(SIGSTOP, 9)};
-    if (!wait_for_step()) return 0;
+    if (!wait_for_step()) {
+      // The sandbox would give the remaining processes 10 s to finish.
+      CHECK(kill(children[2], SIGKILL));
+      for (int kind = 0; kind < KIND_COUNT; kind++) CHECK(kill(workers[kind].pid, SIGKILL));
+      return 0;
+    }
     CHECK(waitid(P_PID, children[2], &(siginfo_t){0}, WSTOPPED));
     CHECK(kill(children[2], SIGCONT));
     for (int index = 0, status; index < COUNT(children); index++) {
