@@ -102,6 +102,10 @@ By prediction alone a restart was hardly ever chosen, while a migration from a c
 loops ran on the CPU of a 400 MiB rank. The pre-copy took 12 s and the blackout another 12 s. With the rule that counts the stall and the expected blackout against a restart, the same set-up
 restarted the job on another host 18 s into the migration, lost 8.2 s of work and ran again 1.5 s later (predicted: 12.9 s in all). One run each.
 
+That rule was too eager. With 256 ranks on one-core machines it restarted a job 0.1 to 2 s into a pre-copy of 3.5 s: it counted the 18 s for which the migration had waited for a cut, took the
+stall during that cut off the work at risk, and assumed 3 s for a restart that takes 6 to 9 s. The clock now starts with the pre-copy, only the stall since then is taken off, the fixed
+cost grows with the hosts, and a restart must be twice as cheap. The crawling source above still got its restart, 12 s into the migration, and ran again 0.9 s later.
+
 ## Not done
 
 A migration still waits for a cut that is being saved. Aborting the cut would rarely help, because cuts start just in time and the job would then be held. Running both at once needs an image

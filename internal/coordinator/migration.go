@@ -83,6 +83,9 @@ func (m *migration) precopy(reply proto.Message) {
 	m.destination = reservation.Destination
 	m.job.Addresses[m.destination] = reservation.Address
 	m.watchCandidate(m.destination)
+	if m.task.remedy != nil {
+		m.mitigator.NoteCopyStart(m.now)
+	}
 	m.emitForEachRank(gangpb.EventMigrationStarted, "is moving", "", nil)
 	m.runPrecopyRound(transferTimeout)
 }

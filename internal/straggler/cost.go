@@ -11,8 +11,10 @@ const (
 	defaultChangingShare = 0.25
 	minFixedCost         = 50 * time.Millisecond
 	// A longer checkpoint pause is due to the copy of all ranks' memory, or to an accident.
-	maxFixedCost     = 500 * time.Millisecond
-	fixedRestartCost = 3 * time.Second
+	maxFixedCost = 500 * time.Millisecond
+	// A job on 256 hosts takes 6 to 9 s to restart.
+	restartCostPerHost = 20 * time.Millisecond
+	fixedRestartCost   = 3 * time.Second
 	// A noisy source also slows the copy, but is never assumed to slow it more than this.
 	maxSourceSlowdown = 20
 	// One migration counts as at most this many times its prediction. A far higher cost, as when the
@@ -74,7 +76,7 @@ func (c *costModel) predictBlackout(precopyTime time.Duration) time.Duration {
 	return toDuration(precopyTime.Seconds() * c.changingBytes / c.imageBytes)
 }
 
-// predictRestart returns the cost of a restart that fetches the images of rankCount ranks.
-func (c *costModel) predictRestart(rankCount int, workAtRisk time.Duration) time.Duration {
-	return fixedRestartCost + workAtRisk + toDuration(float64(rankCount)*c.imageBytes/c.bytesPerSecond)
+// predictRestart returns the cost of a restart on hostCount hosts that fetches the images of rankCount ranks.
+func (c *costModel) predictRestart(rankCount, hostCount int, workAtRisk time.Duration) time.Duration {
+	return fixedRestartCost + time.Duration(hostCount)*restartCostPerHost + workAtRisk + toDuration(float64(rankCount)*c.imageBytes/c.bytesPerSecond)
 }

@@ -23,6 +23,8 @@ const (
 	trialStallRatio = 4
 	// A restart replaces migration after this many consecutive failures.
 	maxFailedMoves = 2
+	// Otherwise it must be restartMargin times as cheap, because it cannot be aborted or assessed.
+	restartMargin = 2
 
 	// The first delays after a remedy that did not work.
 	uselessMoveDelay  = 30 * time.Second
@@ -34,8 +36,11 @@ const (
 
 // move is a migration or a restart, from its decision until its assessment.
 type move struct {
-	action    Action
-	startTime time.Time
+	action Action
+	// copyTime is the start of a migration's pre-copy, and copyStall the episode's stall then. Until
+	// then the migration may wait for a cut, which says nothing about its own speed.
+	copyTime  time.Time
+	copyStall time.Duration
 	// stall and worst are those of the episode at the decision.
 	stall time.Duration
 	worst finding
@@ -105,7 +110,7 @@ func (m *Mitigator) chooseMove(now time.Time, host *hostState, costSoFar, workAt
 // planMove returns the better of a migration and a restart, whether or not it pays.
 func (m *Mitigator) planMove(now time.Time, host *hostState, workAtRisk time.Duration) *move {
 	e := host.episode
-	planned := &move{startTime: now, stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil}
+	planned := &move{stall: e.stall, worst: e.worst, isThrottled: host.throttle != nil}
 	action := &planned.action
 	*action = Action{Kind: Migrate, Host: host.name, Ranks: m.listAffectedRanks(e), AvoidHosts: m.listAvoidedHosts(now)}
 	// The agent outranks whatever takes a rank's CPU, so only other noise slows the copy.
@@ -115,9 +120,10 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, workAtRisk time.Dur
 	if e.worst.isDedicated && !planned.isTrial {
 		action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.lostShare)
 	}
-	// The running time that the noise has stalled holds no work.
-	lostWork := workAtRisk - min(e.stall, toDuration(e.worst.stallShare*workAtRisk.Seconds()))
-	if restartCost := m.costs.predictRestart(len(action.Ranks), lostWork); m.isRestartBetter(now, host, restartCost, action.PredictedCost) {
+	// The running time that is stalled during a pre-copy holds no work.
+	lostWork := max(0, workAtRisk-m.getCopyStall(host))
+	restartCost := m.costs.predictRestart(len(action.Ranks), m.hostCount, lostWork)
+	if m.isRestartBetter(now, host, restartCost, action.PredictedCost) {
 		// The restart ends this Mitigator, so the lost work is all that it learns of the actual cost.
 		action.Kind, action.PredictedCost, planned.actualCost = Restart, restartCost, lostWork
 	}
@@ -126,14 +132,36 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, workAtRisk time.Dur
 
 // isRestartBetter reports whether host is too slow, or too broken, to move from.
 func (m *Mitigator) isRestartBetter(now time.Time, host *hostState, restartCost, migrationCost time.Duration) bool {
-	switch current := m.move; {
+	switch {
 	case m.costs.imageBytes == 0:
 		return false
-	case current != nil:
-		isCopying := current.action.Kind == Migrate && current.action.Host == host.name && current.endTime.IsZero()
-		return isCopying && host.episode.stall-current.stall+m.costs.predictBlackout(now.Sub(current.startTime)) >= restartCost
+	case m.move != nil:
+		return m.isCopying(host) && restartMargin*restartCost <= m.getCopyStall(host)+m.costs.predictBlackout(now.Sub(m.move.copyTime))
 	}
-	return host.failedMoveCount >= maxFailedMoves && host.episode.stall >= restartCost || 2*restartCost < migrationCost
+	return host.failedMoveCount >= maxFailedMoves && host.episode.stall >= restartCost || restartMargin*restartCost < migrationCost
+}
+
+// NoteCopyStart records that the migration which Decide returned has begun its pre-copy.
+func (m *Mitigator) NoteCopyStart(now time.Time) {
+	if m.move == nil {
+		return
+	}
+	m.move.copyTime = now
+	if host := m.hosts[m.move.action.Host]; host != nil && host.episode != nil {
+		m.move.copyStall = host.episode.stall
+	}
+}
+
+func (m *Mitigator) isCopying(host *hostState) bool {
+	return m.move != nil && m.move.action.Host == host.name && !m.move.copyTime.IsZero() && m.move.endTime.IsZero()
+}
+
+// getCopyStall returns what the noise has cost since a pre-copy from host began, or 0.
+func (m *Mitigator) getCopyStall(host *hostState) time.Duration {
+	if !m.isCopying(host) {
+		return 0
+	}
+	return max(0, host.episode.stall-m.move.copyStall)
 }
 
 // HasNoiseEnded reports whether the migration in progress has lost its reason. The caller should then

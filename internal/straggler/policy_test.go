@@ -357,7 +357,12 @@ func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {
 		s.isMoveSlow = true
 		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e6, time.Second, 0)
 		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
-		s.run(onset + 15*time.Second)
+		// The migration waits for a long cut, which must not count against it.
+		if s.run(onset + time.Minute); len(s.actions) != 1 {
+			t.Fatalf("slowdown %v: actions before the pre-copy are %v, expected 1 migration", slowdown, s.actions)
+		}
+		s.mitigator.NoteCopyStart(traceStart.Add(s.now))
+		s.run(15 * time.Second)
 		if restarts := s.listActions(Restart); len(restarts) != expectedCount || len(s.listActions(Migrate)) != 1 {
 			t.Errorf("slowdown %v: actions are %v, expected 1 migration and %d restarts", slowdown, s.actions, expectedCount)
 		}

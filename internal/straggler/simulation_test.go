@@ -61,7 +61,7 @@ type simulation struct {
 	idleWriterCount int
 	moveErr         error
 	moveCost        time.Duration
-	// isMoveSlow: a migration stays in its pre-copy.
+	// isMoveSlow: a migration never ends.
 	isMoveSlow bool
 	// spareNoise is the noise that the spare hosts report.
 	spareNoise float64
