@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 )
 
 // runWithRoundTrips runs benchmark on one host, without delay and with a round trip of 3 ms.
@@ -61,6 +65,42 @@ func BenchmarkOperation(b *testing.B) {
 			})
 		}
 	}
+}
+
+// discardWrites serves a directory in which every name is a file that stores nothing.
+func discardWrites(request fusedev.Request, message []byte) {
+	switch request.Opcode {
+	case fusedev.OpLookup:
+		fusedev.Reply(request, &fuse.EntryOut{NodeId: 2, Attr: fuse.Attr{Ino: 2, Mode: unix.S_IFREG | 0o666, Nlink: 1}})
+	case fusedev.OpOpen:
+		fusedev.Reply(request, &fuse.OpenOut{OpenFlags: fuse.FOPEN_DIRECT_IO})
+	case fusedev.OpWrite:
+		input, _ := fusedev.Decode[fuse.WriteIn](message)
+		fusedev.Reply(request, &fuse.WriteOut{Size: input.Size})
+	default:
+		request.ReplyStatus(unix.ENOSYS)
+	}
+}
+
+// BenchmarkDiscardedWrite is the roofline of a write: the cost of the FUSE request alone.
+func BenchmarkDiscardedWrite(b *testing.B) {
+	directory := b.TempDir()
+	device, err := fusedev.Mount(directory, discardWrites)
+	if err != nil {
+		b.Skip(err)
+	}
+	var server sync.WaitGroup
+	server.Go(func() { check(device.Serve()) })
+	descriptor := must(unix.Open(filepath.Join(directory, "file"), unix.O_WRONLY|unix.O_CLOEXEC, 0))
+	for _, size := range []int{100, 64 << 10, 1 << 20} {
+		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
+			for data := createRandomBytes(1, size); b.Loop(); {
+				must(unix.Write(descriptor, data))
+			}
+		})
+	}
+	check(errors.Join(unix.Close(descriptor), device.Close(), fusedev.Unmount(directory)))
+	server.Wait()
 }
 
 func BenchmarkFirstSequentialRead(b *testing.B) {

@@ -17,8 +17,8 @@ const (
 	foreignNamespaces = namespaceFlags | unix.CLONE_NEWCGROUP
 )
 
-// filterRules lists what guests may not do. It must have no rule for a call that sends or receives:
-// the kernel then runs the filter for each message, which costs a latency-bound step 2%.
+// filterRules lists what guests may not do. A rule for a call that sends or receives would make the
+// kernel run the filter for each message, in place of its cached result.
 var filterRules = []rule{
 	// Fast Open connects without connect. MSG_FASTOPEN needs no rule, because the guest's network
 	// namespace disables it, and an injected socket counts as connected for as long as it exists.
