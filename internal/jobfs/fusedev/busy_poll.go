@@ -15,6 +15,10 @@ const (
 	busyPollTimeout = 200 * time.Microsecond
 	// maxSmallTransferBytes ends polling. Larger reads and writes need the CPU for their data.
 	maxSmallTransferBytes = 16 << 10
+	// A yield that takes longer than maxYieldDuration shows that the CPU is contended. A sleeping thread
+	// then gets it sooner than a polling one, so polling stops for contentionBackoff.
+	maxYieldDuration  = time.Millisecond
+	contentionBackoff = 250 * time.Millisecond
 )
 
 // isAnyDevicePolling admits one polling Device for each process, which is enough to keep a CPU awake.
@@ -24,15 +28,16 @@ var isAnyDevicePolling atomic.Bool
 type burstState struct {
 	replyCount          atomic.Uint64
 	hasTransferredLarge atomic.Bool
-	// lastReplyTime is when Serve last answered a small request at once. Only Serve uses it.
-	lastReplyTime time.Time
+
+	// Only Serve uses the remaining fields. lastReplyTime is when it last answered a small request at once.
+	lastReplyTime, contendedUntil time.Time
 }
 
 // handleBurst handles the queued requests. If they followed the previous reply within busyPollTimeout,
 // it keeps polling for as long as further ones do, because waking this thread takes most of the time
 // of a small call. See journal/job-directory-speed.md.
 func (d *Device) handleBurst(epoll int) error {
-	isBurst := time.Since(d.burst.lastReplyTime) < busyPollTimeout
+	isBurst := time.Since(d.burst.lastReplyTime) < busyPollTimeout && time.Now().After(d.burst.contendedUntil)
 	if err := d.handleQueuedAndNoteReply(); err != nil {
 		return err
 	}
@@ -42,12 +47,22 @@ func (d *Device) handleBurst(epoll int) error {
 	defer isAnyDevicePolling.Store(false)
 	// Otherwise each request would still wake the thread of the runtime's poller.
 	err := unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, d.descriptor, nil)
-	for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout {
-		// This thread may share its CPU with the caller, or with the threads that send the caller's data.
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout && d.burst.yieldCPU() {
 		err = d.handleQueuedAndNoteReply()
 	}
 	return errors.Join(err, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
+}
+
+// yieldCPU lets the caller, or the threads that send its data, run if they share this thread's CPU. It
+// reports whether polling may continue.
+func (b *burstState) yieldCPU() bool {
+	startTime := time.Now()
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	if time.Since(startTime) <= maxYieldDuration {
+		return true
+	}
+	b.contendedUntil = time.Now().Add(contentionBackoff)
+	return false
 }
 
 func (d *Device) handleQueuedAndNoteReply() error {
