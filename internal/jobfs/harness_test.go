@@ -31,7 +31,8 @@ const (
 	privateNamespaceVariable = "GANG_TEST_JOBFS_NAMESPACE"
 	// testUID is not 0, so that permission bits apply.
 	testUID = 4711
-	// hangTimeout aborts all mounts of a test, because a process that waits for its own mount cannot exit.
+	// A test whose server receives no request for hangTimeout fails. Its mounts are aborted, because a
+	// process that waits for its own mount cannot exit.
 	hangTimeout = 50 * time.Second
 )
 
@@ -77,6 +78,7 @@ type testJob struct {
 	// failures and fatalErrors receive the callbacks of the server and the clients.
 	failures, fatalErrors chan error
 	connections           sync.WaitGroup
+	watchdog              *time.Timer
 
 	mu          sync.Mutex
 	clients     map[int]*Client
@@ -104,9 +106,12 @@ func startJob(t testing.TB, inputDirectory string) *testJob {
 	}
 	j := &testJob{directory: t.TempDir(), image: packAndImport(inputDirectory, PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
 	j.startServer()
-	watchdog := time.AfterFunc(hangTimeout, j.closeClients)
+	j.watchdog = time.AfterFunc(hangTimeout, func() {
+		t.Errorf("the server received no request for %s", hangTimeout)
+		j.closeClients()
+	})
 	t.Cleanup(func() {
-		watchdog.Stop()
+		defer j.watchdog.Stop()
 		j.stop()
 	})
 	return j
@@ -150,8 +155,22 @@ func (j *testJob) dial(context.Context) (net.Conn, error) {
 	j.serverConns = append(j.serverConns, serverConn)
 	j.mu.Unlock()
 	server := j.server
-	j.connections.Go(func() { server.ServeConn(serverConn) })
+	j.connections.Go(func() { server.ServeConn(watchedConn{serverConn, j.watchdog}) })
 	return clientConn, nil
+}
+
+// watchedConn restarts a watchdog whenever bytes arrive.
+type watchedConn struct {
+	net.Conn
+	watchdog *time.Timer
+}
+
+func (c watchedConn) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if length > 0 {
+		c.watchdog.Reset(hangTimeout)
+	}
+	return length, err
 }
 
 func createSocketPair() (net.Conn, net.Conn) {
