@@ -44,7 +44,7 @@ type outcome struct {
 // isStraggler is false for a burst, and for noise that did not reach the job.
 func (o outcome) isStraggler() bool {
 	isSlowdownSet := o.Kind == harness.KindCPU && !o.IsCommodity
-	return o.Duration.Seconds() >= o.deadlineSeconds && (isSlowdownSet || o.measuredSlowdown >= minMeasuredSlowdown)
+	return o.Duration >= minDeadline && (isSlowdownSet || o.measuredSlowdown >= minMeasuredSlowdown)
 }
 
 func (r recording) listEvents(start, end time.Time, types ...string) (events []harness.Event) {

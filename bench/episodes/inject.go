@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
@@ -43,7 +44,11 @@ func (r *runner) injectEpisodes(ctx context.Context, record *recording) error {
 		if e.Duration == 0 {
 			continue
 		}
-		if err := r.inject(ctx, &next); err != nil {
+		inject := r.inject
+		if r.attachedJob != nil {
+			inject = r.injectOnRank
+		}
+		if err := inject(ctx, &next); err != nil {
 			return err
 		}
 		record.Injections = append(record.Injections, next)
@@ -84,6 +89,25 @@ func (r *runner) inject(ctx context.Context, i *injection) error {
 	if !loads.start.IsZero() {
 		i.Start, i.Duration = loads.start, i.getEnd().Sub(loads.start)
 	}
+	return err
+}
+
+// injectOnRank disturbs the CPU of one rank of the attached job, if that rank is on this host.
+func (r *runner) injectOnRank(ctx context.Context, i *injection) error {
+	i.Ranks = []int{i.Rank}
+	placement := r.attachedJob.Ranks[i.Rank]
+	if placement.Host != r.host {
+		return nil
+	}
+	var cpus unix.CPUSet
+	if err := unix.SchedGetaffinity(placement.PID, &cpus); err != nil {
+		return fmt.Errorf("get the CPUs of rank %d, process %d: %w", i.Rank, placement.PID, err)
+	}
+	load := harness.Load{Kind: i.Kind, Slowdown: i.Level, Start: i.Start, End: i.getEnd()}
+	for !cpus.IsSet(load.CPU) {
+		load.CPU++
+	}
+	_, err := load.Run(ctx)
 	return err
 }
 

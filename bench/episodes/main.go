@@ -7,7 +7,7 @@
 //
 // On separate machines, whose clocks must agree, start one instance on each host with the same
 // flags, one scenario, one --mitigation, a --start and its own --host. Give all but one of them
-// --noise-only. With --job-status, they disturb a job that is running already.
+// --noise-only. With --job-status, they put CPU noise on single ranks of a job that is running already.
 package main
 
 import (

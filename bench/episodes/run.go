@@ -104,9 +104,7 @@ func (r *runner) findHosts(ctx context.Context) (err error) {
 		r.hosts, err = r.cluster.ListHosts(ctx)
 		return err
 	}
-	cpus, err := machine.ListCPUs()
-	r.hosts = map[string]harness.Host{r.host: {Name: r.host, CPUs: cpus}}
-	return errors.Join(err, readJSON(r.jobStatusPath, &r.attachedJob))
+	return readJSON(r.jobStatusPath, &r.attachedJob)
 }
 
 func (r *runner) getJob(ctx context.Context) (harness.Job, error) {

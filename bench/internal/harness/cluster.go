@@ -38,6 +38,7 @@ type Job struct {
 	State string `json:"state"`
 	Ranks []struct {
 		Host string `json:"host"`
+		PID  int    `json:"pid"`
 	} `json:"ranks"`
 }
 
