@@ -262,7 +262,8 @@ type driver struct {
 	isClosed bool
 	watched  []string
 	// migration is the newest reservation that the leader has granted.
-	migration *gangpb.Migration
+	migration           *gangpb.Migration
+	hasRequestedRestart bool
 	// waiters is indexed by task ID minus 1. An entry is nil once its task has completed.
 	waiters []func(response)
 }
@@ -324,6 +325,9 @@ func (d *driver) perform(effects coordinator.Effects) {
 }
 
 func (d *driver) send(request coordinator.Request) {
+	if _, isRestart := request.Message.(*gangpb.RequestRestartRequest); isRestart {
+		d.hasRequestedRestart = true
+	}
 	finish, _ := request.Message.(*gangpb.FinishMigrationRequest)
 	if finish.GetCommit() {
 		d.pendingPlacements[d.target] = d.migration
@@ -336,6 +340,9 @@ func (d *driver) send(request coordinator.Request) {
 			delete(d.pendingPlacements, d.target)
 		}
 		d.apply(coordinator.Reply{RequestID: request.ID, Message: result.message, Err: result.err})
+		if finish.GetCommit() && result.err != nil && !d.hasRequestedRestart {
+			d.withdrawPlacement(d.target)
+		}
 	}
 	command, isCommand := request.Message.(*workerpb.Command)
 	if !isCommand {

@@ -104,6 +104,16 @@ func (s *simulation) checkPlacement(r *rank) {
 	}
 }
 
+// withdrawPlacement checks that no destination's copy runs on after the leader has refused it (P3).
+func (s *simulation) withdrawPlacement(target incarnation) {
+	delete(s.pendingPlacements, target)
+	for _, r := range s.listRanks() {
+		if r.isRunning && r.target == target {
+			s.checkPlacement(r)
+		}
+	}
+}
+
 func (r *rank) isPlacementPending() bool {
 	pending := r.pendingPlacements[r.target]
 	return pending.GetDestination() == r.host.name && slices.Contains(pending.GetRanks(), uint32(r.index))

@@ -126,6 +126,23 @@ func TestGangRunsWhileManagersStallInThePlacementCommit(t *testing.T) {
 	})
 }
 
+func TestRefusedPlacementRestartsAGangThatHasResumed(t *testing.T) {
+	runScenario(t, 1, func(s *scenario) {
+		coordinator, peers, idle := s.getHosts()
+		s.migrate(peers[0], idle[0])
+		s.runUntilCommand(isFinalReceive)
+		// The leader drops the reservation, as for a destination that it cannot reach, before the commit arrives.
+		coordinator.blockedUntil[s.leaderNode.index] = s.now + time.Second
+		s.leaderNode.blockedUntil[idle[0].index] = s.now + 5*time.Second
+		s.runUntil("the destination's start", time.Second, func() bool { return s.runsOn(idle[0]) })
+		fence := &gangpb.JobIncarnation{JobId: s.job.id, Incarnation: s.job.stored.Incarnation}
+		s.runOnLeader(func(core *leader.Core) {
+			_ = core.FinishMigration(coordinator.name, &gangpb.FinishMigrationRequest{Job: fence, Operation: s.job.stored.Migration.Operation})
+		})
+		s.runUntilRecovered(10 * time.Second)
+	})
+}
+
 func TestDrainedHostMayStopAfterAFailoverInItsLastMigration(t *testing.T) {
 	runScenario(t, 0, func(s *scenario) {
 		_, peers, _ := s.getHosts()

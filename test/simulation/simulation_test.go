@@ -50,7 +50,7 @@ type simulation struct {
 	stores  map[string]*imageStore
 	images  []*image
 	streams map[streamKey]*stream
-	// pendingPlacements holds the migrations whose commit is requested and has not succeeded.
+	// pendingPlacements holds the migrations whose commit is unanswered, or was refused and caused a restart.
 	pendingPlacements map[incarnation]*gangpb.Migration
 	// onCommand is called when a command reaches a host.
 	onCommand func(*host, *workerpb.Command)
