@@ -81,3 +81,6 @@ so a result could depend on checkpoint times. Both were silent.
 
 An invalidation waits in the kernel for page locks, and so for this process's own replies. Reads that fill a mapping therefore never
 wait for an invalidation, and closing a mount fails the outstanding reads and writes until its invalidations have returned.
+
+A fault beyond the size that the kernel last saw raises `SIGBUS` without a request, so a mapping sees a file grow only after a `stat`.
+Curing that would take a notification to every rank that has the file open, at every write that extends it.

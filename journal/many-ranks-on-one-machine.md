@@ -42,3 +42,24 @@ without a false failure and with equal output.
   branches (Reference-ScaLAPACK issue 121, fixed by pull request 122). In 20 runs under `mpirun` over TCP, with the guest library
   but no VM, 5 passed, 14 timed out and 1 aborted with "Message truncated". With a preloaded wrapper that zeroes `EST`, all 20
   alternating runs passed. The test leaves refinement off.
+
+## Where launch, pause and restart go
+
+`perf` over all CPUs of an idle guest with 8 CPUs (Linux 7.3), 256 ranks on 8 hosts, as shares of all CPU time. One run each, before the
+changes below.
+
+| Phase | Time | Largest parts |
+|---|---|---|
+| Launch, MPICH 5 | 20 s | First touch of memory 43% (the ranks' buffers, staging memory, the first checkpoint's page cache); sandbox init 8% |
+| Launch, MPICH 4, which connects all pairs | 36 s | Notified system calls 20%, of which dialing 5%; accepting 5%; the ranks 44%, over half of it polling and sleeping |
+| Checkpoint, MPICH 4 | 2.7 s, pause 1.3 s | Pinning images 21% (after the pause); receive queues of 65,000 stream ends 12% |
+| Restart, MPICH 5 | 9.4 s | Reading images 22%; forking the agent about 20% (page tables, their release at `execve`, copy-on-write faults); idle 20% |
+
+| Change | Gain by itself |
+|---|---|
+| A launcher, started with `vfork`, creates each init with `CLONE_PARENT` | Restart with MPICH 5 from 9.1 to 6.3 s, and with MPICH 4 from 7.7-8.3 to 6.7-7.2 s. It adds one start of the binary, 5 to 10 ms, to each sandbox. A permanent launcher would save that, but its children would inherit an outdated CPU affinity |
+| One name lookup for each host; no goroutine for option calls | Launch with MPICH 4 from 31.6 to 29.5 s (one run each, within the noise) |
+| Up to 256 requests of a host at once, in place of 8 for each rank | Not measured. It applies with few ranks on each host: a cut then needs one round trip to 255 hosts, not 32 |
+| Dial all hosts at once after streams to 24 of them | Not measured. With one rank on each host, a `connect` of an all-pairs job then takes one round trip, not three |
+
+The launch of MPICH 4 has no dominant part left. It costs about 4 ms of CPU for each of its 65,000 connections.
