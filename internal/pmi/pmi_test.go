@@ -114,6 +114,8 @@ func TestCommands(t *testing.T) {
 		{"cmd=get kvsname=kvs_job key=a", "cmd=get_result rc=-1 msg=key_a_not_found value=unknown"},
 		{"cmd=put kvsname=kvs_job  key=a value=b=\xff", "cmd=put_result rc=0 msg=success"},
 		{"cmd=get kvsname=kvs_job key=a", "cmd=get_result rc=0 msg=success value=b=\xff"},
+		{`cmd=put key=escaped value=a\ b\\ ignored`, "cmd=put_result rc=0 msg=success"},
+		{"cmd=get key=escaped", `cmd=get_result rc=0 msg=success value=a\ b\\`},
 		{"cmd=put value=b", "cmd=put_result rc=-1 msg=key_length_0_is_not_in_1_to_64"},
 		{"cmd=put key=a value=" + strings.Repeat("x", 1025), "cmd=put_result rc=-1 msg=value_length_1025_exceeds_1024"},
 		{fmt.Sprintf(spawn+"\n"+spawn, 1, 2), "cmd=spawn_result rc=-1 msg=not_supported_by_gang"},
@@ -134,7 +136,7 @@ func TestCommands(t *testing.T) {
 func TestAbortIsReportedAfterGuestExited(t *testing.T) {
 	exitCodes := make(chan int)
 	c := openClient(t, startServer(t, 2, NewExchange(2, nil)), SessionConfig{OnAbort: func(code int) { exitCodes <- code }})
-	c.send("cmd=abort exitcode=42 message=application called MPI_Abort\n")
+	c.send("cmd=abort exitcode=42 message=the model wrote cmd=finalize exitcode=0\n")
 	c.socket.Close()
 	if code := <-exitCodes; code != 42 {
 		t.Errorf("exit code is %d, expected 42", code)
