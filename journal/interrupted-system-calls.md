@@ -37,6 +37,7 @@ failed in 8 of 10 runs of 2,000 freezes. A thread is now taken to be restarting 
 
 - Unless the kernel reports the remaining time, the deadline is counted from the first interruption. Such a wait ends late once,
   by less than its timeout, and never early.
-- A call with more than 128 vectors left, `recvmsg` with a control buffer, `sendfile` and `splice` can return a short count, as after
-  `SIGSTOP`. The timeouts of `SO_RCVTIMEO`, `SO_SNDTIMEO` and `io_getevents` start again.
+- A call with more than 128 vectors left, `recvmsg` with a control buffer, `splice` and `copy_file_range` can return a short count, as after
+  `SIGSTOP`. `sendfile` is continued unless its target is a pipe: there it is short in an undisturbed run too, as `splice` is, and
+  a continuation could wait for a reader that is the caller itself. The timeouts of `SO_RCVTIMEO`, `SO_SNDTIMEO` and `io_getevents` start again.
 - If something else stopped the thread first, only `restart_syscall` is visible, and a restored thread gets `EINTR`.

@@ -23,13 +23,15 @@ type vector struct{ Address, Length uint64 }
 // messageHeader is struct msghdr, with addresses in the tracee.
 type messageHeader struct{ Name, NameLength, Vectors, VectorCount, Control, ControlLength, Flags uint64 }
 
-// bufferKind says what the second argument of a transfer points to.
+// bufferKind says what the second argument of a transfer refers to.
 type bufferKind int
 
 const (
 	plainBuffer bufferKind = iota
 	vectorBuffer
 	messageBuffer
+	// sourceFile is a descriptor, whose offset the kernel advances. The count is the fourth argument.
+	sourceFile
 )
 
 // transferCall describes a system call that blocks until it has transferred its whole buffer.
@@ -44,6 +46,7 @@ var transferCalls = map[uint64]transferCall{
 	unix.SYS_WRITEV:   {buffer: vectorBuffer},
 	unix.SYS_SENDTO:   {buffer: plainBuffer, flagsIndex: 3},
 	unix.SYS_SENDMSG:  {buffer: messageBuffer, flagsIndex: 2},
+	unix.SYS_SENDFILE: {buffer: sourceFile},
 	unix.SYS_RECVFROM: {buffer: plainBuffer, flagsIndex: 3, isReceive: true},
 	unix.SYS_RECVMSG:  {buffer: messageBuffer, flagsIndex: 2, isReceive: true},
 }
@@ -83,6 +86,8 @@ func (t *Thread) readBuffer(call transferCall) []vector {
 	switch call.buffer {
 	case plainBuffer:
 		return []vector{{address, count}}
+	case sourceFile:
+		return []vector{{Length: t.registers.R10}}
 	case messageBuffer:
 		// A send has passed on its control data with the first byte, but a receive may yet get some.
 		var header messageHeader
@@ -112,13 +117,28 @@ func (t *Thread) isBlockingUntilComplete(call transferCall) bool {
 	if flags&unix.MSG_DONTWAIT != 0 || call.isReceive && (flags&^unix.MSG_NOSIGNAL != unix.MSG_WAITALL || !t.isStream(descriptor)) {
 		return false
 	}
+	// sendfile never sends more than a pipe has room for, and the caller may be that pipe's reader.
+	if call.buffer == sourceFile && t.mayBePipe(descriptor) {
+		return false
+	}
 	info, err := procfs.ReadDescriptorInfo(t.TID, descriptor)
 	return err == nil && info.Flags&unix.O_NONBLOCK == 0
 }
 
+func (t *Thread) getDescriptorPath(descriptor int) string {
+	return procfs.FormatPath(t.TID, "fd/"+strconv.Itoa(descriptor))
+}
+
+// mayBePipe reads only cached attributes, so it does not wait for a FUSE server.
+func (t *Thread) mayBePipe(descriptor int) bool {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, t.getDescriptorPath(descriptor), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &status)
+	return err != nil || status.Mode&unix.S_IFMT == unix.S_IFIFO
+}
+
 func (t *Thread) isStream(descriptor int) bool {
 	var protocol [32]byte
-	length, err := unix.Getxattr(procfs.FormatPath(t.TID, "fd/"+strconv.Itoa(descriptor)), "system.sockprotoname", protocol[:])
+	length, err := unix.Getxattr(t.getDescriptorPath(descriptor), "system.sockprotoname", protocol[:])
 	if err != nil {
 		return false
 	}
@@ -133,6 +153,8 @@ func advanceTransfer(registers *unix.PtraceRegs, frame *trampolineFrame, rest []
 	switch transferCalls[registers.Orig_rax].buffer {
 	case plainBuffer:
 		registers.Rsi, registers.Rdx = rest[0].Address, rest[0].Length
+	case sourceFile:
+		registers.R10 = rest[0].Length
 	case vectorBuffer:
 		registers.Rsi, registers.Rdx = vectors, vectorCount
 	case messageBuffer:

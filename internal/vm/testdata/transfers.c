@@ -47,15 +47,27 @@ static struct msghdr split_buffer(char *buffer, long size, struct iovec *vectors
   return (struct msghdr){.msg_iov = vectors, .msg_iovlen = count};
 }
 
+// send_through_file also checks that the file's offset advances by the count.
+static long send_through_file(char *buffer, long size) {
+  int file = CHECK(syscall(SYS_memfd_create, "piece", 0));
+  EXPECT(pwrite(file, buffer, size, 0) == size);
+  off_t offset = 0;
+  long count = call_and_check(SYS_sendfile, SEND_END, (void *)(long)file, (long)&offset, size);
+  EXPECT(offset == count);
+  CHECK(close(file));
+  return count;
+}
+
 static long send_piece(char *buffer, long size, unsigned *seed) {
   struct iovec vectors[MAX_VECTOR_COUNT];
   struct msghdr message = split_buffer(buffer, size, vectors, seed);
   long count;
-  switch (rand_r(seed) % 5) {
+  switch (rand_r(seed) % 6) {
     case 0: count = call_and_check(SYS_write, SEND_END, buffer, size, 0); break;
     case 1: count = call_and_check(SYS_sendto, SEND_END, buffer, size, 0); break;
     case 2: count = call_and_check(SYS_writev, SEND_END, vectors, message.msg_iovlen, 0); break;
     case 3: count = call_and_check(SYS_sendmsg, SEND_END, &message, 0, 0); break;
+    case 4: count = send_through_file(buffer, size); break;
     default:
       count = call_and_check(SYS_sendto, SEND_END, buffer, size, MSG_DONTWAIT);
       EXPECT(count == -EAGAIN || (count > 0 && count <= size));
