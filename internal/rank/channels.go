@@ -37,7 +37,7 @@ type channels struct {
 
 // openChannels continues from state, which is nil for a new rank. Even after an error, the caller
 // closes the result.
-func (r *Rank) openChannels(state *rankpb.State) (*channels, error) {
+func (r *Rank) openChannels(ctx context.Context, state *rankpb.State) (*channels, error) {
 	c := &channels{}
 	offsets := make([]uint64, pmiDescriptor)
 	copy(offsets, state.GetStreamOffsets())
@@ -70,15 +70,26 @@ func (r *Rank) openChannels(state *rankpb.State) (*channels, error) {
 		}
 		c.fileIDs = append(c.fileIDs, status.Ino)
 	}
+	return c, r.startInput(ctx, c.stdin, state.GetStdinWasReadable())
+}
+
+// startInput feeds rank 0's standard input, and ends that of any other rank.
+func (r *Rank) startInput(ctx context.Context, stdin *inputPipe, wasReadable bool) error {
 	if r.index != 0 || !r.getSpec().ForwardStdin {
-		return c, c.stdin.pipe.Close()
+		return stdin.end()
+	}
+	// The log is saved after the ranks, so it has whatever made the pipe readable.
+	if wasReadable {
+		if err := stdin.refill(ctx); err != nil {
+			return fmt.Errorf("restore standard input: %w", err)
+		}
 	}
 	r.tasks.Go(func() {
-		if err := c.stdin.feed(r.ctx); err != nil && r.ctx.Err() == nil {
+		if err := stdin.feed(r.ctx); err != nil && r.ctx.Err() == nil {
 			r.group.reportBroken(fmt.Errorf("standard input: %w", err))
 		}
 	})
-	return c, nil
+	return nil
 }
 
 // startForwarding drops the agent's copies of the guest's ends, so that their end can be seen.
@@ -113,7 +124,7 @@ func (c *channels) flushOutput(ctx, rankCtx context.Context) ([]uint64, error) {
 
 // capture fills in state for a frozen guest that has files.
 func (c *channels) capture(ctx, rankCtx context.Context, files []vm.ExternalFile, state *rankpb.State) error {
-	stdinOffset, err := c.stdin.getConsumedSize()
+	stdinOffset, isStdinReadable, err := c.stdin.capture()
 	if err != nil {
 		return fmt.Errorf("standard input: %w", err)
 	}
@@ -122,6 +133,7 @@ func (c *channels) capture(ctx, rankCtx context.Context, files []vm.ExternalFile
 		return err
 	}
 	state.StreamOffsets, state.FileIds = append([]uint64{stdinOffset}, outputOffsets...), c.fileIDs
+	state.StdinWasReadable = isStdinReadable
 	var guestEnd *os.File
 	if index := slices.IndexFunc(files, func(file vm.ExternalFile) bool { return file.ID == c.fileIDs[pmiDescriptor] }); index >= 0 {
 		if guestEnd, err = duplicateGuestFile(files[index]); err != nil {

@@ -87,7 +87,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	if err := r.installCurrentLibraries(); err != nil {
 		return err
 	}
-	if r.channels, err = r.openChannels(nil); err != nil {
+	if r.channels, err = r.openChannels(ctx, nil); err != nil {
 		return err
 	}
 	r.endpoint = r.group.network.AddEndpoint(r.index)
@@ -126,7 +126,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 	if state.Exit != nil {
 		return r.restoreExit(ctx, operation, state.Exit)
 	}
-	if r.channels, err = r.openChannels(state); err != nil {
+	if r.channels, err = r.openChannels(ctx, state); err != nil {
 		return err
 	}
 	r.endpoint.Serve(r.restoration.GetListener())

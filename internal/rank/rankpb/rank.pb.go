@@ -34,9 +34,11 @@ type State struct {
 	// Bytes that the rank has read from standard input, and written to standard output and error.
 	StreamOffsets []uint64 `protobuf:"varint,4,rep,packed,name=stream_offsets,json=streamOffsets,proto3" json:"stream_offsets,omitempty"`
 	// IDs of the files that the agent gave the guest, indexed by their first descriptor numbers.
-	FileIds       []uint64 `protobuf:"varint,5,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileIds []uint64 `protobuf:"varint,5,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	// Standard input had unread bytes or had ended, which the guest may have learned from poll.
+	StdinWasReadable bool `protobuf:"varint,6,opt,name=stdin_was_readable,json=stdinWasReadable,proto3" json:"stdin_was_readable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -104,6 +106,13 @@ func (x *State) GetFileIds() []uint64 {
 	return nil
 }
 
+func (x *State) GetStdinWasReadable() bool {
+	if x != nil {
+		return x.StdinWasReadable
+	}
+	return false
+}
+
 // Libraries holds the files of the guest libraries with which the rank started.
 type Libraries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -161,13 +170,14 @@ var File_internal_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\xd8\x01\n" +
+	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\x86\x02\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
 	"\x03pmi\x18\x03 \x01(\v2\x19.gang.pmi.v1.SessionStateR\x03pmi\x12%\n" +
 	"\x0estream_offsets\x18\x04 \x03(\x04R\rstreamOffsets\x12\x19\n" +
-	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\"7\n" +
+	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\x12,\n" +
+	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\"7\n" +
 	"\tLibraries\x12\x18\n" +
 	"\apreload\x18\x01 \x01(\fR\apreload\x12\x10\n" +
 	"\x03pmi\x18\x02 \x01(\fR\x03pmiB3Z1github.com/gang-cluster/gang/internal/rank/rankpbb\x06proto3"
