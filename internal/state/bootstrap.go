@@ -30,8 +30,9 @@ const (
 //
 //   - If the others have a quorum by themselves, it discards its data and rejoins as a learner with
 //     a new ID. One rule thus covers empty, old and corrupt disks.
-//   - Otherwise, a member with data starts from it, as after a power loss, once all other managers or
-//     half of the hosts have confirmed that the disk is not old. An old disk counts as empty.
+//   - Otherwise, a member with data starts from it, as after a power loss, once all other managers,
+//     or a quorum of the managers and half of the hosts, have confirmed that the disk is not old. An
+//     old disk counts as empty.
 //   - A member without data founds the cluster only if every other manager says that it has never
 //     been part of a working one. Until then it waits.
 func (e *embedded) startWithPeers(ctx context.Context) (err error) {
@@ -70,8 +71,7 @@ func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
 		return err
 	}
 	hasData := disk == diskUnconfirmed || disk == diskCurrent
-	quorum := len(e.config.Peers)/2 + 1
-	if ready := byPhase[phaseReady]; len(ready) >= quorum || len(ready) > 0 && !hasData {
+	if ready := byPhase[phaseReady]; len(ready) >= e.getQuorum() || len(ready) > 0 && !hasData {
 		members, err := e.peers.requestRejoin(ctx, ready)
 		if err == nil {
 			return e.startAsLearner(ctx, members)
@@ -89,6 +89,8 @@ func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
 	}
 	return err
 }
+
+func (e *embedded) getQuorum() int { return len(e.config.Peers)/2 + 1 }
 
 func (e *embedded) startAsLearner(ctx context.Context, members map[string]string) error {
 	e.config.Logger.Info("rejoining the other managers as a learner")

@@ -17,14 +17,16 @@ type diskState string
 const (
 	diskEmpty       diskState = "empty, so it needs a quorum of the others, or all of them to found a cluster"
 	diskOld         diskState = "older than its last run, so it needs a quorum of the others"
-	diskUnconfirmed diskState = "not known to be current until all other managers or half of the hosts answer"
+	diskUnconfirmed diskState = "not known to be current until all other managers answer, or a quorum and half of the hosts"
 	diskCurrent     diskState = "current"
 )
 
 func (e *embedded) judgeDisk(ctx context.Context) (diskState, error) {
-	hasHeardManagers, err := e.peers.observeWitnesses(ctx)
-	// The evidence is read after it is known to be complete.
-	isConclusive := hasHeardManagers || e.config.Witness.HasHeardHosts()
+	answerCount, err := e.peers.observeWitnesses(ctx)
+	// The evidence is read after it is known to be complete. Hosts alone do not suffice, because an old
+	// disk may know few or none of them, and without a quorum of managers nothing can start anyway.
+	otherCount := len(e.config.Peers) - 1
+	isConclusive := answerCount == otherCount || answerCount+1 >= e.getQuorum() && e.config.Witness.HasHeardHosts()
 	err = errors.Join(err, e.config.Witness.SaveEvidence())
 	switch {
 	case !hasMemberData(e.config.Directory):
@@ -56,6 +58,11 @@ func (e *embedded) recordRevisions(ctx context.Context) error {
 	if e.peers != nil {
 		_, err := e.peers.observeWitnesses(ctx)
 		return errors.Join(err, e.recordOwnRevision(ctx))
+	}
+	// A single manager runs before its disk is judged. Its own writes must not raise the revision of an
+	// old disk to that which the hosts remember.
+	if e.config.Witness.AwaitsFirstHost() {
+		return nil
 	}
 	// A single manager has no peer to catch up from, so its old disk stays old.
 	if e.config.Witness.CheckDisk() != nil {

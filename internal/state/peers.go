@@ -193,10 +193,10 @@ func (p *peerService) queryPhases(ctx context.Context) map[phase][]string {
 	return byPhase
 }
 
-// observeWitnesses gives the witness the other managers' records, and reports whether all answered.
-func (p *peerService) observeWitnesses(ctx context.Context) (isComplete bool, err error) {
+// observeWitnesses gives the witness the other managers' records, and returns how many answered.
+func (p *peerService) observeWitnesses(ctx context.Context) (answerCount int, err error) {
 	records := queryPeers[*witnesspb.Record](ctx, p, witnessPath)
-	return len(records) == len(p.config.Peers)-1, p.config.Witness.ObservePeers(slices.Collect(maps.Values(records)))
+	return len(records), p.config.Witness.ObservePeers(slices.Collect(maps.Values(records)))
 }
 
 // queryPeers returns the replies of the other managers that answer within queryTimeout, by address.

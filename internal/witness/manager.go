@@ -30,6 +30,8 @@ type Manager struct {
 	hosts map[string]bool
 	// highestReported is the highest revision of this manager in their reports.
 	highestReported uint64
+	// awaitsFirstHost is true until any host reports, unless the disk knew no hosts when it was opened.
+	awaitsFirstHost bool
 }
 
 // OpenManager reads the record at path for the manager with this name.
@@ -38,7 +40,7 @@ func OpenManager(path, name string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{path: path, name: name, hosts: map[string]bool{}}
+	m := &Manager{path: path, name: name, hosts: map[string]bool{}, awaitsFirstHost: record.GetHostCount() > 0}
 	m.record.Store(record)
 	return m, nil
 }
@@ -51,6 +53,7 @@ func (m *Manager) GetRecord() *witnesspb.Record { return m.record.Load() }
 func (m *Manager) ObserveHost(host string, revisions *gangpb.DiskRevisions) {
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
+	m.awaitsFirstHost = false
 	if revisions != nil && revisions.GetLineage() == m.GetRecord().GetSeen().GetLineage() {
 		m.hosts[host] = true
 		m.highestReported = max(m.highestReported, revisions.GetByManager()[m.name])
@@ -103,6 +106,13 @@ func (m *Manager) HasHeardHosts() bool {
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
 	return 2*len(m.hosts) >= int(m.GetRecord().GetHostCount())
+}
+
+// AwaitsFirstHost reports whether the disk knows hosts, of which none has reported yet.
+func (m *Manager) AwaitsFirstHost() bool {
+	m.hostsMu.Lock()
+	defer m.hostsMu.Unlock()
+	return m.awaitsFirstHost
 }
 
 func (m *Manager) getHighestReported() uint64 {
