@@ -149,16 +149,6 @@ func (c *Cluster) KillNode(ctx context.Context, node string) error {
 	})
 }
 
-// PauseNode stops a manager or an agent until ResumeNode. The agent's VMs continue to run.
-func (c *Cluster) PauseNode(node string) error {
-	return c.SignalNode(node, syscall.SIGSTOP)
-}
-
-// ResumeNode ends PauseNode.
-func (c *Cluster) ResumeNode(node string) error {
-	return c.SignalNode(node, syscall.SIGCONT)
-}
-
 // SaveLogs copies each node's log to directory/NODE.log.
 func (c *Cluster) SaveLogs(directory string) error {
 	paths, err := filepath.Glob(filepath.Join(c.Directory, "*", "node.log"))

@@ -117,9 +117,6 @@ func (p *Process) GetPID() int { return p.command.Process.Pid }
 // Signal sends signal to the process.
 func (p *Process) Signal(signal os.Signal) error { return p.command.Process.Signal(signal) }
 
-// Done is closed when the process has exited.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
 // HasExited reports whether Wait would return at once.
 func (p *Process) HasExited() bool {
 	select {
