@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -108,7 +107,7 @@ func (c *Coordinator) verifyStreams(captured results) bool {
 	for _, answer := range captured {
 		counters = append(counters, answer.Counters...)
 	}
-	err := vnet.VerifyCounters(counters)
+	err := vnetpb.VerifyCounters(counters)
 	if err != nil {
 		c.failOperation(workerpb.NewFailure(workerpb.Transient, err))
 	}

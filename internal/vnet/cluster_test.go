@@ -133,7 +133,7 @@ func (n *network) captureEndpoints(getEndpoint func(rank int) *Endpoint) ([]*vne
 	if err != nil {
 		return nil, err
 	}
-	return states, VerifyCounters(slices.Concat(counters...))
+	return states, vnetpb.VerifyCounters(slices.Concat(counters...))
 }
 
 // cluster is a network with a guest for each rank.

@@ -63,7 +63,7 @@ var brokenBuilds = []struct {
 		{File: coordinatorDirectory + "migration.go", Old: "case m.isPlaced:", New: "case false:"},
 	}},
 	{"skip the counter check", "P3:", []mutation.Substitution{
-		{File: coordinatorDirectory + "cut.go", Old: "err := vnet.VerifyCounters(counters)", New: "err := vnet.VerifyCounters(counters[:0])"},
+		{File: coordinatorDirectory + "cut.go", Old: "err := vnetpb.VerifyCounters(counters)", New: "err := vnetpb.VerifyCounters(counters[:0])"},
 	}},
 	{"admit onto migration destinations", "P4:", []mutation.Substitution{
 		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},

@@ -1,33 +1,40 @@
-package vnet
+// Package vnetpb holds the saved state and the wire formats of the virtual network.
+package vnetpb
 
 import (
 	"errors"
 	"fmt"
-
-	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
+
+// endKey is a comparable StreamEnd.
+type endKey struct {
+	id          uint64
+	isInitiator bool
+}
+
+func newEndKey(end *StreamEnd) endKey { return endKey{end.GetStreamId(), end.GetIsInitiator()} }
 
 // VerifyCounters checks that the counters of all ranks describe a consistent cut: every stream has
 // both ends or is finished, and for each TCP direction written == consumed + captured.
-func VerifyCounters(allCounters []*vnetpb.StreamCounters) error {
-	byEnd := make(map[streamEnd]*vnetpb.StreamCounters, len(allCounters))
+func VerifyCounters(allCounters []*StreamCounters) error {
+	byEnd := make(map[endKey]*StreamCounters, len(allCounters))
 	for _, counters := range allCounters {
-		end := decodeStreamEnd(counters.End)
+		end := newEndKey(counters.End)
 		if other := byEnd[end]; other != nil {
 			return fmt.Errorf("verify stream %#x: ranks %d and %d both captured the same end", end.id, other.Rank, counters.Rank)
 		}
 		byEnd[end] = counters
 	}
 	for _, receiver := range allCounters {
-		end := decodeStreamEnd(receiver.End)
-		if err := verifyDirection(byEnd[end.getPeer()], receiver); err != nil {
+		end := newEndKey(receiver.End)
+		if err := verifyDirection(byEnd[endKey{end.id, !end.isInitiator}], receiver); err != nil {
 			return fmt.Errorf("verify stream %#x at rank %d: %w", end.id, receiver.Rank, err)
 		}
 	}
 	return nil
 }
 
-func verifyDirection(sender, receiver *vnetpb.StreamCounters) error {
+func verifyDirection(sender, receiver *StreamCounters) error {
 	switch {
 	case sender == nil && receiver.Finished:
 		return nil
