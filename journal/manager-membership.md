@@ -43,7 +43,7 @@ Those two managers cannot tell this case from a power loss after which the third
 | Wait for all managers | Not built. One dead machine would keep the cluster down after a power loss. It also fails with all three present, because the old and the lagging one can still outvote the third |
 | Compare the logs, and start only members that cannot elect a worse one | Not built. A member that is unseen may be a lagging voter, so the rule either blocks the common restart or has races |
 | A marker in a tmpfs | Not built. It is gone after the reboot that a restored snapshot implies |
-| Witnesses | Chosen. Each manager records its etcd revision on its disk and then publishes it. The other managers and all hosts remember it. A manager votes once all other managers, or half of the hosts, have seen nothing newer |
+| Witnesses | Chosen. Each manager records its etcd revision on its disk and then publishes it. The other managers and all hosts remember it. A manager votes once all other managers, or a quorum of the managers and half of the hosts, have seen nothing newer |
 
 A counter derived from the clock would have needed no lineage after a restore from a backup, but a clock that is set back makes a current disk look old.
 Revisions cannot, because the disk has each one before anyone else does.
@@ -52,6 +52,11 @@ The witnesses also cover a single manager, which was the more dangerous case: it
 It now refuses all calls but a backup, from the first host that knows better. Hosts keep their data, so the newest disk can still be put back.
 
 `TestOldDiskDoesNotVoteWithLaggingManager` and `TestSingleManagerWithOldDiskOnlyExportsRecords` fail if the comparison is disabled.
+
+A review found two gaps in the first version, each now with a test in `internal/state`. A disk from before the first host joined knew
+no hosts, so half of them had always answered; it now also waits for a quorum of managers, which it needs to start anyway. And a single
+manager recorded its revision from its start, so its own writes could lift a disk that lacked a few records to the revision that the
+hosts remembered; it now records nothing until a host has reported.
 
 Limits:
 
