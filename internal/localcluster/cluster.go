@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -120,7 +121,7 @@ func lockCluster(ctx context.Context, directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = pollUntil(ctx, func() (bool, error) {
+	err = retry.Poll(ctx, pollInterval, func() (bool, error) {
 		err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return false, nil
@@ -132,17 +133,4 @@ func lockCluster(ctx context.Context, directory string) (*os.File, error) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return file, nil
-}
-
-func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error {
-	for {
-		if isDone, err := check(); isDone || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
-		}
-	}
 }

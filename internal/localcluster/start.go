@@ -21,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/transport"
 )
 
@@ -80,7 +81,7 @@ func (s *starter) startUntilReady(ctx context.Context) error {
 	}
 	defer leader.Close()
 	var notReady error
-	err = pollUntil(ctx, func() (bool, error) {
+	err = retry.Poll(ctx, pollInterval, func() (bool, error) {
 		// A node that was killed a moment ago may still have held its lock in an earlier pass.
 		if err := s.startMissingNodes(ctx); err != nil {
 			return false, err
@@ -117,7 +118,7 @@ func waitForLocks(ctx context.Context, nodes ...node) error {
 	graceCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(attemptTimeout, cancel) })()
-	_ = pollUntil(graceCtx, func() (bool, error) {
+	_ = retry.Poll(graceCtx, pollInterval, func() (bool, error) {
 		nodes = slices.DeleteFunc(nodes, node.isRunning)
 		return len(nodes) == 0, nil
 	})

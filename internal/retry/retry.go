@@ -2,6 +2,7 @@
 package retry
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -16,13 +17,8 @@ func Until(ctx context.Context, delay time.Duration, attempt func() (final bool,
 		if final {
 			return err
 		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay)):
-		case <-ctx.Done():
-			if err == nil {
-				return ctx.Err()
-			}
-			return err
+		if Sleep(ctx, delay/2+rand.N(delay)) != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 }
@@ -33,4 +29,26 @@ func UntilSuccess(ctx context.Context, delay time.Duration, attempt func() error
 		err := attempt()
 		return err == nil, err
 	})
+}
+
+// Poll calls check every period until it returns true or an error. If ctx ends first, it returns the cause.
+func Poll(ctx context.Context, period time.Duration, check func() (isDone bool, err error)) error {
+	for {
+		if isDone, err := check(); isDone || err != nil {
+			return err
+		}
+		if err := Sleep(ctx, period); err != nil {
+			return err
+		}
+	}
+}
+
+// Sleep waits for duration. If ctx ends first, it returns the cause.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/gang-cluster/gang/internal/atomicfile"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -53,7 +54,7 @@ func (e *embedded) startWithPeers(ctx context.Context) (err error) {
 			reportTime = time.Now()
 			e.config.Logger.Warn("waiting for the other managers", "peers", e.config.Peers, "error", err)
 		}
-		if err := sleep(ctx, bootstrapRetryDelay); err != nil {
+		if err := retry.Sleep(ctx, bootstrapRetryDelay); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 // revisionPeriod is how often a member records its revision and reads those of the others.
@@ -48,7 +50,7 @@ func (e *embedded) recordRevisionsPeriodically(ctx context.Context) {
 		if err != nil && lastErr == nil && ctx.Err() == nil {
 			e.config.Logger.Warn("recording the managers' disk revisions failed", "error", err)
 		}
-		if lastErr = err; sleep(ctx, revisionPeriod) != nil {
+		if lastErr = err; retry.Sleep(ctx, revisionPeriod) != nil {
 			return
 		}
 	}

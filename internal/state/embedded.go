@@ -12,6 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 // ErrStopped means that the embedded member has stopped by itself, as after a disk error.
@@ -101,19 +103,14 @@ func (e *embedded) start(ctx context.Context, state clusterState, members map[st
 
 // pollUntil waits for a state of the member of which etcd gives no notification.
 func pollUntil(ctx context.Context, server *etcdserver.EtcdServer, condition func() bool) error {
-	for {
+	return retry.Poll(ctx, pollInterval, func() (bool, error) {
 		select {
 		case <-server.StoppingNotify():
-			return ErrStopped
+			return false, ErrStopped
 		default:
+			return condition(), nil
 		}
-		if condition() {
-			return nil
-		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-	}
+	})
 }
 
 func (e *embedded) getClient() *clientv3.Client { return e.client }
@@ -134,7 +131,7 @@ func (e *embedded) awaitLeadership(ctx context.Context, resign func()) error {
 // defragmentPeriodically returns disk space after a burst of writes. etcd reuses free pages, so a
 // steady load needs none. The member stalls meanwhile, for as long as it takes to copy the live data.
 func (e *embedded) defragmentPeriodically(ctx context.Context) {
-	for sleep(ctx, defragmentInterval) == nil {
+	for retry.Sleep(ctx, defragmentInterval) == nil {
 		database := e.server.Backend()
 		if freeBytes := database.Size() - database.SizeInUse(); freeBytes < max(defragmentMinBytes, 3*database.SizeInUse()) {
 			continue

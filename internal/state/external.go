@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 // electionTTLSeconds is the lease of a leader on an external etcd. It is etcd's minimum with its
@@ -51,7 +52,7 @@ func openExternal(ctx context.Context, config Config) (backend, error) {
 		if err == nil {
 			return &external{name: config.Name, client: client}, nil
 		}
-		if err := sleep(ctx, time.Second); err != nil {
+		if err := retry.Sleep(ctx, time.Second); err != nil {
 			return nil, errors.Join(err, client.Close())
 		}
 		config.Logger.Warn("waiting for etcd", "endpoints", config.Endpoints, "error", err)

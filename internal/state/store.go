@@ -25,7 +25,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -103,14 +102,4 @@ func (s *Store) Campaign(ctx context.Context) (*Term, error) {
 		return nil, fmt.Errorf("campaign as manager %s: %w", s.name, err)
 	}
 	return term, nil
-}
-
-// sleep waits for duration, or returns the cause with which ctx ended.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

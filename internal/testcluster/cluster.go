@@ -18,6 +18,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -163,20 +164,10 @@ func (c *Cluster) SaveLogs(directory string) error {
 // WaitUntil polls check until it returns true or an error, or ctx ends. condition completes the
 // phrase "wait until" in the error.
 func WaitUntil(ctx context.Context, condition string, check func() (bool, error)) error {
-	for {
-		isDone, err := check()
-		if err != nil {
-			return fmt.Errorf("wait until %s: %w", condition, err)
-		}
-		if isDone {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s: %w", condition, context.Cause(ctx))
-		case <-time.After(pollInterval):
-		}
+	if err := retry.Poll(ctx, pollInterval, check); err != nil {
+		return fmt.Errorf("wait until %s: %w", condition, err)
 	}
+	return nil
 }
 
 // getLastLines bounds the command output that an error quotes.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -108,7 +110,7 @@ func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte) 
 		if len(data) == 0 {
 			return errors.Join(p.setSize(descriptor, unix.SO_SNDBUF, size), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, locks))
 		}
-		if err := sleep(ctx, preloadPollPeriod); err != nil {
+		if err := retry.Sleep(ctx, preloadPollPeriod); err != nil {
 			return fmt.Errorf("%d bytes do not fit into a send buffer of %d bytes: %w", len(data), getIntOption(descriptor, unix.SO_SNDBUF), err)
 		}
 	}

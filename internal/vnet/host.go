@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -86,7 +88,7 @@ func (h *Host) acceptConnections() {
 		}
 		if err != nil {
 			h.logger.Warn("accept a stream connection", "error", err)
-			_ = sleep(h.ctx, acceptRetryInterval)
+			_ = retry.Sleep(h.ctx, acceptRetryInterval)
 			continue
 		}
 		h.goroutines.Go(func() {
@@ -119,21 +121,11 @@ func (h *Host) findJob(key jobKey) *Job {
 	return h.jobs[key]
 }
 
-// sleep returns ctx's error if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 // backoff spaces the attempts of a request that waits for another host.
 type backoff struct{ delay time.Duration }
 
 func (b *backoff) wait(ctx context.Context) error {
 	const minDelay, maxDelay = 500 * time.Microsecond, 50 * time.Millisecond
 	b.delay = min(max(b.delay*3/2, minDelay), maxDelay)
-	return sleep(ctx, b.delay)
+	return retry.Sleep(ctx, b.delay)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/proctree"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
@@ -27,7 +28,7 @@ func (e *Endpoint) startDrainingLocked() context.CancelFunc {
 		return cancel
 	}
 	e.goroutines.Go(func() {
-		for sleep(ctx, e.job.host.drainPeriod) == nil {
+		for retry.Sleep(ctx, e.job.host.drainPeriod) == nil {
 			if err := e.drainClosedPeers(ctx); err != nil && ctx.Err() == nil {
 				e.job.host.logger.Debug("draining closed streams will be retried", "job", e.job.config.ID, "rank", e.rank, "error", err)
 			}

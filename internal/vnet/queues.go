@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -134,7 +136,7 @@ func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error
 		if _, err := peekReceiveQueue(descriptor, min(counters.unreadBytes, 1)); err != nil {
 			return err
 		}
-		if err := sleep(ctx, queuePollPeriod); err != nil {
+		if err := retry.Sleep(ctx, queuePollPeriod); err != nil {
 			return err
 		}
 	}
@@ -147,7 +149,7 @@ func waitForHangUp(ctx context.Context, descriptor int) error {
 		if time.Since(start) > drainTimeout {
 			return fmt.Errorf("the peer has no descriptor of the stream, but it is still open after %s: %w", drainTimeout, ErrTransient)
 		}
-		if err := sleep(ctx, queuePollPeriod); err != nil {
+		if err := retry.Sleep(ctx, queuePollPeriod); err != nil {
 			return err
 		}
 	}
