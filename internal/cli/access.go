@@ -26,7 +26,7 @@ func (a *application) newTokenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "token",
 		Short:   "Print a token with which new agents join",
-		Example: "  gang token > token\n  gang token --host node17 --lifetime 10m",
+		Example: "  gang token > token\n  gang token --host host-17 --lifetime 10m",
 		Args:    expectArguments(),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
 			token, err := cluster.Membership.CreateJoinToken(ctx, &gangpb.CreateJoinTokenRequest{Lifetime: durationpb.New(time.Duration(lifetime)), Host: host})
@@ -118,7 +118,7 @@ func (a *application) newRevokeCommand() *cobra.Command {
 		Long: "Revoke all credentials that a user or host has received so far, and close their connections.\n\n" +
 			"A user's jobs run on. A host counts as failed, so drain it first if there is time; the join tokens\n" +
 			"that it could use are deleted. Credentials that are issued afterwards are valid.",
-		Example: "  gang credentials revoke ada\n  gang credentials revoke --host node17",
+		Example: "  gang credentials revoke ada\n  gang credentials revoke --host host-17",
 		Args:    expectArguments("NAME"),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
 			holder.Name = arguments[0]
