@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gang-cluster/gang/bench/internal/harness"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/mpitest"
 	"github.com/gang-cluster/gang/internal/testcluster"
@@ -169,6 +170,5 @@ func (c firstWriteClock) Write(data []byte) (int, error) {
 }
 
 func computeMedian(values []float64) float64 {
-	sorted := slices.Sorted(slices.Values(values))
-	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+	return harness.GetQuantile(values, 0.5)
 }
