@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,13 +22,9 @@ const (
 // findGuestProcess returns the host PID of the process, at or below mainPID, whose PID in its own
 // namespace is guestPID. It returns mainPID if there is none.
 func findGuestProcess(mainPID int, guestPID uint64) int {
-	suffix := "\t" + strconv.FormatUint(guestPID, 10) + "\n"
 	for _, pid := range proctree.ListTree(mainPID) {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // The process may have exited.
-		for line := range strings.Lines(string(status)) {
-			if strings.HasPrefix(line, "NSpid:") && strings.HasSuffix(line, suffix) {
-				return pid
-			}
+		if uint64(proctree.ReadInnermostPID(pid)) == guestPID {
+			return pid
 		}
 	}
 	return mainPID

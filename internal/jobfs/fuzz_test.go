@@ -3,7 +3,6 @@ package jobfs
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -61,13 +60,5 @@ func FuzzDecodeTree(f *testing.F) {
 			findChanges(decoded, &jobfspb.InputManifest{})
 			expectEqual(t, "inode count after encoding", len(must(decodeTree(decoded.encode())).inodes), len(saved.Inodes))
 		}
-	})
-}
-
-func FuzzParseGuestPID(f *testing.F) {
-	f.Add("model", uint32(2))
-	f.Fuzz(func(t *testing.T, suffix string, pid uint32) {
-		parseGuestPID(suffix)
-		expectEqual(t, "PID", parseGuestPID(fmt.Sprintf("Name:\tmodel\nNStgid:\t900\t%d\n%s", pid, suffix)), pid)
 	})
 }

@@ -1,41 +1,18 @@
 package jobfs
 
 import (
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/proctree"
 )
-
-// readGuestPID returns the ID of a thread's process in its own PID namespace, or 0 if it has exited.
-func readGuestPID(hostThreadID uint32) uint32 {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", hostThreadID))
-	if err != nil {
-		return 0
-	}
-	return parseGuestPID(string(status))
-}
-
-// parseGuestPID returns the last value of the NStgid line of /proc/PID/status, or 0.
-func parseGuestPID(status string) uint32 {
-	_, rest, _ := strings.Cut(status, "\nNStgid:")
-	line, _, _ := strings.Cut(rest, "\n")
-	pid, err := strconv.ParseUint(line[strings.LastIndexByte(line, '\t')+1:], 10, 32)
-	if err != nil {
-		return 0
-	}
-	return uint32(pid)
-}
 
 func decodeLockRequest(request fusedev.Request, message []byte) *jobfspb.LockRequest {
 	input, _ := fusedev.Decode[fuse.LkIn](message)
-	lock := &jobfspb.Lock{Start: input.Lk.Start, End: input.Lk.End, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, GuestPid: readGuestPID(request.Pid)}
+	lock := &jobfspb.Lock{Start: input.Lk.Start, End: input.Lk.End, IsFlock: input.LkFlags&fuse.LK_FLOCK != 0}
+	lock.GuestPid = proctree.ReadInnermostPID(int(request.Pid))
 	switch input.Lk.Typ {
 	case unix.F_RDLCK:
 		lock.Type = jobfspb.Lock_TYPE_SHARED
@@ -113,7 +90,7 @@ func (m *Mount) releaseProcessLocks(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.FlushIn](message)
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_ReleaseProcessLocks{ReleaseProcessLocks: &jobfspb.LockRequest{
-		Owner: input.LockOwner, Lock: &jobfspb.Lock{GuestPid: readGuestPID(request.Pid)},
+		Owner: input.LockOwner, Lock: &jobfspb.Lock{GuestPid: proctree.ReadInnermostPID(int(request.Pid))},
 	}}
 	m.forwardRequest(request, remote, nil)
 }

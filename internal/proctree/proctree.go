@@ -45,6 +45,23 @@ func ParseIDs(text string) []int {
 	return ids
 }
 
+// ReadInnermostPID returns the ID of a thread's process in its own PID namespace, or 0 if it has exited.
+func ReadInnermostPID(threadID int) uint32 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	return parseInnermostPID(string(status))
+}
+
+// parseInnermostPID returns the last value of the NStgid line of /proc/PID/status, or 0.
+func parseInnermostPID(status string) uint32 {
+	_, rest, _ := strings.Cut(status, "\nNStgid:")
+	line, _, _ := strings.Cut(rest, "\n")
+	pid, err := strconv.ParseUint(line[strings.LastIndexByte(line, '\t')+1:], 10, 32)
+	if err != nil {
+		return 0
+	}
+	return uint32(pid)
+}
+
 // CountAnonymousBytes returns the resident anonymous memory of a process and its descendants.
 func CountAnonymousBytes(pid int) (byteCount uint64) {
 	for _, member := range ListTree(pid) {

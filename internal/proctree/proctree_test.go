@@ -1,6 +1,7 @@
 package proctree
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -28,6 +29,16 @@ func FuzzParseIDs(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if ids := ParseIDs(text); len(ids) > 0 && slices.Min(ids) <= 0 {
 			t.Errorf("IDs are %v, expected positive ones", ids)
+		}
+	})
+}
+
+func FuzzParseInnermostPID(f *testing.F) {
+	f.Add("model", uint32(2))
+	f.Fuzz(func(t *testing.T, suffix string, pid uint32) {
+		parseInnermostPID(suffix)
+		if actual := parseInnermostPID(fmt.Sprintf("Name:\tmodel\nNStgid:\t900\t%d\n%s", pid, suffix)); actual != pid {
+			t.Errorf("PID is %d, expected %d", actual, pid)
 		}
 	})
 }
