@@ -108,13 +108,14 @@ func (a *application) writeOutputOnce(ctx context.Context, cluster *client.Clien
 }
 
 // getOutputMarkerPath returns the file whose existence says that the job's output was written on
-// this machine. The submit time tells apart equal IDs of different clusters.
+// this machine. The submit time tells apart equal IDs of different clusters, and the checkpoint the
+// outputs of a job that failed and was resumed.
 func getOutputMarkerPath(job *gangpb.Job) string {
 	directory, err := config.GetStateDirectory()
 	if err != nil {
 		directory = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), filepath.Join(os.TempDir(), fmt.Sprint("gang-", os.Getuid())))
 	}
-	key := sha256.Sum256(fmt.Append(nil, job.GetId(), " ", job.GetSubmitTime().AsTime().UnixNano()))
+	key := sha256.Sum256(fmt.Append(nil, job.GetId(), " ", job.GetSubmitTime().AsTime().UnixNano(), " ", job.GetCheckpoint().GetId()))
 	return filepath.Join(directory, "written", fmt.Sprintf("%x", key[:12]))
 }
 
