@@ -101,6 +101,10 @@ It used to accept a restart if the job had been on the faulty host at any time s
 migration's destination, until 5 s after the fault's end. It now takes only the hosts of the incarnation that ended, while the fault
 lasted, and needs one restart for each rollback. The 75 histories that were at hand pass both versions of it.
 
+Seed 7100 then reported a restart without a cause, as the old check would have. The input's copy on the coordinator's host had been
+corrupted, and the first cut read it 5.2 s later, just as the next fault crashed the replica host. The check took corruption for a fault
+that ends when its injection does. It now lasts as long as the jobs that it hit, and in return excuses only a restart that names a lost block.
+
 A coordinator's host still counts when its ranks have left. The alternatives, for a job of 256 ranks on 32 of 1,200 hosts, with two host
 crashes a night and a 10-minute interval (estimates, not measurements):
 

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/store"
 )
 
 // script builds the history of one job with one rank, whose interval has 10 steps.
@@ -78,6 +79,14 @@ func (s *script) fail(hosts ...string) *script {
 	return s.add(Record{Fault: &Fault{Hosts: hosts, EndTime: s.getTime()}})
 }
 
+func (s *script) corrupt(host string) *script {
+	return s.fail(host).update(func(record Record) { record.Fault.IsLatent = true })
+}
+
+func (s *script) restartForLostBlock() *script {
+	return s.place(s.incarnation+1, "b").update(func(record Record) { record.Status.Reason = store.ErrLost.Error() })
+}
+
 func (s *script) checkpoint() *script {
 	return s.add(Record{Operation: &Operation{Job: 1, Name: OperationCheckpoint, StartTime: s.getTime(), Incarnation: s.incarnation}})
 }
@@ -110,6 +119,9 @@ func TestCheck(t *testing.T) {
 		"failed destination":         {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(1, "a").place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"missed placement":           {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
 		"second rollback":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 20).run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"damage that is read late":   {newScript().corrupt("a").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), nil},
+		"damage on another host":     {newScript().corrupt("c").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"damage that is not read":    {newScript().run("a", 0, 20).corrupt("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"other file":                 {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
 		"no end":                     {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
 		"no observer":                {newScript().exit("result"), []Promise{PromiseOutput}},

@@ -101,6 +101,7 @@ func (i *injection) wipeLiveStore() {
 // corruptStore damages all of a host's copies, and restarts a job so that they are read.
 func (i *injection) corruptStore() {
 	i.corruptSegments(i.pickVictim())
+	i.record.Fault.IsLatent = true
 	i.lastCorruptedJob = int(i.workload.lastJobNumber.Load())
 	if number, job := i.workload.PickRunningJob(i.random); job != nil {
 		_ = i.workload.RequestOperation(i.ctx, Operation{Job: number, Name: OperationRestart})

@@ -110,6 +110,8 @@ type Fault struct {
 	Detail string `json:"detail,omitempty"`
 	// Hosts are the hosts whose jobs the fault may restart.
 	Hosts []string `json:"hosts,omitempty"`
+	// IsLatent marks damage to stored blocks, which stays until something reads them.
+	IsLatent bool `json:"is_latent,omitempty"`
 	// EndTime is when the fault was removed.
 	EndTime time.Duration `json:"end_time"`
 }

@@ -2,9 +2,11 @@ package fault
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/store"
 )
 
 const (
@@ -70,6 +72,9 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 // isAffected reports whether fault was in effect at the restart, and the ended incarnation had used
 // one of its hosts while it lasted.
 func (j *jobHistory) isAffected(fault Record, r restart, rollbacks []rollback) bool {
+	if fault.Fault.IsLatent {
+		return j.hasReadDamage(fault, r)
+	}
 	if !isInEffect(fault, r.time) || len(fault.Fault.Hosts) == 0 {
 		return false
 	}
@@ -83,6 +88,15 @@ func (j *jobHistory) isAffected(fault Record, r restart, rollbacks []rollback) b
 	hosts := slices.Concat(j.listReportedHosts(r, startTime, endTime), j.listObservedHosts(r, startTime, stepEndTime))
 	// An incarnation that never ran loses no work, and also needs the hosts that hold its images.
 	return !j.hasRun(r) || slices.ContainsFunc(hosts, func(host string) bool { return slices.Contains(fault.Fault.Hosts, host) })
+}
+
+// hasReadDamage reports whether a job that existed at a latent fault restarted for a lost block, and the
+// ended incarnation used the damaged host or never ran. That takes a fault of the other holder too.
+func (j *jobHistory) hasReadDamage(fault Record, r restart) bool {
+	isDamaged := func(host string) bool { return slices.Contains(fault.Fault.Hosts, host) }
+	return j.statuses[0].Time <= fault.Fault.EndTime && fault.Time <= r.time &&
+		strings.Contains(j.getStatus(r.time).Reason, store.ErrLost.Error()) &&
+		(!j.hasRun(r) || slices.ContainsFunc(j.listReportedHosts(r, fault.Time, r.time), isDamaged))
 }
 
 // hasRun reports whether the client or an observer saw the ended incarnation run.
