@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
@@ -117,6 +118,13 @@ func (f *freezer) visitProcesses(pids []int, parentPID int32) error {
 	return nil
 }
 
+// isKilled reports whether SIGKILL or another thread's exit_group has ended the stop of a thread.
+// The kernel wakes the other threads before the main thread becomes a zombie.
+func isKilled(thread *ptrace.Thread) bool {
+	stat, _ := proctree.ReadStat(thread.TID)
+	return stat.State != 't'
+}
+
 func (f *freezer) visitProcess(pid int, parentPID int32) error {
 	tids, err := procfs.ListThreads(pid)
 	if err != nil {
@@ -142,7 +150,7 @@ func (f *freezer) visitProcess(pid int, parentPID int32) error {
 		return err
 	}
 	switch isZombie := p.status.IsZombie; {
-	case isZombie && len(p.threads) > 0 && len(p.threads) == p.status.ThreadCount-1:
+	case isZombie && len(p.threads) > 0 && len(p.threads) == p.status.ThreadCount-1 && !slices.ContainsFunc(p.threads, isKilled):
 		return newUnsupportedError("process %d, whose main thread has exited before its other threads", p.status.GuestTID)
 	case isZombie && p.status.ThreadCount == 1 && p.status.TracerTID == 0 && parentPID != guestInitPID:
 		f.processes = append(f.processes, p)

@@ -25,8 +25,10 @@ import (
 )
 
 const (
-	guestID         = 54321
-	testTimeout     = 30 * time.Second
+	guestID = 54321
+	// testTimeout allows for sandboxes that wait seconds each for the kernel's rtnl lock, while other
+	// packages' tests create and destroy network namespaces.
+	testTimeout     = 3 * time.Minute
 	guestPrograms   = "/programs"
 	guestJobPath    = "/tmp/jobs/job" // below /tmp, so that snapshots must skip a mount point
 	stagingPoolSize = 256 << 20
