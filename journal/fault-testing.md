@@ -53,7 +53,7 @@ The old-disk case came from a defect of the test: it took a manager that it had 
 
 ## The independent check
 
-An engineer who wrote neither the product nor the checker reviewed that last change, and repeated the campaigns.
+That last change was reviewed, and the campaigns were repeated, independently of whoever wrote the product and the checker.
 
 Both restarts had a cause. In seed 1062 two ranks were on the host with the full disk. In seed 1065 rank 0 had reached the host 20 ms
 before the fault began. Dating a restart from the end of its incarnation is as strict as before. Using the observers' hosts was not: they
@@ -127,3 +127,45 @@ an agent for 0.2 s across the hold lost up to 0.975 intervals in four tries, so 
 |---|---|
 | A second process that stops or kills the ranks at the deadline | Not built. It is starved like the agent; a kill turns a pause of 0.8 s into a rollback, and a stop is visible to the guest |
 | A margin of an eighth of the interval, at most 0.2 s | Chosen. The same four tries lost at most 0.825. Intervals of 25 s and more are unaffected |
+
+## Second review of the changed checks
+
+Each change was reviewed by someone other than its author, for whether it is as strict as what it replaced.
+
+| Change | Verdict |
+|---|---|
+| 51ea000: observers' evidence ends at the first rollback | Stricter. Its history "restore on a failed host" fails, and still does |
+| 142074b, 569a504: the noise test's ranks get different CPUs | Only the set-up changed. The assertions are the same |
+| a7865ce: hosts of the ended incarnation, one restart for each rollback | Stricter, with four new histories that must fail |
+| a7865ce: an incarnation that never ran may end for any host's fault | Looser, and follows the rule: it loses no work, and it needs the holders of its images |
+| a7865ce: P1's bound drops by the steps that the observer could have missed | Looser by whole steps only for a process that began during the request. The old bound was wrong |
+| 36b8994: corruption is latent | Longer in time, narrower in cause. Seed 7100 was a double fault: both copies of a block were unreadable |
+| 1697ad5: jobs that wait for a holder are left out of the recovery times | A measurement, not a check. It could hide a slow recovery, so the table gives their number |
+| ef633b0: the watchdog of the job directory's tests measures silence | Stricter: it now fails the test itself |
+| The simulation accepts a migration's destination while its commit is unanswered | Looser than it said, and replaced (518377f) |
+
+The simulation accepted the destination until the commit *succeeded*, so also after a refusal. Two builds showed it: one took a refusal
+for a success, and one did not restart after it. Both passed 10,000 schedules, with a rank running where the ledger had no slot for it.
+A refusal now ends the allowance unless the coordinator requests a restart. Random schedules caught only the first build, at seed 7772,
+so a scenario forces the case. Both builds fail at its first seed.
+
+## Programs written to break new features
+
+The campaigns run one program, which uses little of a VM. Five more were written independently of the product. Each checks itself against
+a model, and ran under random migrations, checkpoints, restarts and suspensions, about two a second. In most runs agents were
+also killed or stopped, and all managers were stopped for 0.4 to 0.8 s every two seconds.
+
+| Program | What it does |
+|---|---|
+| Files | Small writes, appends and truncations of shared files, verified by another rank through reads and mappings |
+| Memory | `MADV_DONTNEED`, `MADV_FREE`, huge pages, `mremap`, `fork` and private file mappings, with most pages unchanged; clock reads under a timer signal |
+| Messages | Wildcard receives with sequence numbers; its own TCP streams, half closed and under edge-triggered epoll; lines of 200 KB |
+| Host files | Maps and opens a file that is replaced every 0.6 s by one of equal size and modification time |
+| Sparse | One page in each 2 MiB of 8 GiB, under a limit of 256 MiB; short threads; CPU time must not go back |
+
+| Finding | Outcome |
+|---|---|
+| A job failed for a replaced data set, was resumed, and succeeded. `gang wait` exited with 0 and left the failed run's files | The client had marked the job's output as written. The mark now includes the checkpoint (fd459a0). Found by hand: no test followed a resumed job to its files |
+| A mapping gave `SIGBUS` beyond the old end of a file that another rank had extended | The kernel learns the new size only from a `stat` |
+| 4 of 80 migrations ended in a restart, when the mapped file was replaced between the destination's two checks of it | Left. The result was right, and the window is tens of milliseconds |
+| One run under Open MPI hung, which looked like a lost message | The program's fault: a rank blocked in `accept` while its MPI library still had something to send. After a debugger had called the library's progress function, the job ended with the right output |
