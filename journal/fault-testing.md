@@ -33,6 +33,7 @@ Power loss is `EXT4_IOC_SHUTDOWN` without a flush, on a loop device. The build w
 | Two commits were lost, and a job failed with no intact copy | One manager was down, and a second returned with an old disk. It panicked in Raft, restarted, and was elected by the first while the third was restarting | [manager-membership.md](manager-membership.md) |
 | A new job restarted 7 s after its host had returned from a power loss | The pooled connection predated the loss, and failed at first use. Seen on separate machines only | Repeat a fenced command once |
 | `gang run` was refused with "available hosts: 0" | The leader was paused, and agents take 3 s to leave it, but the new leader waited 1 s | The client repeats the request while hosts are unaccounted for |
+| An agent panicked in a cut or migration, twice in 864 faults | With the first buffer of a send queue partly acknowledged, `MSG_PEEK` can return the length of the whole queue instead of `EFAULT` | Read again with more room |
 | A restore after a pause or partition took 2 to 3 s instead of 0.4 s | Each image waited 1 s for its silent holder, and the directory and logs are opened one after the other | The leader marks suspects, whose copies are read last |
 
 The old-disk case came from a defect of the test: it took a manager that it had just killed for running, and began the next fault.

@@ -73,16 +73,21 @@ func peekSendQueue(descriptor int, unacknowledgedBytes uint64) (data []byte, err
 		// keep a restarted agent from binding its stream port for a minute.
 		err = errors.Join(err, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 	}()
-	// The first buffer of the queue can start with acknowledged bytes. A short read gives EFAULT.
+	// The first buffer of the queue can start with acknowledged bytes.
+	// A short read gives EFAULT, or the length of the whole queue.
 	for _, slack := range []uint64{0, 1 << 20} {
 		data = make([]byte, unacknowledgedBytes+slack)
 		if err := setOption(unix.TCP_REPAIR_QUEUE, repairSendQueue); err != nil {
 			return nil, fmt.Errorf("select the send queue: %w", err)
 		}
 		var count int
-		if count, _, err = unix.Recvfrom(descriptor, data, unix.MSG_PEEK|unix.MSG_DONTWAIT); err == nil {
+		if count, _, err = unix.Recvfrom(descriptor, data, unix.MSG_PEEK|unix.MSG_DONTWAIT); err != nil {
+			continue
+		}
+		if count <= len(data) {
 			return data[:count], nil
 		}
+		err = fmt.Errorf("it has %d bytes with the acknowledged ones: %w", count, ErrTransient)
 	}
 	return nil, fmt.Errorf("peek a send queue of %d bytes: %w", unacknowledgedBytes, err)
 }

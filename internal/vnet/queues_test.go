@@ -42,3 +42,20 @@ func TestDrainReportsDroppedSendQueue(t *testing.T) {
 		t.Errorf("drainClosedPeer returned %v, expected %v", err, errLastBytesDropped)
 	}
 }
+
+func TestPeekSendQueueThatIsLongerThanItsUnacknowledgedBytes(t *testing.T) {
+	skipWithoutRoot(t)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	sender := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(sender)
+	checkNoError(t, unix.Connect(sender, convertToSockaddr(listener.Addr().(*net.TCPAddr).AddrPort())))
+	// In repair mode, written bytes stay in the queue unsent. The first ones stand for acknowledged ones.
+	const queued = "acknowledged, unacknowledged"
+	checkNoError(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON))
+	checkNoError(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_REPAIR_QUEUE, repairSendQueue))
+	checkNoError(t, unix.Sendto(sender, []byte(queued), 0, nil))
+	if data, err := peekSendQueue(sender, uint64(len("unacknowledged"))); string(data) != queued || err != nil {
+		t.Errorf("peekSendQueue returned %q and %v, expected %q", data, err, queued)
+	}
+}
