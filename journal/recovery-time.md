@@ -9,7 +9,7 @@ failed restart. The logs of every slow case in 900 faults showed eight.
 | 9.9 s, one restart | The restarted job sent its next copy across the same partition | Replicas avoid the job's broken links |
 | 7.6 and 8.7 s, `Prepare` took 4 to 5 s | One holder was down, and the other was a suspect of the previous fault. They ranked alike, so every second read waited 1 s | Suspects rank last only while no host is known to be silent |
 | 10.2 s | The previous incarnation was mounting the job directory of a paused coordinator, and the mount ignored cancellation | It takes the step's context |
-| 4.9 s of stall in other jobs | A migration's source kept its slots for 5 s although the incarnation had ended | The leader tells it |
+| 4.9 s of stall in other jobs | A migration's source kept its slots for 5 s although the incarnation had ended | The leader tells it, also when it returns from a partition |
 | 2.6 to 2.9 s after a crash | A partition had just healed, and TCP's back-off kept a connection silent | `TCP_RTO_MAX_MS` of 1 s on both ends of all control and store connections. Set on the listener, it silently did nothing |
 | 4.9 s | Five earlier faults with no commit between had raised the restart's back-off to 1.3 s | None after a host's failure |
 | 5.3 to 6.1 s of stall in other jobs | A cut waited 3 s for a silent replica while it wrote, lost that verdict, and waited again to pin | One watch for both. It lasts as long as the cut is expected to, from 1.2 s to 9 s, and doubles with each abort |

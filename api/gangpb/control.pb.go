@@ -331,8 +331,8 @@ type HostDirective struct {
 	// The silence after which the host gives up a peer. It exceeds the managers' setting under overload
 	// and after repeated restarts of one of the host's jobs.
 	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
-	// Incarnations that have just ended, and of whose latest migration the host was the source. A source
-	// otherwise outlives its assignment for some seconds. This is a hint that a later directive omits.
+	// The last few incarnations that have ended, and of whose latest migration the host was the source. A source
+	// otherwise outlives its assignment for some seconds. A new leader has forgotten them.
 	EndedIncarnations []*JobIncarnation `protobuf:"bytes,7,rep,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
 	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields     protoimpl.UnknownFields

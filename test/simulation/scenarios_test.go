@@ -192,3 +192,14 @@ func TestPartitionThatTheLeaderCannotSeeCostsOneRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestSourceFreesItsSlotWhenItReturnsFromAPartition(t *testing.T) {
+	runScenario(t, 1, func(s *scenario) {
+		coordinator, _, idle := s.getHosts()
+		s.migrate(coordinator, idle[0])
+		s.runUntilCommand(isFinalReceive)
+		coordinator.blockedUntil[s.leaderNode.index], s.leaderNode.blockedUntil[coordinator.index] = s.now+5*time.Second, s.now+5*time.Second
+		s.runUntil("the host's return", 10*time.Second, func() bool { return s.counts[gangpb.EventHostJoined] > len(s.hosts) })
+		s.runUntil("a free slot on the source", 4*time.Second, func() bool { return coordinator.agent.findWorker(incarnation{s.job, 1}) == nil })
+	})
+}

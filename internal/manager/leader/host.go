@@ -38,7 +38,7 @@ type host struct {
 	// session is 0 while the agent is not connected.
 	session  SessionID
 	liveness hostLiveness
-	// endedIncarnations go into the next directive.
+	// endedIncarnations go into every directive, because any one may be lost. The newest is first.
 	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
 	avoidCopiesUntil time.Duration

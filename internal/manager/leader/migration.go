@@ -123,8 +123,9 @@ func (c *Core) abortMigration(j *job, operation uint64) {
 // releaseMigrationSource tells a migration's source that the incarnation is ending, so that it does not
 // keep slots for a switchover that nobody will complete.
 func (c *Core) releaseMigrationSource(j *job) {
-	if h := c.hostsByName[j.migrationSource]; h != nil && h.session != 0 {
-		h.endedIncarnations = append(h.endedIncarnations, j.buildFence())
+	const maxEndedCount = 4
+	if h := c.hostsByName[j.migrationSource]; h != nil {
+		h.endedIncarnations = append([]*gangpb.JobIncarnation{j.buildFence()}, h.endedIncarnations[:min(len(h.endedIncarnations), maxEndedCount-1)]...)
 		c.staleHosts[h.name] = true
 	}
 	j.migrationSource = ""
