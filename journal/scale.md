@@ -32,27 +32,18 @@ The first version took under 10% of a core for idle. An agent with ten ranks on 
 108 MiB. One whose ranks print in every step used 16% and stayed at 187 MiB. The limit is now a third of a core. The cost of faulting the buffers in again
 at the next cut is not measured, and the runs on 110 machines predate the new limit.
 
-## An agent's CPU time
+A later soak seemed to show one agent growing from 145 to 196 MiB. Its samples came at random points of a cycle, and after a single collection, which
+keeps pooled buffers. Sampled after each job and after two collections, the heap grows only while two bounded caches fill: the store's tree nodes
+(7 MiB) and its idle connections to other stores, each with its buffers and, on the server, a goroutine.
 
-Four hosts on three CPUs, one job of 36 sleeping ranks, 20 s without a cut. Both versions ran at once, and swapped CPUs in the second round.
-The new one has fixed gRPC windows between agents, so that a report draws no ping, and reads a rank's size less often while it is constant. The two changes
-were not measured apart.
-
-| Version | Two hosts without the coordinator, % of a core | First host |
-|---|---|---|
-| Old | 6.2, 6.7; 6.3, 6.8; 5.9, 5.9 | 6.5, 9.9, 8.6 |
-| New | 5.4, 5.0; 4.9, 4.8; 5.8, 6.1 | 8.7, 8.3, 8.4 |
-
-The gain is about one point, and absent in the third round. The target is 2%. The profile puts 35% to 60% in sampling, which opens each slot's cgroup file,
-`/proc/stat` and `/proc/pressure/io` ten times a second, and 11% to 25% in the Go scheduler's wake-ups. Not tried: keeping those files open, and reading the slots' CPU
-time only for the heartbeat, which alone needs it.
+[agent-cost.md](agent-cost.md) has the agent's CPU time, and [thousand-machines.md](thousand-machines.md) the largest real run.
 
 ## 1,200 modelled hosts on one machine
 
 - With the stores on one disk, the first cuts left about 6,000 threads in uninterruptible sleep, presumably in their syncs. A manager of another cluster on that
   disk lost its leadership at the same time. The stores are now in a tmpfs.
 - On 8 cores the agents starved, and the leader declared healthy hosts failed 169 times in a minute. Its guard against mass silence needs more than half of
-  the hosts to be silent at once, which was evidently not the case. Nothing limits the rate of restarts below that share. This is not fixed.
+  the hosts to be silent at once, which was evidently not the case. Nothing limited the rate of restarts below that share. Failure timeouts now grow under overload.
 - On eleven machines of 8 cores the same code had no false failure.
 
 ## 768 real ranks on 110 cores
@@ -68,7 +59,7 @@ time only for the heartbeat, which alone needs it.
 ## Commands wait for the kernel's rtnl lock
 
 While other tests created hundreds of network namespaces, `gang jobs` took up to 15 s on a cluster of 10 hosts. A waiting command was in `rtnl_dumpit`. The
-likely caller is the initializer of etcd's `embed` package, which looks up the default route in every process. This is not fixed.
+likely caller is the initializer of etcd's `embed` package, which looks up the default route in every process. The managers no longer use that package.
 
 ## The simulation of a night
 
