@@ -41,3 +41,8 @@ Not tried: a coordinator on a host without ranks when a job has many hosts, and 
 
 996 agents joined within 1.5 s. A restart of all three managers, and later the leader's death, caused no host failure and no restart. The 40 agents of a rack were killed at once, all were declared failed within
 0.15 s, and their job restarted once.
+
+## The same jobs on 10 and 100 machines
+
+A restart of 256 ranks took 5.9 to 7.3 s on 86 one-core hosts, so the coordinator's core is not the only cost. On 8 hosts of 8 cores, the nine restarts took 7.2, 5.1, 4.4, 10.0, 3.7, 3.8, 1.1, 1.2 and 2.2 s, in this order.
+The later ones went to hosts that had run ranks before. The guess is the first touch of memory, which these virtual machines return to their hypervisor when it is free. It is not tested.
