@@ -71,6 +71,11 @@ Merging batches and overlapping the flush would save about 2 ms, which reaches n
 stopped inside the vDSO is stepped out of it, which adds 1 to 5 ms. The benchmark's guest was nearly always there, because it did nothing but read its
 CPU clock. It now computes between readings.
 
+## Slower memory
+
+With 8 GiB all dirty, the pause is 600 to 740 ms, and the guest's rewriting loses another 630 to 1280 ms during the 14 to 21 s of replication. Sender and
+replica share its machine, and move each byte through memory about eight times. Direct I/O would remove two of those passes. The cause is not isolated further.
+
 ## Measuring
 
 - The development machine had a load average of up to 650, and its figures varied threefold. They served only to find hot spots.
