@@ -71,6 +71,12 @@ Merging batches and overlapping the flush would save about 2 ms, which reaches n
 stopped inside the vDSO is stepped out of it, which adds 1 to 5 ms. The benchmark's guest was nearly always there, because it did nothing but read its
 CPU clock. It now computes between readings.
 
+## A first try of huge pages
+
+The guess was that huge pages would halve the cost. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, the pause was 14 to 23 ms at 1% and 76 to
+103 ms at 40%, no better than without, although on a slower machine. Whether the guest got huge pages was not checked. The setting is not a default.
+Huge pages did gain later; see memory-capture.md.
+
 ## Slower memory
 
 With 8 GiB all dirty, the pause is 600 to 740 ms, and the guest's rewriting loses another 630 to 1280 ms during the 14 to 21 s of replication. Sender and

@@ -97,6 +97,21 @@ machine. Chunks that only a pre-copy protected are not listed, because its sampl
 After a start, the first two checkpoints that see the memory still copy it. Protecting a chunk that turns out hot costs about 340 per GiB and its
 huge page, and a needless copy costs 90.
 
+## Result before the collapse
+
+Time lost in the steady state, with dirty runs of 64 KiB, from `go test -bench Capture` in
+`internal/vm/memory`. Each cell is one run of 2 or 3 captures, small pages / huge pages.
+
+| Size, CPUs | 1% | 40% | 100% |
+|---|---|---|---|
+| 64 MiB, 1 | 24 / 12 | 736 / 377 | 723 / 298 |
+| 1 GiB, 1 | 18 / 10 | 541 / 256 | 601 / 257 |
+| 1 GiB, 4 | not measured | not measured | 184 / 102 |
+| 8 GiB, 1 | not measured / 11 | not measured | not measured |
+
+The 1% target is met, except for 64 MiB of small pages. The 100% target is missed on one CPU, where
+the best plain copy took 124 to 135. Huge pages in the guest halve the time, and so do more CPUs.
+
 ## What write protection does not report
 
 - New, replaced and moved mappings. A page counts as unchanged only in a mapping that the tracker has

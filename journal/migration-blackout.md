@@ -72,6 +72,11 @@ into the product, so this is an estimate, and not a comparison of two builds.
 
 ## Streaming the last image
 
+An early trace at 1% showed 7 ms to freeze and capture, 3 ms to write the image, 9 ms to open it and list its changes, 18 ms to resolve job files beside a sweep, 3 ms to commit and 7 to 15 ms to
+reconnect and resume. The overlay took 23 ms for 6 MiB. New TLS connections were the first suspect, but a trace showed none in the
+blackout. Smaller and preallocated buffers were the second, and were not kept: the blackout of 64 MiB at 20% was 50 to 143 ms with them and
+46 to 103 ms without, on a loaded machine. The first touch of 16 sets of cold buffers, in both agents and the kernel, remains a candidate.
+
 The destination read the last image's tree level by level, in nine round trips, and its first write waited for the writeback of some old batch. The source
 now streams new blocks to the destination, small writes wait for no disk, and a pre-copy opens the overlay's 16 connections. From the end of the capture
 to the start of the load, a trace showed 12 ms before and 4 ms after, both on a loaded machine. The connections had taken 16 ms of a blackout in which

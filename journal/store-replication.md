@@ -80,7 +80,7 @@ sweep read 4096 of them per GiB one by one, and every survivor of a crash would 
 carry more than 600 MB/s. Testing for present pages before descending into the base cut a replica's pin of 1 GiB from 232 to 50 ms (one trace each).
 A mutex for writes and fewer deadline updates were not measured by themselves.
 
-Three CPUs instead of one gave 1098 to 1226 MB/s. The baseline, which ran on the ranks' CPUs too, is a third faster than one CPU.
+Three CPUs instead of one gave 1098 to 1226 MB/s. The baseline, which ran on the ranks' CPUs too, is about 1.5 times as fast as one CPU.
 
 A read that downloads no longer waits for the disk, and a restart fetches only after it has loaded. Before, a restart ran at the pace of its own
 disk, or behind a repair that did. A restart of 8 GiB, all dirty, took 8.1 s with the wait (one run) and 4.9 to 5.5 s without it.
