@@ -167,6 +167,6 @@ also killed or stopped, and all managers were stopped for 0.4 to 0.8 s every two
 | Finding | Outcome |
 |---|---|
 | A job failed for a replaced data set, was resumed, and succeeded. `gang wait` exited with 0 and left the failed run's files | The client had marked the job's output as written. The mark now includes the checkpoint (fd459a0). Found by hand: no test followed a resumed job to its files |
-| A mapping gave `SIGBUS` beyond the old end of a file that another rank had extended | The kernel learns the new size only from a `stat` |
+| A mapping gave `SIGBUS` beyond the old end of a file that another rank had extended | The kernel learns the new size only from a `stat`, and sends no request for such a page. It is now a stated limit |
 | 4 of 80 migrations ended in a restart, when the mapped file was replaced between the destination's two checks of it | Left. The result was right, and the window is tens of milliseconds |
 | One run under Open MPI hung, which looked like a lost message | The program's fault: a rank blocked in `accept` while its MPI library still had something to send. After a debugger had called the library's progress function, the job ended with the right output |
