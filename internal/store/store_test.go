@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,6 +104,10 @@ func TestResourcesStayBounded(t *testing.T) {
 			t.Errorf("files %v, expected the pin record and one segment", names)
 		}
 		checkNoError(t, host.Release(testJob, Generation{2, 0}))
+		// The replica closes its image after it has replied.
+		for deadline := time.Now().Add(10 * time.Second); len(host.listLineages()) > 0 && time.Now().Before(deadline); host.collect() {
+			time.Sleep(time.Millisecond)
+		}
 		if usedBytes := host.getUsedBytes(); usedBytes != 0 || len(host.listLineages()) != 0 {
 			t.Errorf("%d bytes in %d lineages remain without a pin", usedBytes, len(host.listLineages()))
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +36,8 @@ func TestDrainReportsDroppedSendQueue(t *testing.T) {
 	for data := make([]byte, 1<<20); unix.Sendto(sender, data, unix.MSG_DONTWAIT, nil) == nil; {
 		continue
 	}
+	// A delayed acknowledgment would draw the reset before the drain. An orphan times out long after the last.
+	must(readSettledCounters(sender, time.Now().Add(time.Minute)))
 	// In repair mode a close drops the send queue and sends nothing, as an orphan's timeout does.
 	checkNoError(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_REPAIR, 1))
 	checkNoError(t, unix.Close(sender))
