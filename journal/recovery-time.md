@@ -50,3 +50,19 @@ The gang stayed frozen until they answered.
 
 The old leader knew that the source was needed for a moment after the commit, and a new one did not. Storing that would add a write to
 every migration. A drain now also waits until the host itself reports no VM.
+
+## Result, and what is left
+
+| Worst case, seconds | Before, 120 faults under each load | After, 288 and 576 faults |
+|---|---|---|
+| Crash: light load, full load | 2.6, 2.9 | 0.5, 0.8 |
+| Pause or partition | 8.7, 9.9 | 3.9, 4.0 |
+| Stall of a job that was not restarted | 2.9, 6.1 | 1.7, 4.1 |
+
+The fixes were not measured apart; each removed the case in its row. "Before" counts a job that went back to a broken link for lack of slots,
+and "after" leaves it out as waiting.
+
+- The 4.1 s stalls are a second `Save` of 3 s on the coordinator's host, in a restarted incarnation, after a first that gave up on the silent
+  replica. The guess is that it fetches three shared images from that holder, at 1 s each before it tries the other.
+- A job's first cut compresses its libraries. With three clusters starting on 8 cores, healthy replicas then missed the 1.2 s now and then, and
+  the cut was repeated with twice the time. A job with an interval of 72 s or more waits 9 s in its first cuts.
