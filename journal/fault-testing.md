@@ -170,3 +170,15 @@ also killed or stopped, and all managers were stopped for 0.4 to 0.8 s every two
 | A mapping gave `SIGBUS` beyond the old end of a file that another rank had extended | The kernel learns the new size only from a `stat`, and sends no request for such a page. It is now a stated limit |
 | 4 of 80 migrations ended in a restart, when the mapped file was replaced between the destination's two checks of it | Left. The result was right, and the window is tens of milliseconds |
 | One run under Open MPI hung, which looked like a lost message | The program's fault: a rank blocked in `accept` while its MPI library still had something to send. After a debugger had called the library's progress function, the job ended with the right output |
+
+## A process that was paused before its first step
+
+Seed 21022 on c0f01fa reported a loss of 1.28 intervals: rank 2 "went from step 491 back to step 389". No work was lost. Its host had been
+paused just after it restored the rank at step 389. The job restarted elsewhere and reached step 491. When the host resumed 6.2 s later, the
+stale process took one step, and its agent ended it within 10 ms. The current process went on to the job's end. The checker knew
+stale processes only by earlier steps, and took this one for a restore.
+
+| Option | Result |
+|---|---|
+| Ignore a process if the previous one goes on after it | Not built. A stale process on a partitioned host also goes on, and would hide a real loss |
+| The observer records when it first saw the process | Chosen. A repeated step is ignored only if its process existed before the rank's current one. A restore is always newer |

@@ -158,20 +158,27 @@ func (c *checker) checkOutput(job *jobHistory) {
 }
 
 // extractRollbacks finds each process whose first step repeats one that its rank had completed. A
-// process that a rollback has replaced may run on for a while, and its steps are removed.
+// process that a rollback has replaced may run on for a while, and its steps are removed. So are
+// those of a process that was paused before its first step, and existed before the rank's current one.
 func (j *jobHistory) extractRollbacks() (rollbacks []rollback) {
 	// A rank's epoch is the number of its rollbacks.
 	epochs, rankEpochs, reachedSteps := map[process]int{}, map[int]int{}, map[int]int{}
+	newestStartTimes := map[int]time.Duration{}
 	var currentSteps []Record
 	for _, record := range j.steps {
 		step := record.Step
 		key := step.getProcess()
 		if _, isKnown := epochs[key]; !isKnown {
-			if step.Current < reachedSteps[step.Rank] {
+			startTime, isRepeated := record.Time-step.IdleTime, step.Current < reachedSteps[step.Rank]
+			if isRepeated && startTime < newestStartTimes[step.Rank] {
+				epochs[key] = -1
+				continue
+			}
+			if isRepeated {
 				rollbacks = append(rollbacks, rollback{record.Time, step.Rank, reachedSteps[step.Rank], step.Previous})
 				rankEpochs[step.Rank]++
 			}
-			epochs[key] = rankEpochs[step.Rank]
+			epochs[key], newestStartTimes[step.Rank] = rankEpochs[step.Rank], startTime
 		}
 		if epochs[key] == rankEpochs[step.Rank] {
 			reachedSteps[step.Rank], currentSteps = step.Current, append(currentSteps, record)

@@ -57,6 +57,13 @@ func (s *script) checkpointAcrossRestart(unobservedTime time.Duration) *script {
 	return s.fail("b").place(3, "c").run("c", 0, 30)
 }
 
+// resumeLate has a third process take its first step, idleTime after it was restored, when the second
+// has run for 15 s.
+func (s *script) resumeLate(idleTime time.Duration) *script {
+	s.run("a", 0, 20).fail("a").place(2, "c").fail("c").place(3, "b").run("b", 15, 30)
+	return s.run("c", 15, 16).update(func(record Record) { record.Step.IdleTime = idleTime })
+}
+
 func (s *script) endIncarnation() *script {
 	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation, MinHolderCount: 2}})
 }
@@ -105,6 +112,8 @@ func TestCheck(t *testing.T) {
 		"loss of one interval":       {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
 		"loss of one more step":      {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
 		"stale process":              {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
+		"older paused process":       {newScript().resumeLate(16*time.Second).run("b", 30, 40).exit("result"), nil},
+		"newer paused process":       {newScript().resumeLate(14*time.Second).run("b", 30, 40).exit("result"), []Promise{PromiseLostWork}},
 		"loss of a confirmed step":   {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
 		"fault of another host":      {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"missed migration":           {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},

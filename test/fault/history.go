@@ -94,6 +94,8 @@ type Step struct {
 	// UnobservedTime is set in the first step of a process: how long it may have run before the sample
 	// that showed Previous.
 	UnobservedTime time.Duration `json:"unobserved_time,omitempty"`
+	// IdleTime is set in the first step of a process: how long ago that sample was.
+	IdleTime time.Duration `json:"idle_time,omitempty"`
 }
 
 // Usage is what a host really uses.

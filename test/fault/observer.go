@@ -49,8 +49,9 @@ type observedVM struct {
 	step int
 	// blankTime is the latest time at which the process had certainly published no step.
 	blankTime time.Time
-	// unobservedTime goes into the process's first record.
-	unobservedTime time.Duration
+	// unobservedTime goes into the process's first record, as does the age of firstSampleTime.
+	unobservedTime  time.Duration
+	firstSampleTime time.Time
 }
 
 // Run records the host's steps and usage until ctx ends.
@@ -123,9 +124,12 @@ func (o *Observer) sampleVM(pid int, vm *observedVM) bool {
 	case err != nil:
 		vm.blankTime = sampleTime
 	case vm.step < 0:
-		vm.step, vm.unobservedTime = step.Current, time.Since(vm.blankTime)
+		vm.step, vm.unobservedTime, vm.firstSampleTime = step.Current, time.Since(vm.blankTime), sampleTime
 	case vm.step != step.Current:
-		step.UnobservedTime, vm.step, vm.unobservedTime = vm.unobservedTime, step.Current, 0
+		if !vm.firstSampleTime.IsZero() {
+			step.UnobservedTime, step.IdleTime = vm.unobservedTime, time.Since(vm.firstSampleTime)
+		}
+		vm.step, vm.firstSampleTime = step.Current, time.Time{}
 		o.History.Append(Record{Step: &step})
 		if o.OnStep != nil {
 			o.OnStep(step)
