@@ -128,3 +128,9 @@ What each change gained by itself, on the recordings:
   hide real noise from another virtual machine. Not kept.
 - On shared CPUs, a threshold of three mean deviations without an upper limit. One outlier at a checkpoint, and then the onset itself, raised it above a lasting
   twofold slowdown, which the history then absorbed. The end-to-end test on two busy CPUs showed it. The threshold now stays between 1.3 and 1.5 times the history.
+
+### Open
+
+- The work test advances only when a step ends, and one span counts for at most three. So a tenfold slowdown by the disk needs two steps of 0.6 s: 36 of 259 disk episodes were late for that reason on new seeds.
+  The tuning recordings had shown one, at 1.03 s, which was taken for an outlier. Counting the time of an unfinished step would cure it. It was not tried.
+- With 256 ranks on 37 machines, every third detection was of real contention that nobody injected, with a stall of 9 to 28%. Whether moving those ranks pays was not measured.

@@ -13,8 +13,13 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// maxWeakSlowdown bounds the measured slowdown of the episodes that are also reported apart.
-const maxWeakSlowdown = 0.3
+const (
+	// maxWeakSlowdown bounds the measured slowdown of the episodes that are also reported apart.
+	maxWeakSlowdown = 0.3
+	// The targets for restoring the step time, without the time for a migration's bytes.
+	throttleLimitSeconds  = 2
+	migrationLimitSeconds = 3
+)
 
 // writeReport summarizes recordings by scenario and mitigation.
 func writeReport(output io.Writer, recordings []recording) error {
@@ -93,7 +98,13 @@ func formatOutcomes(outcomes []outcome) string {
 		recoveries[o.remedy] = append(recoveries[o.remedy], o.recoverySeconds)
 	}
 	return fmt.Sprintf("%d\t%.0f%%\t%d\t%d\t%s\t%s\t%s", len(outcomes), 100*harness.GetQuantile(slowdowns, 0.5), timelyCount, promptCount,
-		formatSeconds(detections), formatSeconds(recoveries[gangpb.EventZoneThrottled]), formatSeconds(recoveries[gangpb.EventMigrationCompleted]))
+		formatSeconds(detections), formatRecoveries(recoveries[gangpb.EventZoneThrottled], throttleLimitSeconds),
+		formatRecoveries(recoveries[gangpb.EventMigrationCompleted], migrationLimitSeconds))
+}
+
+func formatRecoveries(seconds []float64, limitSeconds float64) string {
+	timely := slices.DeleteFunc(slices.Clone(seconds), func(value float64) bool { return value > limitSeconds })
+	return fmt.Sprintf("%s; %d in %v s", formatSeconds(seconds), len(timely), limitSeconds)
 }
 
 func formatSeconds(seconds []float64) string {
