@@ -143,6 +143,7 @@ Each change was reviewed by someone other than its author, for whether it is as 
 | 36b8994: corruption is latent | Longer in time, narrower in cause. Seed 7100 was a double fault: both copies of a block were unreadable |
 | 1697ad5: jobs that wait for a holder are left out of the recovery times | A measurement, not a check. It could hide a slow recovery, so the table gives their number |
 | ef633b0: the watchdog of the job directory's tests measures silence | Stricter: it now fails the test itself |
+| b66f540: two unit tests wait for their set-up to settle | The assertions are the same |
 | The simulation accepts a migration's destination while its commit is unanswered | Looser than it said, and replaced (518377f) |
 
 The simulation accepted the destination until the commit *succeeded*, so also after a refusal. Two builds showed it: one took a refusal
@@ -182,3 +183,16 @@ stale processes only by earlier steps, and took this one for a restore.
 |---|---|
 | Ignore a process if the previous one goes on after it | Not built. A stale process on a partitioned host also goes on, and would hide a real loss |
 | The observer records when it first saw the process | Chosen. A repeated step is ignored only if its process existed before the rank's current one. A restore is always newer |
+
+The kept history lacks the new field, so it still fails. With the field added from the agent's log (6.19 s), it passes and loses at most 0.80 intervals. The
+builds without a hold and with a restart from the input are still caught. 1,008 faults with new seeds then passed.
+
+## What the allowances hid in the final campaigns
+
+All 147 histories were also judged without the two allowances of a7865ce. P1 needed none. Three restarts were then without a cause, all of incarnations that
+never ran: two could not reach a holder of their images (seeds 21041 and 21044), and one was placed just before the whole cluster lost power (21025).
+
+Reading the longest stalls showed what no check judges. In seeds 22025 and 23001 a job was held for 8.7 and 10.2 s, until a host that it did not run on
+returned. Another holder had been destroyed a second earlier. The log of 22025 shows the first cut after that restart waiting in the save on the
+coordinator's host, which reads the image of host files from the holders that it knew at the restart, without the repaired copy. The read gives up after
+30 s and saves the files again. It costs only time and takes two faults, so it was left; a shorter timeout for this read would end it.
