@@ -64,6 +64,20 @@ func (s *script) resumeLate(idleTime time.Duration) *script {
 	return s.run("c", 15, 16).update(func(record Record) { record.Step.IdleTime = idleTime })
 }
 
+// runAfterIdle is run for a process that the observer first saw idleTime before its first step.
+func (s *script) runAfterIdle(host string, firstStep, lastStep int, idleTime time.Duration) *script {
+	s.run(host, firstStep, firstStep+1).update(func(record Record) { record.Step.IdleTime = idleTime })
+	return s.run(host, firstStep+1, lastStep)
+}
+
+// observeStaleProcessLate has the observer first see the stale process on b after the current one on c.
+// The current process then loses 25 steps.
+func (s *script) observeStaleProcessLate() *script {
+	s.run("a", 0, 20).fail("a").place(2, "b").fail("b").place(3, "c").wait(1)
+	s.run("b", 16, 17).update(func(record Record) { record.Step.UnobservedTime = 4 * time.Second })
+	return s.runAfterIdle("c", 15, 45, 2*time.Second).fail("c").place(4, "d").run("d", 20, 50)
+}
+
 func (s *script) endIncarnation() *script {
 	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation, MinHolderCount: 2}})
 }
@@ -114,6 +128,10 @@ func TestCheck(t *testing.T) {
 		"stale process":              {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
 		"older paused process":       {newScript().resumeLate(16*time.Second).run("b", 30, 40).exit("result"), nil},
 		"newer paused process":       {newScript().resumeLate(14*time.Second).run("b", 30, 40).exit("result"), []Promise{PromiseLostWork}},
+		"older process takes over":   {newScript().resumeLate(16*time.Second).run("c", 16, 40).exit("result"), []Promise{PromiseLostWork}},
+		"stale process seen late":    {newScript().observeStaleProcessLate().exit("result"), []Promise{PromiseLostWork}},
+		"aborted destination runs":   {newScript().run("a", 0, 20).migrate("a", "b").place(1, "a").migrate("a", "c").place(1, "c").run("c", 20, 25).runAfterIdle("b", 20, 23, 8*time.Second).run("c", 25, 30).exit("result"), []Promise{PromiseIsolation}},
+		"migration source runs":      {newScript().run("a", 0, 20).fail("a").place(2, "b").migrate("b", "c").place(2, "c").run("c", 15, 20).runAfterIdle("b", 15, 18, 7*time.Second).run("c", 20, 30).exit("result"), []Promise{PromiseIsolation}},
 		"loss of a confirmed step":   {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
 		"fault of another host":      {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
 		"missed migration":           {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
