@@ -158,27 +158,31 @@ func (c *checker) checkOutput(job *jobHistory) {
 }
 
 // extractRollbacks finds each process whose first step repeats one that its rank had completed. A
-// process that a rollback has replaced may run on for a while, and its steps are removed. So are
-// those of a process that was paused before its first step, and existed before the rank's current one.
+// process that a rollback has replaced may run on for a while, and its steps are removed. So is the
+// only step of a process that is older than the rank's current one, if its incarnation has ended.
 func (j *jobHistory) extractRollbacks() (rollbacks []rollback) {
 	// A rank's epoch is the number of its rollbacks.
 	epochs, rankEpochs, reachedSteps := map[process]int{}, map[int]int{}, map[int]int{}
 	newestStartTimes := map[int]time.Duration{}
+	stepCounts := map[process]int{}
+	for _, record := range j.steps {
+		stepCounts[record.Step.getProcess()]++
+	}
 	var currentSteps []Record
 	for _, record := range j.steps {
 		step := record.Step
 		key := step.getProcess()
 		if _, isKnown := epochs[key]; !isKnown {
 			startTime, isRepeated := record.Time-step.IdleTime, step.Current < reachedSteps[step.Rank]
-			if isRepeated && startTime < newestStartTimes[step.Rank] {
-				epochs[key] = -1
+			isStale := startTime < newestStartTimes[step.Rank] && j.getStatus(startTime).Incarnation < j.getStatus(record.Time).Incarnation
+			if isRepeated && isStale && stepCounts[key] == 1 {
 				continue
 			}
 			if isRepeated {
 				rollbacks = append(rollbacks, rollback{record.Time, step.Rank, reachedSteps[step.Rank], step.Previous})
 				rankEpochs[step.Rank]++
 			}
-			epochs[key], newestStartTimes[step.Rank] = rankEpochs[step.Rank], startTime
+			epochs[key], newestStartTimes[step.Rank] = rankEpochs[step.Rank], startTime-step.UnobservedTime
 		}
 		if epochs[key] == rankEpochs[step.Rank] {
 			reachedSteps[step.Rank], currentSteps = step.Current, append(currentSteps, record)
