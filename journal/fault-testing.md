@@ -176,16 +176,18 @@ also killed or stopped, and all managers were stopped for 0.4 to 0.8 s every two
 
 Seed 21022 on c0f01fa reported a loss of 1.28 intervals: rank 2 "went from step 491 back to step 389". No work was lost. Its host had been
 paused just after it restored the rank at step 389. The job restarted elsewhere and reached step 491. When the host resumed 6.2 s later, the
-stale process took one step, and its agent ended it within 10 ms. The current process went on to the job's end. The checker knew
+stale process took one step, and was gone 33 ms later. The current process went on to the job's end. The checker knew
 stale processes only by earlier steps, and took this one for a restore.
 
 | Option | Result |
 |---|---|
 | Ignore a process if the previous one goes on after it | Not built. A stale process on a partitioned host also goes on, and would hide a real loss |
-| The observer records when it first saw the process | Chosen. A repeated step is ignored only if its process existed before the rank's current one. A restore is always newer |
+| The observer records when it first saw each process, and one that is older than the rank's current one is ignored (32dbf3f) | Rejected in review. It hid four constructed histories that must fail, such as an older process that takes over, or a migration's source that runs on |
+| The same, but only for a process with a single step whose incarnation has ended | Chosen. Those four fail again. A stale process with two steps is still reported |
 
 The kept history lacks the new field, so it still fails. With the field added from the agent's log (6.19 s), it passes and loses at most 0.80 intervals. The
-builds without a hold and with a restart from the input are still caught. 1,008 faults with new seeds then passed.
+builds without a hold and with a restart from the input are still caught. 1,008 faults with new seeds ran under 32dbf3f; their histories also pass the
+checks before and after it.
 
 ## What the allowances hid in the final campaigns
 
