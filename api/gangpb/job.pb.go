@@ -169,8 +169,10 @@ type JobSpec struct {
 	// Soft RLIMIT_STACK of the programs, capped by the host's hard limit. The maximum value means
 	// unlimited, and 0 selects the agent's limit.
 	StackLimitBytes uint64 `protobuf:"varint,17,opt,name=stack_limit_bytes,json=stackLimitBytes,proto3" json:"stack_limit_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// File mode creation mask of the programs. Unset means 022.
+	Umask         *uint32 `protobuf:"varint,40,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -318,6 +320,13 @@ func (x *JobSpec) GetOutputDirectory() string {
 func (x *JobSpec) GetStackLimitBytes() uint64 {
 	if x != nil {
 		return x.StackLimitBytes
+	}
+	return 0
+}
+
+func (x *JobSpec) GetUmask() uint32 {
+	if x != nil && x.Umask != nil {
+		return *x.Umask
 	}
 	return 0
 }
@@ -1499,7 +1508,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xad\x05\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd2\x05\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -1519,7 +1528,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\rforward_stdin\x18\x0e \x01(\bR\fforwardStdin\x12\x12\n" +
 	"\x04host\x18\x0f \x01(\tR\x04host\x12)\n" +
 	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\x12*\n" +
-	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\"Z\n" +
+	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\x12\x19\n" +
+	"\x05umask\x18( \x01(\rH\x00R\x05umask\x88\x01\x01B\b\n" +
+	"\x06_umask\"Z\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +
@@ -1740,6 +1751,7 @@ func file_api_gangpb_job_proto_init() {
 	if File_api_gangpb_job_proto != nil {
 		return
 	}
+	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_gangpb_job_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
