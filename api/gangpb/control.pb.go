@@ -335,8 +335,10 @@ type HostDirective struct {
 	// otherwise outlives its assignment for some seconds. A new leader has forgotten them.
 	EndedIncarnations []*JobIncarnation `protobuf:"bytes,7,rep,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
 	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The managers' setting, from which failure_timeout derives.
+	ConfiguredFailureTimeout *durationpb.Duration `protobuf:"bytes,50,opt,name=configured_failure_timeout,json=configuredFailureTimeout,proto3" json:"configured_failure_timeout,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -428,6 +430,13 @@ func (x *HostDirective) GetEndedIncarnations() []*JobIncarnation {
 func (x *HostDirective) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *HostDirective) GetConfiguredFailureTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ConfiguredFailureTimeout
 	}
 	return nil
 }
@@ -967,6 +976,7 @@ type RequestRestartRequest struct {
 	SuspectHosts []string `protobuf:"bytes,3,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// If set, the only evidence against suspect_hosts is that this host cannot reach them.
 	Reporter      string `protobuf:"bytes,4,opt,name=reporter,proto3" json:"reporter,omitempty"`
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1037,13 @@ func (x *RequestRestartRequest) GetReporter() string {
 		return x.Reporter
 	}
 	return ""
+}
+
+func (x *RequestRestartRequest) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
 }
 
 type EndJobRequest struct {
@@ -1465,7 +1482,7 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf6\x02\n" +
@@ -1489,7 +1506,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xdf\x03\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xb8\x04\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1500,7 +1517,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x12B\n" +
 	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12F\n" +
 	"\x12ended_incarnations\x18\a \x03(\v2\x17.gang.v1.JobIncarnationR\x11endedIncarnations\x125\n" +
-	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\"e\n" +
+	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12W\n" +
+	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\"e\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -1543,12 +1561,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\bR\x06commit\x12\x12\n" +
-	"\x04pids\x18\x04 \x03(\x05R\x04pids\"\x9b\x01\n" +
+	"\x04pids\x18\x04 \x03(\x05R\x04pids\"\xc1\x01\n" +
 	"\x15RequestRestartRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\rsuspect_hosts\x18\x03 \x03(\tR\fsuspectHosts\x12\x1a\n" +
-	"\breporter\x18\x04 \x01(\tR\breporter\"f\n" +
+	"\breporter\x18\x04 \x01(\tR\breporter\x12$\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"f\n" +
 	"\rEndJobRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.gang.v1.JobResultR\x06result\"c\n" +
@@ -1658,11 +1677,12 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*JobResult)(nil),                // 34: gang.v1.JobResult
 	(*Migration)(nil),                // 35: gang.v1.Migration
 	(*HostAddress)(nil),              // 36: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 37: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 38: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 39: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 40: google.protobuf.Empty
-	(*Holder)(nil),                   // 41: gang.v1.Holder
+	(*Cause)(nil),                    // 37: gang.v1.Cause
+	(*SavedImage)(nil),               // 38: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 39: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 40: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 41: google.protobuf.Empty
+	(*Holder)(nil),                   // 42: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
 	27, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
@@ -1678,72 +1698,74 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	30, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
 	31, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	32, // 13: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	1,  // 14: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 15: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 16: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	30, // 17: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	30, // 18: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	25, // 19: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 20: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 21: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 22: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	34, // 23: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 24: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	35, // 25: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	36, // 26: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 27: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 28: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 29: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 30: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	36, // 31: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 32: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 33: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 34: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 35: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 36: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	37, // 37: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	26, // 38: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	38, // 39: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	36, // 40: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	36, // 41: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 42: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 43: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 44: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 45: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 46: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 47: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 48: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 49: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 50: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	39, // 51: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	40, // 52: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 53: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 54: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 55: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 56: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 57: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 58: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	40, // 59: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 60: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	40, // 61: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 62: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	40, // 63: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	40, // 64: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	40, // 65: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	40, // 66: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	40, // 67: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 68: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	40, // 69: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	40, // 70: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	40, // 71: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	40, // 72: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	41, // 73: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	58, // [58:74] is the sub-list for method output_type
-	42, // [42:58] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	32, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	1,  // 15: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 16: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	30, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	30, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	30, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	25, // 20: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 21: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	33, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 23: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	34, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 25: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	35, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	36, // 27: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	1,  // 28: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 29: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	37, // 30: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 31: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	34, // 32: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	36, // 33: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 34: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 35: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 36: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 37: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	32, // 38: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	38, // 39: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	26, // 40: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	39, // 41: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	36, // 42: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	36, // 43: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 44: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 45: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 46: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 47: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 48: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 49: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 50: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 51: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 52: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	40, // 53: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	41, // 54: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 55: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 56: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 57: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 58: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 59: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 60: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	41, // 61: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 62: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	41, // 63: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 64: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	41, // 65: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	41, // 66: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	41, // 67: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	41, // 68: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	41, // 69: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 70: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	41, // 71: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	41, // 72: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	41, // 73: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	41, // 74: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	42, // 75: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	60, // [60:76] is the sub-list for method output_type
+	44, // [44:60] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -1751,6 +1773,7 @@ func file_api_gangpb_control_proto_init() {
 	if File_api_gangpb_control_proto != nil {
 		return
 	}
+	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_cluster_proto_init()
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()

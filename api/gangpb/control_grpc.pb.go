@@ -515,6 +515,7 @@ type AgentClient interface {
 	Checkpoint(ctx context.Context, in *CheckpointRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
 	Migrate(ctx context.Context, in *MigrateRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Signal is for batch jobs. An MPI job gets its signals through Job.signals.
 	Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	CopyImage(ctx context.Context, in *CopyImageRequest, opts ...grpc.CallOption) (*Holder, error)
@@ -602,6 +603,7 @@ type AgentServer interface {
 	Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
 	Migrate(context.Context, *MigrateRequest) (*emptypb.Empty, error)
+	// Signal is for batch jobs. An MPI job gets its signals through Job.signals.
 	Signal(context.Context, *SignalRequest) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	CopyImage(context.Context, *CopyImageRequest) (*Holder, error)

@@ -301,7 +301,9 @@ type HostLoad struct {
 	StoreFreeBytes uint64  `protobuf:"varint,5,opt,name=store_free_bytes,json=storeFreeBytes,proto3" json:"store_free_bytes,omitempty"`
 	StoreUsedBytes uint64  `protobuf:"varint,6,opt,name=store_used_bytes,json=storeUsedBytes,proto3" json:"store_used_bytes,omitempty"`
 	// The mean of noise over about the last ten minutes.
-	AverageNoise  float64 `protobuf:"fixed64,7,opt,name=average_noise,json=averageNoise,proto3" json:"average_noise,omitempty"`
+	AverageNoise float64 `protobuf:"fixed64,7,opt,name=average_noise,json=averageNoise,proto3" json:"average_noise,omitempty"`
+	// The disk has too little free space for new work.
+	IsDiskFull    bool `protobuf:"varint,50,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *HostLoad) GetAverageNoise() float64 {
 		return x.AverageNoise
 	}
 	return 0
+}
+
+func (x *HostLoad) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 type Host struct {
@@ -504,7 +513,7 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xad\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xcf\x02\n" +
 	"\bHostLoad\x12,\n" +
 	"\x12reserved_cpus_used\x18\x01 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x02 \x01(\x04R\x17reservedMemoryBytesUsed\x12\x14\n" +
@@ -512,7 +521,9 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x0fcommodity_share\x18\x04 \x01(\x01R\x0ecommodityShare\x12(\n" +
 	"\x10store_free_bytes\x18\x05 \x01(\x04R\x0estoreFreeBytes\x12(\n" +
 	"\x10store_used_bytes\x18\x06 \x01(\x04R\x0estoreUsedBytes\x12#\n" +
-	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\"\xd1\x02\n" +
+	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\x12 \n" +
+	"\fis_disk_full\x182 \x01(\bR\n" +
+	"isDiskFull\"\xd1\x02\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +

@@ -170,7 +170,8 @@ type JobSpec struct {
 	// unlimited, and 0 selects the agent's limit.
 	StackLimitBytes uint64 `protobuf:"varint,17,opt,name=stack_limit_bytes,json=stackLimitBytes,proto3" json:"stack_limit_bytes,omitempty"`
 	// File mode creation mask of the programs. Unset means 022.
-	Umask         *uint32 `protobuf:"varint,40,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	Umask         *uint32        `protobuf:"varint,40,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	WarningSignal *WarningSignal `protobuf:"bytes,50,opt,name=warning_signal,json=warningSignal,proto3" json:"warning_signal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *JobSpec) GetUmask() uint32 {
 	return 0
 }
 
+func (x *JobSpec) GetWarningSignal() *WarningSignal {
+	if x != nil {
+		return x.WarningSignal
+	}
+	return nil
+}
+
 type Program struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount,proto3" json:"rank_count,omitempty"`
@@ -489,8 +497,12 @@ type Job struct {
 	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	// The job has ended, was not canceled, and no client has confirmed its output. It does not expire.
 	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput,proto3" json:"has_unfetched_output,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
+	Cause *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The signals that some rank's image in checkpoint does not include, oldest first.
+	Signals       []*JobSignal `protobuf:"bytes,51,rep,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -661,6 +673,20 @@ func (x *Job) GetHasUnfetchedOutput() bool {
 		return x.HasUnfetchedOutput
 	}
 	return false
+}
+
+func (x *Job) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *Job) GetSignals() []*JobSignal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
 }
 
 type RankPlacement struct {
@@ -842,9 +868,11 @@ func (x *Migration) GetDestination() string {
 type JobResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SUCCEEDED, FAILED or CANCELED.
-	State         JobState `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.JobState" json:"state,omitempty"`
-	ExitCode      int32    `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Reason        string   `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	State    JobState `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.JobState" json:"state,omitempty"`
+	ExitCode int32    `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Reason   string   `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Unset for SUCCEEDED.
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +926,13 @@ func (x *JobResult) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *JobResult) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
 }
 
 // Generation orders the operations of one job, by incarnation and then by operation.
@@ -1094,9 +1129,11 @@ type SavedImage struct {
 	Reference []byte    `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
 	Holders   []*Holder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Bytes of data in the image, inherited blocks included.
-	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// For the image of a rank: the sequence of the newest JobSignal that the rank had received.
+	SignalSequence uint64 `protobuf:"varint,50,opt,name=signal_sequence,json=signalSequence,proto3" json:"signal_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedImage) Reset() {
@@ -1146,6 +1183,13 @@ func (x *SavedImage) GetHolders() []*Holder {
 func (x *SavedImage) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SavedImage) GetSignalSequence() uint64 {
+	if x != nil {
+		return x.SignalSequence
 	}
 	return 0
 }
@@ -1406,7 +1450,9 @@ type Event struct {
 	Numbers map[string]float64 `protobuf:"bytes,7,rep,name=numbers,proto3" json:"numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	Labels  map[string]string  `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Position in the cluster's event log, assigned by the leader.
-	Sequence      uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set in job_restarted, and in job_ended unless the job succeeded.
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,11 +1550,18 @@ func (x *Event) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Event) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
 var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd2\x05\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x06\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -1529,7 +1582,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x04host\x18\x0f \x01(\tR\x04host\x12)\n" +
 	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\x12*\n" +
 	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\x12\x19\n" +
-	"\x05umask\x18( \x01(\rH\x00R\x05umask\x88\x01\x01B\b\n" +
+	"\x05umask\x18( \x01(\rH\x00R\x05umask\x88\x01\x01\x12=\n" +
+	"\x0ewarning_signal\x182 \x01(\v2\x16.gang.v1.WarningSignalR\rwarningSignalB\b\n" +
 	"\x06_umask\"Z\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
@@ -1539,7 +1593,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd1\a\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xa5\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -1565,7 +1619,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bprogress\x18\x11 \x01(\v2\x14.gang.v1.JobProgressR\bprogress\x129\n" +
 	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
 	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x120\n" +
-	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x1aR\n" +
+	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x12$\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
+	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
@@ -1580,11 +1636,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\tMigration\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\x04R\toperation\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"i\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\x8f\x01\n" +
 	"\tJobResult\x12'\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"L\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"L\n" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
@@ -1605,13 +1662,14 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vcommit_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12/\n" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
-	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"t\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\x9d\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
 	"\aholders\x18\x02 \x03(\v2\x0f.gang.v1.HolderR\aholders\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"7\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
+	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xb2\x02\n" +
@@ -1632,7 +1690,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x11straggler_seconds\x18\x04 \x01(\x01R\x10stragglerSeconds\x12!\n" +
 	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12)\n" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
-	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\"\xab\x03\n" +
+	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\"\xd1\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -1642,7 +1700,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x125\n" +
 	"\anumbers\x18\a \x03(\v2\x1b.gang.v1.Event.NumbersEntryR\anumbers\x122\n" +
 	"\x06labels\x18\b \x03(\v2\x1a.gang.v1.Event.LabelsEntryR\x06labels\x12\x1a\n" +
-	"\bsequence\x18\t \x01(\x04R\bsequence\x1a:\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x12$\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x1a:\n" +
 	"\fNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
@@ -1700,50 +1759,58 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	nil,                           // 18: gang.v1.Event.NumbersEntry
 	nil,                           // 19: gang.v1.Event.LabelsEntry
 	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*WarningSignal)(nil),         // 21: gang.v1.WarningSignal
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 23: gang.v1.Cause
+	(*JobSignal)(nil),             // 24: gang.v1.JobSignal
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
 	3,  // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
 	20, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
 	20, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	2,  // 4: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	4,  // 5: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	1,  // 6: gang.v1.Job.state:type_name -> gang.v1.JobState
-	6,  // 7: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	11, // 8: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	8,  // 9: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	21, // 10: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	21, // 11: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	21, // 12: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	9,  // 13: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	14, // 14: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	17, // 15: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	15, // 16: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	1,  // 17: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	10, // 18: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	12, // 19: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	12, // 20: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	12, // 21: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	12, // 22: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	21, // 23: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	21, // 24: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	20, // 25: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	15, // 26: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	13, // 27: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 28: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	20, // 29: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	20, // 30: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	15, // 31: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	21, // 32: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	18, // 33: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	19, // 34: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	7,  // 35: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	2,  // 5: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	4,  // 6: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	1,  // 7: gang.v1.Job.state:type_name -> gang.v1.JobState
+	6,  // 8: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	11, // 9: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	8,  // 10: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	22, // 11: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	22, // 12: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	22, // 13: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	9,  // 14: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	14, // 15: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	17, // 16: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	15, // 17: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	23, // 18: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	24, // 19: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	1,  // 20: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	23, // 21: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	10, // 22: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	12, // 23: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	12, // 24: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	12, // 25: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	12, // 26: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	22, // 27: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	22, // 28: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	20, // 29: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	15, // 30: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	13, // 31: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 32: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	20, // 33: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	20, // 34: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	15, // 35: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	22, // 36: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	18, // 37: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	19, // 38: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	23, // 39: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	7,  // 40: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -1751,6 +1818,8 @@ func file_api_gangpb_job_proto_init() {
 	if File_api_gangpb_job_proto != nil {
 		return
 	}
+	file_api_gangpb_cause_proto_init()
+	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_gangpb_job_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

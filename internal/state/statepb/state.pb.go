@@ -463,7 +463,13 @@ type JobRecord struct {
 	// The highest operation of this incarnation that committed a migration.
 	CommittedMigrationOperation uint64 `protobuf:"varint,12,opt,name=committed_migration_operation,json=committedMigrationOperation,proto3" json:"committed_migration_operation,omitempty"`
 	// When the job entered its state.
-	StateTime     *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=state_time,json=stateTime,proto3" json:"state_time,omitempty"`
+	StateTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=state_time,json=stateTime,proto3" json:"state_time,omitempty"`
+	// The sequence of the job's newest signal.
+	SignalSequence uint64 `protobuf:"varint,50,opt,name=signal_sequence,json=signalSequence,proto3" json:"signal_sequence,omitempty"`
+	// The request IDs of the newest signals, newest last.
+	SignalRequestIds []string `protobuf:"bytes,51,rep,name=signal_request_ids,json=signalRequestIds,proto3" json:"signal_request_ids,omitempty"`
+	// The warning signal for the current time limit has been accepted.
+	IsWarned      bool `protobuf:"varint,52,opt,name=is_warned,json=isWarned,proto3" json:"is_warned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +607,27 @@ func (x *JobRecord) GetStateTime() *timestamppb.Timestamp {
 		return x.StateTime
 	}
 	return nil
+}
+
+func (x *JobRecord) GetSignalSequence() uint64 {
+	if x != nil {
+		return x.SignalSequence
+	}
+	return 0
+}
+
+func (x *JobRecord) GetSignalRequestIds() []string {
+	if x != nil {
+		return x.SignalRequestIds
+	}
+	return nil
+}
+
+func (x *JobRecord) GetIsWarned() bool {
+	if x != nil {
+		return x.IsWarned
+	}
+	return false
 }
 
 // Link is the network between two hosts.
@@ -754,7 +781,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\x9d\x05\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\x91\x06\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -773,7 +800,10 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x18last_migration_operation\x18\v \x01(\x04R\x16lastMigrationOperation\x12B\n" +
 	"\x1dcommitted_migration_operation\x18\f \x01(\x04R\x1bcommittedMigrationOperation\x129\n" +
 	"\n" +
-	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\"\x1c\n" +
+	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\x12'\n" +
+	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\x12,\n" +
+	"\x12signal_request_ids\x183 \x03(\tR\x10signalRequestIds\x12\x1b\n" +
+	"\tis_warned\x184 \x01(\bR\bisWarned\"\x1c\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"p\n" +
 	"\tJoinToken\x12\x12\n" +

@@ -934,6 +934,7 @@ func (x *Stop) GetGracePeriod() *durationpb.Duration {
 type Signal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signal        int32                  `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signals       []*gangpb.JobSignal    `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +974,13 @@ func (x *Signal) GetSignal() int32 {
 		return x.Signal
 	}
 	return 0
+}
+
+func (x *Signal) GetSignals() []*gangpb.JobSignal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
 }
 
 type Throttle struct {
@@ -1204,7 +1212,9 @@ type Failure struct {
 	// A rank was frozen in a state that cannot be saved and that usually passes, such as a vfork.
 	IsMomentary bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary,proto3" json:"is_momentary,omitempty"`
 	// If set, the only evidence against host is that this host cannot reach it.
-	Reporter      string `protobuf:"bytes,6,opt,name=reporter,proto3" json:"reporter,omitempty"`
+	Reporter string `protobuf:"bytes,6,opt,name=reporter,proto3" json:"reporter,omitempty"`
+	// Set if more is known than host and reporter say. Its host is unset.
+	Cause         *gangpb.Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1289,13 @@ func (x *Failure) GetReporter() string {
 		return x.Reporter
 	}
 	return ""
+}
+
+func (x *Failure) GetCause() *gangpb.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
 }
 
 type Report struct {
@@ -1729,7 +1746,7 @@ var File_internal_worker_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xb6\x06\n" +
+	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xb6\x06\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -1784,9 +1801,10 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05Place\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"D\n" +
 	"\x04Stop\x12<\n" +
-	"\fgrace_period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vgracePeriod\" \n" +
+	"\fgrace_period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vgracePeriod\"N\n" +
 	"\x06Signal\x12\x16\n" +
-	"\x06signal\x18\x01 \x01(\x05R\x06signal\"A\n" +
+	"\x06signal\x18\x01 \x01(\x05R\x06signal\x12,\n" +
+	"\asignals\x18\x02 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"A\n" +
 	"\bThrottle\x125\n" +
 	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xae\x04\n" +
 	"\x06Result\x121\n" +
@@ -1807,14 +1825,15 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
 	"\tRankImage\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
-	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xc4\x01\n" +
+	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xea\x01\n" +
 	"\aFailure\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.gang.worker.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
-	"\breporter\x18\x06 \x01(\tR\breporter\"\xdc\x02\n" +
+	"\breporter\x18\x06 \x01(\tR\breporter\x12$\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xdc\x02\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -1907,16 +1926,18 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*gangpb.Job)(nil),              // 28: gang.v1.Job
 	(*gangpb.CheckpointPlan)(nil),   // 29: gang.v1.CheckpointPlan
 	(*durationpb.Duration)(nil),     // 30: google.protobuf.Duration
-	(*vnetpb.StreamCounters)(nil),   // 31: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 32: gang.v1.SavedImage
-	(*stragglerpb.RankSample)(nil),  // 33: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 34: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 35: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 36: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 37: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 38: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 39: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 40: google.protobuf.Empty
+	(*gangpb.JobSignal)(nil),        // 31: gang.v1.JobSignal
+	(*vnetpb.StreamCounters)(nil),   // 32: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 33: gang.v1.SavedImage
+	(*gangpb.Cause)(nil),            // 34: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 35: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 36: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 37: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 38: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 39: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 40: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 41: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 42: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	27, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
@@ -1943,48 +1964,50 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	30, // 21: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
 	28, // 22: gang.worker.v1.Place.job:type_name -> gang.v1.Job
 	30, // 23: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	30, // 24: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	17, // 25: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	26, // 26: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	31, // 27: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	16, // 28: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	32, // 29: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	32, // 30: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	32, // 31: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	30, // 32: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
-	32, // 33: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 34: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	33, // 35: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	34, // 36: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	19, // 37: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	30, // 38: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	17, // 39: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	35, // 40: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	27, // 41: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	27, // 42: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	36, // 43: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	27, // 44: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 45: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	27, // 46: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 47: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	27, // 48: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	27, // 49: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	21, // 50: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	22, // 51: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	23, // 52: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	24, // 53: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	15, // 54: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	18, // 55: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	20, // 56: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	38, // 57: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	39, // 58: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	40, // 59: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	38, // 60: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	54, // [54:61] is the sub-list for method output_type
-	47, // [47:54] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	31, // 24: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	30, // 25: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	17, // 26: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	26, // 27: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	32, // 28: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	16, // 29: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	33, // 30: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	33, // 31: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	33, // 32: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	30, // 33: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
+	33, // 34: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 35: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	34, // 36: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	35, // 37: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	36, // 38: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	19, // 39: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	30, // 40: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	17, // 41: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	37, // 42: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	27, // 43: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	27, // 44: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	38, // 45: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	27, // 46: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	39, // 47: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	27, // 48: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 49: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	27, // 50: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	27, // 51: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	21, // 52: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	22, // 53: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	23, // 54: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	24, // 55: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	15, // 56: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	18, // 57: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	20, // 58: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	40, // 59: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	41, // 60: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	42, // 61: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	40, // 62: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	56, // [56:63] is the sub-list for method output_type
+	49, // [49:56] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
