@@ -411,10 +411,12 @@ func (x *Lock) GetGuestPid() uint32 {
 }
 
 type HeldLock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Rank          uint32                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
-	Lock          *Lock                  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Rank  uint32                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	Lock  *Lock                  `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	// LockRequest.owner on the mount that last held the lock, or 0 if it is unknown.
+	Owner         uint64 `protobuf:"varint,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *HeldLock) GetLock() *Lock {
 		return x.Lock
 	}
 	return nil
+}
+
+func (x *HeldLock) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
 }
 
 // Tree is all metadata of a job directory.
@@ -746,11 +755,12 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x04Type\x12\x11\n" +
 	"\rTYPE_UNLOCKED\x10\x00\x12\x0f\n" +
 	"\vTYPE_SHARED\x10\x01\x12\x12\n" +
-	"\x0eTYPE_EXCLUSIVE\x10\x02\"Z\n" +
+	"\x0eTYPE_EXCLUSIVE\x10\x02\"p\n" +
 	"\bHeldLock\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
-	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\"|\n" +
+	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"|\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +

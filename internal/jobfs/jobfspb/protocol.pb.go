@@ -1283,11 +1283,13 @@ type LockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lock  *Lock                  `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
 	// The kernel's identifier of the descriptor table or open file description. Valid for one mount.
-	Owner         uint64 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Handle        uint64 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
-	Wait          bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner  uint64 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Handle uint64 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	Wait   bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// For get_lock: owner takes over the locks that this owner held on an earlier mount of the rank.
+	InheritedOwner uint64 `protobuf:"varint,5,opt,name=inherited_owner,json=inheritedOwner,proto3" json:"inherited_owner,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -1346,6 +1348,13 @@ func (x *LockRequest) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *LockRequest) GetInheritedOwner() uint64 {
+	if x != nil {
+		return x.InheritedOwner
+	}
+	return 0
 }
 
 type InodeState struct {
@@ -1903,12 +1912,13 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12!\n" +
 	"\fis_writeback\x18\x03 \x01(\bR\visWriteback\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\"u\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\"\x9e\x01\n" +
 	"\vLockRequest\x12$\n" +
 	"\x04lock\x18\x01 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\"\x9f\x01\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12'\n" +
+	"\x0finherited_owner\x18\x05 \x01(\x04R\x0einheritedOwner\"\x9f\x01\n" +
 	"\n" +
 	"InodeState\x126\n" +
 	"\n" +

@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -148,6 +148,8 @@ type State struct {
 	// The entries of /tmp and /dev/shm. A directory precedes its entries.
 	Links     []*Link     `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
 	HostFiles []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	// The mount points come first.
+	PathIdentities []*PathIdentity `protobuf:"bytes,60,rep,name=path_identities,json=pathIdentities,proto3" json:"path_identities,omitempty"`
 	// The contents of the vDSO, as the kernel provides it.
 	Vdso          []byte `protobuf:"bytes,10,opt,name=vdso,proto3" json:"vdso,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -243,6 +245,13 @@ func (x *State) GetLinks() []*Link {
 func (x *State) GetHostFiles() []*HostFile {
 	if x != nil {
 		return x.HostFiles
+	}
+	return nil
+}
+
+func (x *State) GetPathIdentities() []*PathIdentity {
+	if x != nil {
+		return x.PathIdentities
 	}
 	return nil
 }
@@ -1206,7 +1215,8 @@ type HostFile struct {
 	// Distinguishes the versions of one path.
 	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The job's archive holds the contents, for a host whose file is missing or differs.
-	HasCopy       bool `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	HasCopy       bool          `protobuf:"varint,4,opt,name=has_copy,json=hasCopy,proto3" json:"has_copy,omitempty"`
+	Identity      *FileIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1279,198 @@ func (x *HostFile) GetHasCopy() bool {
 	return false
 }
 
+func (x *HostFile) GetIdentity() *FileIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+// FileIdentity is what stat shows the guest of a file, and no system call can set.
+type FileIdentity struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device uint64                 `protobuf:"varint,1,opt,name=device,proto3" json:"device,omitempty"`
+	Inode  uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The times are set only for an Inode.
+	ChangeTimeNanoseconds int64 `protobuf:"varint,3,opt,name=change_time_nanoseconds,json=changeTimeNanoseconds,proto3" json:"change_time_nanoseconds,omitempty"`
+	BirthTimeNanoseconds  int64 `protobuf:"varint,4,opt,name=birth_time_nanoseconds,json=birthTimeNanoseconds,proto3" json:"birth_time_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *FileIdentity) Reset() {
+	*x = FileIdentity{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileIdentity) ProtoMessage() {}
+
+func (x *FileIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileIdentity.ProtoReflect.Descriptor instead.
+func (*FileIdentity) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FileIdentity) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
+}
+
+func (x *FileIdentity) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *FileIdentity) GetChangeTimeNanoseconds() int64 {
+	if x != nil {
+		return x.ChangeTimeNanoseconds
+	}
+	return 0
+}
+
+func (x *FileIdentity) GetBirthTimeNanoseconds() int64 {
+	if x != nil {
+		return x.BirthTimeNanoseconds
+	}
+	return 0
+}
+
+// PathIdentity is the identity of a mount point or host file that is found again by its path.
+type PathIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Identity      *FileIdentity          `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathIdentity) Reset() {
+	*x = PathIdentity{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathIdentity) ProtoMessage() {}
+
+func (x *PathIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathIdentity.ProtoReflect.Descriptor instead.
+func (*PathIdentity) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PathIdentity) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathIdentity) GetIdentity() *FileIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+// DirectoryListing holds the entries of an open directory, in the order in which the guest reads them.
+type DirectoryListing struct {
+	state     protoimpl.MessageState    `protogen:"open.v1"`
+	Entries   []*DirectoryListing_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	EndOffset int64                     `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The file system gave descending offsets to the entries after "." and "..".
+	IsDescending  bool `protobuf:"varint,3,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryListing) Reset() {
+	*x = DirectoryListing{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryListing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryListing) ProtoMessage() {}
+
+func (x *DirectoryListing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryListing.ProtoReflect.Descriptor instead.
+func (*DirectoryListing) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DirectoryListing) GetEntries() []*DirectoryListing_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *DirectoryListing) GetEndOffset() int64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *DirectoryListing) GetIsDescending() bool {
+	if x != nil {
+		return x.IsDescending
+	}
+	return false
+}
+
 // Inode is a file, directory, symbolic link or pipe that exists only inside the VM.
 type Inode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,18 +1484,19 @@ type Inode struct {
 	LinkTarget []byte `protobuf:"bytes,6,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
 	// For an inode without links: the temporary directory that held it. Empty for a memfd, shared
 	// anonymous memory and a pipe.
-	Directory     []byte `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	MemfdName     []byte `protobuf:"bytes,8,opt,name=memfd_name,json=memfdName,proto3" json:"memfd_name,omitempty"`
-	Seals         uint32 `protobuf:"varint,9,opt,name=seals,proto3" json:"seals,omitempty"`
-	PipeCapacity  uint32 `protobuf:"varint,10,opt,name=pipe_capacity,json=pipeCapacity,proto3" json:"pipe_capacity,omitempty"`
-	PipeContents  []byte `protobuf:"bytes,11,opt,name=pipe_contents,json=pipeContents,proto3" json:"pipe_contents,omitempty"`
+	Directory     []byte        `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	MemfdName     []byte        `protobuf:"bytes,8,opt,name=memfd_name,json=memfdName,proto3" json:"memfd_name,omitempty"`
+	Seals         uint32        `protobuf:"varint,9,opt,name=seals,proto3" json:"seals,omitempty"`
+	PipeCapacity  uint32        `protobuf:"varint,10,opt,name=pipe_capacity,json=pipeCapacity,proto3" json:"pipe_capacity,omitempty"`
+	PipeContents  []byte        `protobuf:"bytes,11,opt,name=pipe_contents,json=pipeContents,proto3" json:"pipe_contents,omitempty"`
+	Identity      *FileIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1508,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1521,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Inode) GetMode() uint32 {
@@ -1398,6 +1601,13 @@ func (x *Inode) GetPipeContents() []byte {
 	return nil
 }
 
+func (x *Inode) GetIdentity() *FileIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1408,7 +1618,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1630,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1643,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1458,14 +1668,18 @@ type Descriptor struct {
 	CloseOnExec bool    `protobuf:"varint,3,opt,name=close_on_exec,json=closeOnExec,proto3" json:"close_on_exec,omitempty"`
 	Locks       []*Lock `protobuf:"bytes,4,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The registrations of an epoll set whose descriptor numbers are those of this process.
-	EpollEntries  []*EpollEntry `protobuf:"bytes,5,rep,name=epoll_entries,json=epollEntries,proto3" json:"epoll_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpollEntries []*EpollEntry `protobuf:"bytes,5,rep,name=epoll_entries,json=epollEntries,proto3" json:"epoll_entries,omitempty"`
+	// In the job directory: the owner of the process's POSIX locks, and that of the description's
+	// flock and OFD locks. See package lockowner.
+	ProcessLockOwner     uint64 `protobuf:"varint,60,opt,name=process_lock_owner,json=processLockOwner,proto3" json:"process_lock_owner,omitempty"`
+	DescriptionLockOwner uint64 `protobuf:"varint,61,opt,name=description_lock_owner,json=descriptionLockOwner,proto3" json:"description_lock_owner,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1691,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1704,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -1528,6 +1742,20 @@ func (x *Descriptor) GetEpollEntries() []*EpollEntry {
 	return nil
 }
 
+func (x *Descriptor) GetProcessLockOwner() uint64 {
+	if x != nil {
+		return x.ProcessLockOwner
+	}
+	return 0
+}
+
+func (x *Descriptor) GetDescriptionLockOwner() uint64 {
+	if x != nil {
+		return x.DescriptionLockOwner
+	}
+	return 0
+}
+
 type Lock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Kind        Lock_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.vm.v1.Lock_Kind" json:"kind,omitempty"`
@@ -1541,7 +1769,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1781,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1794,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -1608,7 +1836,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1848,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1861,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -1662,6 +1890,9 @@ type Description struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Flags  uint32                 `protobuf:"varint,1,opt,name=flags,proto3" json:"flags,omitempty"`
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unset for a file of the job directory or of /proc, and for an external socket.
+	Identity *FileIdentity     `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	Listing  *DirectoryListing `protobuf:"bytes,61,opt,name=listing,proto3" json:"listing,omitempty"`
 	// Types that are valid to be assigned to Object:
 	//
 	//	*Description_File
@@ -1679,7 +1910,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1922,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1935,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -1719,6 +1950,20 @@ func (x *Description) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *Description) GetIdentity() *FileIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Description) GetListing() *DirectoryListing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
 }
 
 func (x *Description) GetObject() isDescription_Object {
@@ -1874,7 +2119,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2131,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2144,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -1989,7 +2234,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2246,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2259,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2067,7 +2312,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2324,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2337,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 type EventCounter struct {
@@ -2105,7 +2350,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2362,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2375,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2158,7 +2403,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2415,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2428,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2216,7 +2461,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2473,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2486,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2251,12 +2496,65 @@ func (x *SignalFile) GetMask() uint64 {
 	return 0
 }
 
+type DirectoryListing_Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The file offset from which getdents returns this entry first.
+	Offset        int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryListing_Entry) Reset() {
+	*x = DirectoryListing_Entry{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryListing_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryListing_Entry) ProtoMessage() {}
+
+func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryListing_Entry.ProtoReflect.Descriptor instead.
+func (*DirectoryListing_Entry) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *DirectoryListing_Entry) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *DirectoryListing_Entry) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 var File_internal_vm_vmpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/vm/vmpb/state.proto\x12\n" +
-	"gang.vm.v1\"\xb7\x03\n" +
+	"gang.vm.v1\"\xfa\x03\n" +
 	"\x05State\x12\x1b\n" +
 	"\tcpu_class\x18\x01 \x01(\tR\bcpuClass\x12\x1d\n" +
 	"\n" +
@@ -2268,7 +2566,8 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x06inodes\x18\a \x03(\v2\x11.gang.vm.v1.InodeR\x06inodes\x12&\n" +
 	"\x05links\x18\b \x03(\v2\x10.gang.vm.v1.LinkR\x05links\x123\n" +
 	"\n" +
-	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12\x12\n" +
+	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12A\n" +
+	"\x0fpath_identities\x18< \x03(\v2\x18.gang.vm.v1.PathIdentityR\x0epathIdentities\x12\x12\n" +
 	"\x04vdso\x18\n" +
 	" \x01(\fR\x04vdso\"\xf4\t\n" +
 	"\aProcess\x12\x10\n" +
@@ -2377,12 +2676,29 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\tKIND_PROC\x10\x04\"5\n" +
 	"\vFingerprint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x04R\x04hash\"a\n" +
+	"\x04hash\x18\x02 \x01(\x04R\x04hash\"\x97\x01\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x19\n" +
-	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\"\xfd\x02\n" +
+	"\bhas_copy\x18\x04 \x01(\bR\ahasCopy\x124\n" +
+	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"\xaa\x01\n" +
+	"\fFileIdentity\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\x04R\x06device\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x126\n" +
+	"\x17change_time_nanoseconds\x18\x03 \x01(\x03R\x15changeTimeNanoseconds\x124\n" +
+	"\x16birth_time_nanoseconds\x18\x04 \x01(\x03R\x14birthTimeNanoseconds\"X\n" +
+	"\fPathIdentity\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x124\n" +
+	"\bidentity\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"\xc9\x01\n" +
+	"\x10DirectoryListing\x12<\n" +
+	"\aentries\x18\x01 \x03(\v2\".gang.vm.v1.DirectoryListing.EntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x03R\tendOffset\x12#\n" +
+	"\ris_descending\x18\x03 \x01(\bR\fisDescending\x1a3\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb3\x03\n" +
 	"\x05Inode\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x126\n" +
@@ -2397,17 +2713,20 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x05seals\x18\t \x01(\rR\x05seals\x12#\n" +
 	"\rpipe_capacity\x18\n" +
 	" \x01(\rR\fpipeCapacity\x12#\n" +
-	"\rpipe_contents\x18\v \x01(\fR\fpipeContents\"0\n" +
+	"\rpipe_contents\x18\v \x01(\fR\fpipeContents\x124\n" +
+	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"0\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xcf\x01\n" +
+	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xb3\x02\n" +
 	"\n" +
 	"Descriptor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12 \n" +
 	"\vdescription\x18\x02 \x01(\rR\vdescription\x12\"\n" +
 	"\rclose_on_exec\x18\x03 \x01(\bR\vcloseOnExec\x12&\n" +
 	"\x05locks\x18\x04 \x03(\v2\x10.gang.vm.v1.LockR\x05locks\x12;\n" +
-	"\repoll_entries\x18\x05 \x03(\v2\x16.gang.vm.v1.EpollEntryR\fepollEntries\"\xd4\x01\n" +
+	"\repoll_entries\x18\x05 \x03(\v2\x16.gang.vm.v1.EpollEntryR\fepollEntries\x12,\n" +
+	"\x12process_lock_owner\x18< \x01(\x04R\x10processLockOwner\x124\n" +
+	"\x16description_lock_owner\x18= \x01(\x04R\x14descriptionLockOwner\"\xd4\x01\n" +
 	"\x04Lock\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.gang.vm.v1.Lock.KindR\x04kind\x12!\n" +
 	"\fis_exclusive\x18\x02 \x01(\bR\visExclusive\x12\x14\n" +
@@ -2426,10 +2745,12 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"descriptor\x18\x01 \x01(\x05R\n" +
 	"descriptor\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\rR\x06events\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\x04R\x04data\"\xee\x03\n" +
+	"\x04data\x18\x03 \x01(\x04R\x04data\"\xdc\x04\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12&\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x124\n" +
+	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\x126\n" +
+	"\alisting\x18= \x01(\v2\x1c.gang.vm.v1.DirectoryListingR\alisting\x12&\n" +
 	"\x04file\x18\x03 \x01(\v2\x10.gang.vm.v1.FileH\x00R\x04file\x12!\n" +
 	"\vexternal_id\x18\x04 \x01(\x04H\x00R\n" +
 	"externalId\x129\n" +
@@ -2499,77 +2820,88 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
-	(File_Kind)(0),        // 0: gang.vm.v1.File.Kind
-	(Lock_Kind)(0),        // 1: gang.vm.v1.Lock.Kind
-	(*State)(nil),         // 2: gang.vm.v1.State
-	(*Process)(nil),       // 3: gang.vm.v1.Process
-	(*Thread)(nil),        // 4: gang.vm.v1.Thread
-	(*CPUTime)(nil),       // 5: gang.vm.v1.CPUTime
-	(*PosixTimer)(nil),    // 6: gang.vm.v1.PosixTimer
-	(*TimerSetting)(nil),  // 7: gang.vm.v1.TimerSetting
-	(*Extent)(nil),        // 8: gang.vm.v1.Extent
-	(*Mapping)(nil),       // 9: gang.vm.v1.Mapping
-	(*File)(nil),          // 10: gang.vm.v1.File
-	(*Fingerprint)(nil),   // 11: gang.vm.v1.Fingerprint
-	(*HostFile)(nil),      // 12: gang.vm.v1.HostFile
-	(*Inode)(nil),         // 13: gang.vm.v1.Inode
-	(*Link)(nil),          // 14: gang.vm.v1.Link
-	(*Descriptor)(nil),    // 15: gang.vm.v1.Descriptor
-	(*Lock)(nil),          // 16: gang.vm.v1.Lock
-	(*EpollEntry)(nil),    // 17: gang.vm.v1.EpollEntry
-	(*Description)(nil),   // 18: gang.vm.v1.Description
-	(*UnixSocket)(nil),    // 19: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil), // 20: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),         // 21: gang.vm.v1.Epoll
-	(*EventCounter)(nil),  // 22: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),     // 23: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),    // 24: gang.vm.v1.SignalFile
-	nil,                   // 25: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                   // 26: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                   // 27: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
+	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
+	(*State)(nil),                  // 2: gang.vm.v1.State
+	(*Process)(nil),                // 3: gang.vm.v1.Process
+	(*Thread)(nil),                 // 4: gang.vm.v1.Thread
+	(*CPUTime)(nil),                // 5: gang.vm.v1.CPUTime
+	(*PosixTimer)(nil),             // 6: gang.vm.v1.PosixTimer
+	(*TimerSetting)(nil),           // 7: gang.vm.v1.TimerSetting
+	(*Extent)(nil),                 // 8: gang.vm.v1.Extent
+	(*Mapping)(nil),                // 9: gang.vm.v1.Mapping
+	(*File)(nil),                   // 10: gang.vm.v1.File
+	(*Fingerprint)(nil),            // 11: gang.vm.v1.Fingerprint
+	(*HostFile)(nil),               // 12: gang.vm.v1.HostFile
+	(*FileIdentity)(nil),           // 13: gang.vm.v1.FileIdentity
+	(*PathIdentity)(nil),           // 14: gang.vm.v1.PathIdentity
+	(*DirectoryListing)(nil),       // 15: gang.vm.v1.DirectoryListing
+	(*Inode)(nil),                  // 16: gang.vm.v1.Inode
+	(*Link)(nil),                   // 17: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 18: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 19: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 20: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 21: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 22: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 23: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 24: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 25: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 26: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 27: gang.vm.v1.SignalFile
+	(*DirectoryListing_Entry)(nil), // 28: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 29: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 30: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 31: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	18, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	13, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	14, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	21, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	16, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	17, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
 	12, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	9,  // 5: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
-	8,  // 6: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
-	8,  // 7: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	8,  // 8: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	10, // 9: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	10, // 10: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	15, // 11: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	4,  // 12: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	6,  // 13: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	5,  // 14: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	5,  // 15: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	7,  // 16: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	10, // 17: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 18: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	11, // 19: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	16, // 20: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	17, // 21: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 22: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	10, // 23: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	19, // 24: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	21, // 25: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	22, // 26: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	23, // 27: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	24, // 28: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	20, // 29: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	25, // 30: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	26, // 31: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	27, // 32: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	7,  // 33: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
+	9,  // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	8,  // 7: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
+	8,  // 8: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
+	8,  // 9: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	10, // 10: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	10, // 11: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	18, // 12: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	4,  // 13: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	6,  // 14: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	5,  // 15: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	5,  // 16: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	7,  // 17: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	10, // 18: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 19: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	11, // 20: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	13, // 21: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	13, // 22: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	28, // 23: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	13, // 24: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	19, // 25: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	20, // 26: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 27: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	13, // 28: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	15, // 29: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	10, // 30: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	22, // 31: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	24, // 32: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	25, // 33: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	26, // 34: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	27, // 35: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	23, // 36: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	29, // 37: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	30, // 38: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	31, // 39: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	7,  // 40: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -2578,7 +2910,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[19].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -2588,14 +2920,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
