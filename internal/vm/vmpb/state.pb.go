@@ -77,7 +77,7 @@ func (x File_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use File_Kind.Descriptor instead.
 func (File_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Lock_Kind int32
@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -282,6 +282,12 @@ type Process struct {
 	OmittedPages []*Extent `protobuf:"bytes,28,rep,name=omitted_pages,json=omittedPages,proto3" json:"omitted_pages,omitempty"`
 	// Memory that changed little between checkpoints. A restore tracks its writes from the start.
 	StablePages []*Extent `protobuf:"bytes,40,rep,name=stable_pages,json=stablePages,proto3" json:"stable_pages,omitempty"`
+	// Pages that region lacks, because the process shares them with an earlier one after a fork.
+	BorrowedPages []*BorrowedPages `protobuf:"bytes,70,rep,name=borrowed_pages,json=borrowedPages,proto3" json:"borrowed_pages,omitempty"`
+	// The ranges of MADV_GUARD_INSTALL.
+	GuardRegions []*Extent `protobuf:"bytes,71,rep,name=guard_regions,json=guardRegions,proto3" json:"guard_regions,omitempty"`
+	// The flags of an mlockall call that applies to future mappings, or 0.
+	FutureLockFlags uint32 `protobuf:"varint,72,opt,name=future_lock_flags,json=futureLockFlags,proto3" json:"future_lock_flags,omitempty"`
 	// The address fields of struct prctl_mm_map.
 	MemoryLayout     []uint64      `protobuf:"varint,11,rep,packed,name=memory_layout,json=memoryLayout,proto3" json:"memory_layout,omitempty"`
 	AuxiliaryVector  []byte        `protobuf:"bytes,12,opt,name=auxiliary_vector,json=auxiliaryVector,proto3" json:"auxiliary_vector,omitempty"`
@@ -422,6 +428,27 @@ func (x *Process) GetStablePages() []*Extent {
 		return x.StablePages
 	}
 	return nil
+}
+
+func (x *Process) GetBorrowedPages() []*BorrowedPages {
+	if x != nil {
+		return x.BorrowedPages
+	}
+	return nil
+}
+
+func (x *Process) GetGuardRegions() []*Extent {
+	if x != nil {
+		return x.GuardRegions
+	}
+	return nil
+}
+
+func (x *Process) GetFutureLockFlags() uint32 {
+	if x != nil {
+		return x.FutureLockFlags
+	}
+	return 0
 }
 
 func (x *Process) GetMemoryLayout() []uint64 {
@@ -981,6 +1008,59 @@ func (x *Extent) GetLength() uint64 {
 	return 0
 }
 
+// BorrowedPages are stored in another process's region, at the same addresses.
+type BorrowedPages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        int32                  `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Extents       []*Extent              `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BorrowedPages) Reset() {
+	*x = BorrowedPages{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BorrowedPages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BorrowedPages) ProtoMessage() {}
+
+func (x *BorrowedPages) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BorrowedPages.ProtoReflect.Descriptor instead.
+func (*BorrowedPages) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BorrowedPages) GetRegion() int32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *BorrowedPages) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 type Mapping struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Start      uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -993,14 +1073,19 @@ type Mapping struct {
 	File       *File  `protobuf:"bytes,6,opt,name=file,proto3" json:"file,omitempty"`
 	FileOffset uint64 `protobuf:"varint,7,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
 	// The name of a mapping that the kernel provides, such as "[vdso]".
-	KernelName    string `protobuf:"bytes,8,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	KernelName string `protobuf:"bytes,8,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	// The name that PR_SET_VMA_ANON_NAME has set.
+	AnonymousName string `protobuf:"bytes,20,opt,name=anonymous_name,json=anonymousName,proto3" json:"anonymous_name,omitempty"`
+	// The mode and the nodes that mbind has set. 0 is MPOL_DEFAULT.
+	MemoryPolicy  uint32 `protobuf:"varint,21,opt,name=memory_policy,json=memoryPolicy,proto3" json:"memory_policy,omitempty"`
+	NodeMask      []byte `protobuf:"bytes,22,opt,name=node_mask,json=nodeMask,proto3" json:"node_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1097,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1110,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mapping) GetStart() uint64 {
@@ -1084,6 +1169,27 @@ func (x *Mapping) GetKernelName() string {
 	return ""
 }
 
+func (x *Mapping) GetAnonymousName() string {
+	if x != nil {
+		return x.AnonymousName
+	}
+	return ""
+}
+
+func (x *Mapping) GetMemoryPolicy() uint32 {
+	if x != nil {
+		return x.MemoryPolicy
+	}
+	return 0
+}
+
+func (x *Mapping) GetNodeMask() []byte {
+	if x != nil {
+		return x.NodeMask
+	}
+	return nil
+}
+
 // File says how to find a file again.
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,7 +1204,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1216,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1229,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *File) GetKind() File_Kind {
@@ -1165,7 +1271,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1283,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1296,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fingerprint) GetSize() int64 {
@@ -1223,7 +1329,7 @@ type HostFile struct {
 
 func (x *HostFile) Reset() {
 	*x = HostFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1341,7 @@ func (x *HostFile) String() string {
 func (*HostFile) ProtoMessage() {}
 
 func (x *HostFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1354,7 @@ func (x *HostFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFile.ProtoReflect.Descriptor instead.
 func (*HostFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostFile) GetPath() []byte {
@@ -1300,7 +1406,7 @@ type FileIdentity struct {
 
 func (x *FileIdentity) Reset() {
 	*x = FileIdentity{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1418,7 @@ func (x *FileIdentity) String() string {
 func (*FileIdentity) ProtoMessage() {}
 
 func (x *FileIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1431,7 @@ func (x *FileIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIdentity.ProtoReflect.Descriptor instead.
 func (*FileIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileIdentity) GetDevice() uint64 {
@@ -1367,7 +1473,7 @@ type PathIdentity struct {
 
 func (x *PathIdentity) Reset() {
 	*x = PathIdentity{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1485,7 @@ func (x *PathIdentity) String() string {
 func (*PathIdentity) ProtoMessage() {}
 
 func (x *PathIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1498,7 @@ func (x *PathIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathIdentity.ProtoReflect.Descriptor instead.
 func (*PathIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PathIdentity) GetPath() []byte {
@@ -1422,7 +1528,7 @@ type DirectoryListing struct {
 
 func (x *DirectoryListing) Reset() {
 	*x = DirectoryListing{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1540,7 @@ func (x *DirectoryListing) String() string {
 func (*DirectoryListing) ProtoMessage() {}
 
 func (x *DirectoryListing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1553,7 @@ func (x *DirectoryListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryListing.ProtoReflect.Descriptor instead.
 func (*DirectoryListing) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirectoryListing) GetEntries() []*DirectoryListing_Entry {
@@ -1496,7 +1602,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1614,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1627,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inode) GetMode() uint32 {
@@ -1618,7 +1724,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1736,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1749,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1679,7 +1785,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1797,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1810,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -1769,7 +1875,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1887,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1900,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -1836,7 +1942,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1954,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1967,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -1910,7 +2016,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2028,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2041,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2119,7 +2225,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2237,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2250,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2234,7 +2340,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2352,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2365,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2312,7 +2418,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2430,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2443,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 type EventCounter struct {
@@ -2350,7 +2456,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2468,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2481,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2403,7 +2509,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2521,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2534,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2461,7 +2567,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2579,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2592,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2507,7 +2613,7 @@ type DirectoryListing_Entry struct {
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2625,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2638,7 @@ func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryListing_Entry.ProtoReflect.Descriptor instead.
 func (*DirectoryListing_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *DirectoryListing_Entry) GetName() []byte {
@@ -2569,7 +2675,7 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12A\n" +
 	"\x0fpath_identities\x18< \x03(\v2\x18.gang.vm.v1.PathIdentityR\x0epathIdentities\x12\x12\n" +
 	"\x04vdso\x18\n" +
-	" \x01(\fR\x04vdso\"\xf4\t\n" +
+	" \x01(\fR\x04vdso\"\x9b\v\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -2587,7 +2693,10 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\rprivate_pages\x18\n" +
 	" \x03(\v2\x12.gang.vm.v1.ExtentR\fprivatePages\x127\n" +
 	"\romitted_pages\x18\x1c \x03(\v2\x12.gang.vm.v1.ExtentR\fomittedPages\x125\n" +
-	"\fstable_pages\x18( \x03(\v2\x12.gang.vm.v1.ExtentR\vstablePages\x12#\n" +
+	"\fstable_pages\x18( \x03(\v2\x12.gang.vm.v1.ExtentR\vstablePages\x12@\n" +
+	"\x0eborrowed_pages\x18F \x03(\v2\x19.gang.vm.v1.BorrowedPagesR\rborrowedPages\x127\n" +
+	"\rguard_regions\x18G \x03(\v2\x12.gang.vm.v1.ExtentR\fguardRegions\x12*\n" +
+	"\x11future_lock_flags\x18H \x01(\rR\x0ffutureLockFlags\x12#\n" +
 	"\rmemory_layout\x18\v \x03(\x04R\fmemoryLayout\x12)\n" +
 	"\x10auxiliary_vector\x18\f \x01(\fR\x0fauxiliaryVector\x120\n" +
 	"\n" +
@@ -2648,7 +2757,10 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x14interval_nanoseconds\x18\x02 \x01(\x03R\x13intervalNanoseconds\"8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\xec\x01\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"U\n" +
+	"\rBorrowedPages\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\x05R\x06region\x12,\n" +
+	"\aextents\x18\x02 \x03(\v2\x12.gang.vm.v1.ExtentR\aextents\"\xd5\x02\n" +
 	"\aMapping\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -2661,7 +2773,10 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\vfile_offset\x18\a \x01(\x04R\n" +
 	"fileOffset\x12\x1f\n" +
 	"\vkernel_name\x18\b \x01(\tR\n" +
-	"kernelName\"\xf0\x01\n" +
+	"kernelName\x12%\n" +
+	"\x0eanonymous_name\x18\x14 \x01(\tR\ranonymousName\x12#\n" +
+	"\rmemory_policy\x18\x15 \x01(\rR\fmemoryPolicy\x12\x1b\n" +
+	"\tnode_mask\x18\x16 \x01(\fR\bnodeMask\"\xf0\x01\n" +
 	"\x04File\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.gang.vm.v1.File.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x14\n" +
@@ -2820,7 +2935,7 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
@@ -2831,77 +2946,81 @@ var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(*PosixTimer)(nil),             // 6: gang.vm.v1.PosixTimer
 	(*TimerSetting)(nil),           // 7: gang.vm.v1.TimerSetting
 	(*Extent)(nil),                 // 8: gang.vm.v1.Extent
-	(*Mapping)(nil),                // 9: gang.vm.v1.Mapping
-	(*File)(nil),                   // 10: gang.vm.v1.File
-	(*Fingerprint)(nil),            // 11: gang.vm.v1.Fingerprint
-	(*HostFile)(nil),               // 12: gang.vm.v1.HostFile
-	(*FileIdentity)(nil),           // 13: gang.vm.v1.FileIdentity
-	(*PathIdentity)(nil),           // 14: gang.vm.v1.PathIdentity
-	(*DirectoryListing)(nil),       // 15: gang.vm.v1.DirectoryListing
-	(*Inode)(nil),                  // 16: gang.vm.v1.Inode
-	(*Link)(nil),                   // 17: gang.vm.v1.Link
-	(*Descriptor)(nil),             // 18: gang.vm.v1.Descriptor
-	(*Lock)(nil),                   // 19: gang.vm.v1.Lock
-	(*EpollEntry)(nil),             // 20: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 21: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 22: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 23: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 24: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 25: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 26: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 27: gang.vm.v1.SignalFile
-	(*DirectoryListing_Entry)(nil), // 28: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 29: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 30: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 31: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*BorrowedPages)(nil),          // 9: gang.vm.v1.BorrowedPages
+	(*Mapping)(nil),                // 10: gang.vm.v1.Mapping
+	(*File)(nil),                   // 11: gang.vm.v1.File
+	(*Fingerprint)(nil),            // 12: gang.vm.v1.Fingerprint
+	(*HostFile)(nil),               // 13: gang.vm.v1.HostFile
+	(*FileIdentity)(nil),           // 14: gang.vm.v1.FileIdentity
+	(*PathIdentity)(nil),           // 15: gang.vm.v1.PathIdentity
+	(*DirectoryListing)(nil),       // 16: gang.vm.v1.DirectoryListing
+	(*Inode)(nil),                  // 17: gang.vm.v1.Inode
+	(*Link)(nil),                   // 18: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 19: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 20: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 21: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 22: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 23: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 24: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 25: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 26: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 27: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 28: gang.vm.v1.SignalFile
+	(*DirectoryListing_Entry)(nil), // 29: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 30: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 31: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 32: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	21, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	16, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	17, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	12, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	14, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
-	9,  // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	22, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	17, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	18, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	13, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	15, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
+	10, // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
 	8,  // 7: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
 	8,  // 8: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
 	8,  // 9: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	10, // 10: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	10, // 11: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	18, // 12: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	4,  // 13: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	6,  // 14: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	5,  // 15: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	5,  // 16: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	7,  // 17: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	10, // 18: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 19: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	11, // 20: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	13, // 21: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	13, // 22: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	28, // 23: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	13, // 24: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	19, // 25: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	20, // 26: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 27: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	13, // 28: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	15, // 29: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	10, // 30: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	22, // 31: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	24, // 32: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	25, // 33: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	26, // 34: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	27, // 35: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	23, // 36: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	29, // 37: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	30, // 38: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	31, // 39: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	7,  // 40: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 10: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
+	8,  // 11: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
+	11, // 12: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	11, // 13: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	19, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	4,  // 15: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	6,  // 16: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	5,  // 17: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	5,  // 18: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	7,  // 19: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	8,  // 20: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
+	11, // 21: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 22: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	12, // 23: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	14, // 24: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	14, // 25: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	29, // 26: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	14, // 27: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	20, // 28: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	21, // 29: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 30: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	14, // 31: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	16, // 32: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	11, // 33: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	23, // 34: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	25, // 35: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	26, // 36: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	27, // 37: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	28, // 38: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	24, // 39: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	30, // 40: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	31, // 41: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	32, // 42: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	7,  // 43: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -2910,7 +3029,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[19].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[20].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -2920,14 +3039,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
