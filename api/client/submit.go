@@ -56,6 +56,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		return response.GetJob(), err
 	}
 	job := response.GetJob()
+	defer c.keepUploadAlive(ctx, job.GetId())()
 	err = repeatTransfer(ctx, func() (err error) {
 		if response == nil {
 			// The repeated request names hosts that are alive now, or shows that the upload did complete.

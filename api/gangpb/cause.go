@@ -48,6 +48,7 @@ const (
 	CauseRankFailed      = CauseKind_CAUSE_KIND_RANK_FAILED
 	CauseCannotRun       = CauseKind_CAUSE_KIND_CANNOT_RUN
 	CauseTimeLimit       = CauseKind_CAUSE_KIND_TIME_LIMIT
+	CauseMemoryLimit     = CauseKind_CAUSE_KIND_MEMORY_LIMIT
 	CauseCanceled        = CauseKind_CAUSE_KIND_CANCELED
 	CauseRefused         = CauseKind_CAUSE_KIND_REFUSED
 	CauseRestartLimit    = CauseKind_CAUSE_KIND_RESTART_LIMIT

@@ -54,6 +54,8 @@ const (
 	// Too many restarts in a row saved no checkpoint.
 	CauseKind_CAUSE_KIND_RESTART_LIMIT  CauseKind = 15
 	CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT CauseKind = 16
+	// A rank was killed for exceeding its memory limit.
+	CauseKind_CAUSE_KIND_MEMORY_LIMIT CauseKind = 30
 )
 
 // Enum value maps for CauseKind.
@@ -76,6 +78,7 @@ var (
 		14: "CAUSE_KIND_REFUSED",
 		15: "CAUSE_KIND_RESTART_LIMIT",
 		16: "CAUSE_KIND_UPLOAD_TIMEOUT",
+		30: "CAUSE_KIND_MEMORY_LIMIT",
 	}
 	CauseKind_value = map[string]int32{
 		"CAUSE_KIND_UNSPECIFIED":      0,
@@ -95,6 +98,7 @@ var (
 		"CAUSE_KIND_REFUSED":          14,
 		"CAUSE_KIND_RESTART_LIMIT":    15,
 		"CAUSE_KIND_UPLOAD_TIMEOUT":   16,
+		"CAUSE_KIND_MEMORY_LIMIT":     30,
 	}
 )
 
@@ -217,7 +221,7 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
 	"\x05image\x18\x03 \x01(\tR\x05image\x12#\n" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
-	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages*\xe5\x03\n" +
+	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages*\x82\x04\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +
@@ -236,7 +240,8 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x13CAUSE_KIND_CANCELED\x10\r\x12\x16\n" +
 	"\x12CAUSE_KIND_REFUSED\x10\x0e\x12\x1c\n" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
-	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1b\n" +
+	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1eB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_cause_proto_rawDescOnce sync.Once

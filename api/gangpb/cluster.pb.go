@@ -9,6 +9,7 @@ package gangpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
@@ -236,6 +237,85 @@ func (x *JobRequest) GetJob() string {
 	return ""
 }
 
+// UpdateJobRequest leaves the settings that it does not set as they are.
+type UpdateJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// It includes the running time so far. Zero removes the limit.
+	TimeLimit *durationpb.Duration `protobuf:"bytes,2,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"`
+	Priority  *int32               `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Only for a job that holds no hosts.
+	MemoryBytesPerRank *uint64 `protobuf:"varint,4,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank,proto3,oneof" json:"memory_bytes_per_rank,omitempty"`
+	Resume             bool    `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UpdateJobRequest) Reset() {
+	*x = UpdateJobRequest{}
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateJobRequest) ProtoMessage() {}
+
+func (x *UpdateJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateJobRequest.ProtoReflect.Descriptor instead.
+func (*UpdateJobRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UpdateJobRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *UpdateJobRequest) GetTimeLimit() *durationpb.Duration {
+	if x != nil {
+		return x.TimeLimit
+	}
+	return nil
+}
+
+func (x *UpdateJobRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetMemoryBytesPerRank() uint64 {
+	if x != nil && x.MemoryBytesPerRank != nil {
+		return *x.MemoryBytesPerRank
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
 type ListJobsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ActiveOnly    bool                   `protobuf:"varint,1,opt,name=active_only,json=activeOnly,proto3" json:"active_only,omitempty"`
@@ -245,7 +325,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +337,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[4]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +350,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListJobsRequest) GetActiveOnly() bool {
@@ -289,7 +369,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +381,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[5]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +394,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -336,7 +416,7 @@ type MigrateRankRequest struct {
 
 func (x *MigrateRankRequest) Reset() {
 	*x = MigrateRankRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +428,7 @@ func (x *MigrateRankRequest) String() string {
 func (*MigrateRankRequest) ProtoMessage() {}
 
 func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[6]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +441,7 @@ func (x *MigrateRankRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRankRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRankRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MigrateRankRequest) GetJob() string {
@@ -397,7 +477,7 @@ type SignalJobRequest struct {
 
 func (x *SignalJobRequest) Reset() {
 	*x = SignalJobRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +489,7 @@ func (x *SignalJobRequest) String() string {
 func (*SignalJobRequest) ProtoMessage() {}
 
 func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[7]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +502,7 @@ func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalJobRequest.ProtoReflect.Descriptor instead.
 func (*SignalJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignalJobRequest) GetJob() string {
@@ -455,7 +535,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +547,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[8]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +560,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostRequest) GetHost() string {
@@ -499,7 +579,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +591,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[9]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +604,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -548,7 +628,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +640,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[10]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +653,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListEventsRequest) GetJob() string {
@@ -613,7 +693,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +705,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_cluster_proto_msgTypes[11]
+	mi := &file_api_gangpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +718,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EventBatch) GetEvents() []*Event {
@@ -652,7 +732,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\"p\n" +
@@ -666,7 +746,16 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"2\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"\xf6\x01\n" +
+	"\x10UpdateJobRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
+	"\n" +
+	"time_limit\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\ttimeLimit\x12\x1f\n" +
+	"\bpriority\x18\x03 \x01(\x05H\x00R\bpriority\x88\x01\x01\x126\n" +
+	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04H\x01R\x12memoryBytesPerRank\x88\x01\x01\x12\x16\n" +
+	"\x06resume\x18\x05 \x01(\bR\x06resumeB\v\n" +
+	"\t_priorityB\x18\n" +
+	"\x16_memory_bytes_per_rank\"2\n" +
 	"\x0fListJobsRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +
 	"activeOnly\"4\n" +
@@ -693,13 +782,17 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xfe\b\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\x9e\n" +
+	"\n" +
 	"\aCluster\x12B\n" +
-	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12+\n" +
+	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12:\n" +
+	"\vRenewUpload\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12+\n" +
 	"\x06GetJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12/\n" +
 	"\bWatchJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job0\x01\x12?\n" +
 	"\bListJobs\x12\x18.gang.v1.ListJobsRequest\x1a\x19.gang.v1.ListJobsResponse\x12.\n" +
-	"\tCancelJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x122\n" +
+	"\tCancelJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12,\n" +
+	"\aKillJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x124\n" +
+	"\tUpdateJob\x12\x19.gang.v1.UpdateJobRequest\x1a\f.gang.v1.Job\x122\n" +
 	"\rCheckpointJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x128\n" +
 	"\vMigrateRank\x12\x1b.gang.v1.MigrateRankRequest\x1a\f.gang.v1.Job\x12/\n" +
 	"\n" +
@@ -732,80 +825,89 @@ func file_api_gangpb_cluster_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_cluster_proto_rawDescData
 }
 
-var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_gangpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*ConfirmOutputRequest)(nil),  // 0: gang.v1.ConfirmOutputRequest
 	(*CreateJobRequest)(nil),      // 1: gang.v1.CreateJobRequest
 	(*CreateJobResponse)(nil),     // 2: gang.v1.CreateJobResponse
 	(*JobRequest)(nil),            // 3: gang.v1.JobRequest
-	(*ListJobsRequest)(nil),       // 4: gang.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 5: gang.v1.ListJobsResponse
-	(*MigrateRankRequest)(nil),    // 6: gang.v1.MigrateRankRequest
-	(*SignalJobRequest)(nil),      // 7: gang.v1.SignalJobRequest
-	(*HostRequest)(nil),           // 8: gang.v1.HostRequest
-	(*ListHostsResponse)(nil),     // 9: gang.v1.ListHostsResponse
-	(*ListEventsRequest)(nil),     // 10: gang.v1.ListEventsRequest
-	(*EventBatch)(nil),            // 11: gang.v1.EventBatch
-	(*JobSpec)(nil),               // 12: gang.v1.JobSpec
-	(*Job)(nil),                   // 13: gang.v1.Job
-	(*Host)(nil),                  // 14: gang.v1.Host
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*Event)(nil),                 // 16: gang.v1.Event
-	(*emptypb.Empty)(nil),         // 17: google.protobuf.Empty
-	(*Chunk)(nil),                 // 18: gang.v1.Chunk
+	(*UpdateJobRequest)(nil),      // 4: gang.v1.UpdateJobRequest
+	(*ListJobsRequest)(nil),       // 5: gang.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 6: gang.v1.ListJobsResponse
+	(*MigrateRankRequest)(nil),    // 7: gang.v1.MigrateRankRequest
+	(*SignalJobRequest)(nil),      // 8: gang.v1.SignalJobRequest
+	(*HostRequest)(nil),           // 9: gang.v1.HostRequest
+	(*ListHostsResponse)(nil),     // 10: gang.v1.ListHostsResponse
+	(*ListEventsRequest)(nil),     // 11: gang.v1.ListEventsRequest
+	(*EventBatch)(nil),            // 12: gang.v1.EventBatch
+	(*JobSpec)(nil),               // 13: gang.v1.JobSpec
+	(*Job)(nil),                   // 14: gang.v1.Job
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*Host)(nil),                  // 16: gang.v1.Host
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Event)(nil),                 // 18: gang.v1.Event
+	(*emptypb.Empty)(nil),         // 19: google.protobuf.Empty
+	(*Chunk)(nil),                 // 20: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
-	12, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
-	13, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
-	13, // 2: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
-	14, // 3: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	15, // 4: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	16, // 5: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	1,  // 6: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	3,  // 7: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	3,  // 8: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	4,  // 9: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	3,  // 10: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	3,  // 11: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	6,  // 12: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	3,  // 13: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	3,  // 14: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	3,  // 15: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	7,  // 16: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 17: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	3,  // 18: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	17, // 19: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	8,  // 20: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	8,  // 21: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	8,  // 22: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	10, // 23: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	17, // 24: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	17, // 25: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	2,  // 26: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	13, // 27: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	13, // 28: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	5,  // 29: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	13, // 30: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	13, // 31: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	13, // 32: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	13, // 33: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	13, // 34: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	13, // 35: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	17, // 36: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	17, // 37: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	17, // 38: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	9,  // 39: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	14, // 40: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	14, // 41: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	17, // 42: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	11, // 43: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	18, // 44: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	17, // 45: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	26, // [26:46] is the sub-list for method output_type
-	6,  // [6:26] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
+	14, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
+	15, // 2: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
+	14, // 3: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	16, // 4: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	17, // 5: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	18, // 6: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	1,  // 7: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	3,  // 8: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	3,  // 9: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	3,  // 10: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	5,  // 11: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	3,  // 12: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	3,  // 13: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	4,  // 14: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	3,  // 15: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	7,  // 16: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	3,  // 17: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	3,  // 18: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	3,  // 19: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	8,  // 20: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 21: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	3,  // 22: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	19, // 23: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	9,  // 24: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	9,  // 25: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	9,  // 26: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	11, // 27: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	19, // 28: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	19, // 29: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	2,  // 30: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	19, // 31: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	14, // 32: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	14, // 33: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	6,  // 34: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	14, // 35: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	14, // 36: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	14, // 37: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	14, // 38: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	14, // 39: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	14, // 40: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	14, // 41: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	14, // 42: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	19, // 43: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	19, // 44: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	19, // 45: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	10, // 46: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	16, // 47: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	16, // 48: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	19, // 49: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	12, // 50: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	20, // 51: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	19, // 52: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	30, // [30:53] is the sub-list for method output_type
+	7,  // [7:30] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }
@@ -816,13 +918,14 @@ func file_api_gangpb_cluster_proto_init() {
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_data_proto_init()
+	file_api_gangpb_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_cluster_proto_rawDesc), len(file_api_gangpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

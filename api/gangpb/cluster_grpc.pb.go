@@ -21,10 +21,13 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Cluster_CreateJob_FullMethodName     = "/gang.v1.Cluster/CreateJob"
+	Cluster_RenewUpload_FullMethodName   = "/gang.v1.Cluster/RenewUpload"
 	Cluster_GetJob_FullMethodName        = "/gang.v1.Cluster/GetJob"
 	Cluster_WatchJob_FullMethodName      = "/gang.v1.Cluster/WatchJob"
 	Cluster_ListJobs_FullMethodName      = "/gang.v1.Cluster/ListJobs"
 	Cluster_CancelJob_FullMethodName     = "/gang.v1.Cluster/CancelJob"
+	Cluster_KillJob_FullMethodName       = "/gang.v1.Cluster/KillJob"
+	Cluster_UpdateJob_FullMethodName     = "/gang.v1.Cluster/UpdateJob"
 	Cluster_CheckpointJob_FullMethodName = "/gang.v1.Cluster/CheckpointJob"
 	Cluster_MigrateRank_FullMethodName   = "/gang.v1.Cluster/MigrateRank"
 	Cluster_RestartJob_FullMethodName    = "/gang.v1.Cluster/RestartJob"
@@ -54,13 +57,19 @@ type ClusterClient interface {
 	// CreateJob validates a job and records it. An MPI job stays in JOB_STATE_UPLOADING until the
 	// client has sent its input to one of upload_hosts with JobData.UploadInput.
 	CreateJob(ctx context.Context, in *CreateJobRequest, opts ...grpc.CallOption) (*CreateJobResponse, error)
+	// RenewUpload states that the client still uploads the job's input. The job fails after 15 s without it.
+	RenewUpload(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	GetJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	// WatchJob sends the job now and after every change.
 	WatchJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Job], error)
 	// ListJobs omits images, addresses and environments.
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
-	// The next six calls return when the operation is complete.
+	// The next eight calls return when the operation is complete.
 	CancelJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
+	// KillJob is CancelJob without a last checkpoint or a grace period.
+	KillJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
+	// UpdateJob changes a job's limits or priority, and can resume it in the same transaction.
+	UpdateJob(ctx context.Context, in *UpdateJobRequest, opts ...grpc.CallOption) (*Job, error)
 	CheckpointJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	MigrateRank(ctx context.Context, in *MigrateRankRequest, opts ...grpc.CallOption) (*Job, error)
 	RestartJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
@@ -98,6 +107,16 @@ func (c *clusterClient) CreateJob(ctx context.Context, in *CreateJobRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateJobResponse)
 	err := c.cc.Invoke(ctx, Cluster_CreateJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RenewUpload(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cluster_RenewUpload_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +166,26 @@ func (c *clusterClient) CancelJob(ctx context.Context, in *JobRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Job)
 	err := c.cc.Invoke(ctx, Cluster_CancelJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) KillJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Job)
+	err := c.cc.Invoke(ctx, Cluster_KillJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) UpdateJob(ctx context.Context, in *UpdateJobRequest, opts ...grpc.CallOption) (*Job, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Job)
+	err := c.cc.Invoke(ctx, Cluster_UpdateJob_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -333,13 +372,19 @@ type ClusterServer interface {
 	// CreateJob validates a job and records it. An MPI job stays in JOB_STATE_UPLOADING until the
 	// client has sent its input to one of upload_hosts with JobData.UploadInput.
 	CreateJob(context.Context, *CreateJobRequest) (*CreateJobResponse, error)
+	// RenewUpload states that the client still uploads the job's input. The job fails after 15 s without it.
+	RenewUpload(context.Context, *JobRequest) (*emptypb.Empty, error)
 	GetJob(context.Context, *JobRequest) (*Job, error)
 	// WatchJob sends the job now and after every change.
 	WatchJob(*JobRequest, grpc.ServerStreamingServer[Job]) error
 	// ListJobs omits images, addresses and environments.
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
-	// The next six calls return when the operation is complete.
+	// The next eight calls return when the operation is complete.
 	CancelJob(context.Context, *JobRequest) (*Job, error)
+	// KillJob is CancelJob without a last checkpoint or a grace period.
+	KillJob(context.Context, *JobRequest) (*Job, error)
+	// UpdateJob changes a job's limits or priority, and can resume it in the same transaction.
+	UpdateJob(context.Context, *UpdateJobRequest) (*Job, error)
 	CheckpointJob(context.Context, *JobRequest) (*Job, error)
 	MigrateRank(context.Context, *MigrateRankRequest) (*Job, error)
 	RestartJob(context.Context, *JobRequest) (*Job, error)
@@ -376,6 +421,9 @@ type UnimplementedClusterServer struct{}
 func (UnimplementedClusterServer) CreateJob(context.Context, *CreateJobRequest) (*CreateJobResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateJob not implemented")
 }
+func (UnimplementedClusterServer) RenewUpload(context.Context, *JobRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewUpload not implemented")
+}
 func (UnimplementedClusterServer) GetJob(context.Context, *JobRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetJob not implemented")
 }
@@ -387,6 +435,12 @@ func (UnimplementedClusterServer) ListJobs(context.Context, *ListJobsRequest) (*
 }
 func (UnimplementedClusterServer) CancelJob(context.Context, *JobRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelJob not implemented")
+}
+func (UnimplementedClusterServer) KillJob(context.Context, *JobRequest) (*Job, error) {
+	return nil, status.Error(codes.Unimplemented, "method KillJob not implemented")
+}
+func (UnimplementedClusterServer) UpdateJob(context.Context, *UpdateJobRequest) (*Job, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateJob not implemented")
 }
 func (UnimplementedClusterServer) CheckpointJob(context.Context, *JobRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckpointJob not implemented")
@@ -472,6 +526,24 @@ func _Cluster_CreateJob_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_RenewUpload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RenewUpload(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RenewUpload_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RenewUpload(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_GetJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(JobRequest)
 	if err := dec(in); err != nil {
@@ -533,6 +605,42 @@ func _Cluster_CancelJob_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).CancelJob(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_KillJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).KillJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_KillJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).KillJob(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_UpdateJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).UpdateJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_UpdateJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).UpdateJob(ctx, req.(*UpdateJobRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -805,6 +913,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cluster_CreateJob_Handler,
 		},
 		{
+			MethodName: "RenewUpload",
+			Handler:    _Cluster_RenewUpload_Handler,
+		},
+		{
 			MethodName: "GetJob",
 			Handler:    _Cluster_GetJob_Handler,
 		},
@@ -815,6 +927,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelJob",
 			Handler:    _Cluster_CancelJob_Handler,
+		},
+		{
+			MethodName: "KillJob",
+			Handler:    _Cluster_KillJob_Handler,
+		},
+		{
+			MethodName: "UpdateJob",
+			Handler:    _Cluster_UpdateJob_Handler,
 		},
 		{
 			MethodName: "CheckpointJob",

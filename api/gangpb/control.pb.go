@@ -35,6 +35,8 @@ const (
 	Continuation_CONTINUATION_RESTART Continuation = 2
 	// End the job with the request's result.
 	Continuation_CONTINUATION_END Continuation = 3
+	// The incarnation continues, but only to stop its ranks. They have not run since the cut.
+	Continuation_CONTINUATION_STOP Continuation = 4
 )
 
 // Enum value maps for Continuation.
@@ -44,12 +46,14 @@ var (
 		1: "CONTINUATION_SUSPEND",
 		2: "CONTINUATION_RESTART",
 		3: "CONTINUATION_END",
+		4: "CONTINUATION_STOP",
 	}
 	Continuation_value = map[string]int32{
 		"CONTINUATION_RUN":     0,
 		"CONTINUATION_SUSPEND": 1,
 		"CONTINUATION_RESTART": 2,
 		"CONTINUATION_END":     3,
+		"CONTINUATION_STOP":    4,
 	}
 )
 
@@ -1599,12 +1603,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\v2(.gang.v1.CopyImageRequest.AddressesEntryR\taddresses\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01*n\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +
 	"\x14CONTINUATION_RESTART\x10\x02\x12\x14\n" +
-	"\x10CONTINUATION_END\x10\x032\xdd\x05\n" +
+	"\x10CONTINUATION_END\x10\x03\x12\x15\n" +
+	"\x11CONTINUATION_STOP\x10\x042\xdd\x05\n" +
 	"\aControl\x12:\n" +
 	"\aConnect\x12\x13.gang.v1.HostReport\x1a\x16.gang.v1.HostDirective(\x010\x01\x12F\n" +
 	"\rReportStarted\x12\x1d.gang.v1.ReportStartedRequest\x1a\x16.google.protobuf.Empty\x12I\n" +

@@ -3,7 +3,10 @@ package gangpb
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"strings"
+	"time"
 )
 
 // CountRanks returns the number of ranks over all programs.
@@ -26,7 +29,7 @@ func (x *JobSpec) FindProgramIndex(rank int) int {
 	return -1
 }
 
-// IsFinal reports whether a job in this state never runs again.
+// IsFinal reports whether a job in this state has ended. It runs again only if it is resumed.
 func (x JobState) IsFinal() bool {
 	return x == JobState_JOB_STATE_SUCCEEDED || x == JobState_JOB_STATE_FAILED || x == JobState_JOB_STATE_CANCELED
 }
@@ -54,4 +57,34 @@ func (x *Checkpoint) ListImages() []*SavedImage {
 		}
 	}
 	return images
+}
+
+// IsOutput reports whether the checkpoint is the final state of a job, from which no rank can run.
+func (x *Checkpoint) IsOutput() bool {
+	return x.GetLogs() != nil && len(x.GetRanks()) == 0
+}
+
+// DescribeUnsavedOutput tells the user what remains of a job that ends with this checkpoint because
+// cause kept it from saving a later state.
+func (x *Checkpoint) DescribeUnsavedOutput(cause string) string {
+	if x.GetLogs() == nil {
+		return fmt.Sprintf("its files and logs could not be saved (%s)", cause)
+	}
+	return fmt.Sprintf("its last output could not be saved (%s), so its files and logs are those of checkpoint %d, from %s",
+		cause, x.GetId(), x.GetCutTime().AsTime().Format(time.RFC3339))
+}
+
+// ListCheckpoints returns the job's checkpoint and its retained checkpoint, as far as it has them.
+func (x *Job) ListCheckpoints() []*Checkpoint {
+	return slices.DeleteFunc([]*Checkpoint{x.GetCheckpoint(), x.GetRetainedCheckpoint()}, func(checkpoint *Checkpoint) bool { return checkpoint == nil })
+}
+
+// ListImages returns every image that the job keeps.
+func (x *Job) ListImages() []*SavedImage {
+	return append(x.GetCheckpoint().ListImages(), x.GetRetainedCheckpoint().ListImages()...)
+}
+
+// EndsIncarnation reports whether the commit of a checkpoint with this continuation ends the incarnation.
+func (x Continuation) EndsIncarnation() bool {
+	return x != Continuation_CONTINUATION_RUN && x != Continuation_CONTINUATION_STOP
 }

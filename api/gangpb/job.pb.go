@@ -137,7 +137,7 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
 }
 
-// JobSpec is what a user asks for. It never changes after submission.
+// JobSpec is what a user asks for. Only Cluster.UpdateJob changes it after submission.
 type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -497,6 +497,11 @@ type Job struct {
 	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	// The job has ended, was not canceled, and no client has confirmed its output. It does not expire.
 	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput,proto3" json:"has_unfetched_output,omitempty"`
+	// A second saved state. While a job that did not succeed is ended, it is the newest state from which
+	// the job can run, and checkpoint is its output. Resuming exchanges the two, until the next commit.
+	RetainedCheckpoint *Checkpoint `protobuf:"bytes,40,opt,name=retained_checkpoint,json=retainedCheckpoint,proto3" json:"retained_checkpoint,omitempty"`
+	// The job has ended and can be resumed. Filled in replies, not stored.
+	IsResumable bool `protobuf:"varint,41,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"`
 	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
 	Cause *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The signals that some rank's image in checkpoint does not include, oldest first.
@@ -671,6 +676,20 @@ func (x *Job) GetTimeAccount() *TimeAccount {
 func (x *Job) GetHasUnfetchedOutput() bool {
 	if x != nil {
 		return x.HasUnfetchedOutput
+	}
+	return false
+}
+
+func (x *Job) GetRetainedCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.RetainedCheckpoint
+	}
+	return nil
+}
+
+func (x *Job) GetIsResumable() bool {
+	if x != nil {
+		return x.IsResumable
 	}
 	return false
 }
@@ -871,6 +890,8 @@ type JobResult struct {
 	State    JobState `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.JobState" json:"state,omitempty"`
 	ExitCode int32    `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason   string   `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In a stop request: take no checkpoint first, and give the ranks no grace period.
+	IsForced bool `protobuf:"varint,11,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	// Unset for SUCCEEDED.
 	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -926,6 +947,13 @@ func (x *JobResult) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *JobResult) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
 }
 
 func (x *JobResult) GetCause() *Cause {
@@ -1259,6 +1287,8 @@ type JobProgress struct {
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// One sentence on the latest mitigation decision.
 	Mitigation string `protobuf:"bytes,5,opt,name=mitigation,proto3" json:"mitigation,omitempty"`
+	// The coordinator works on the job's end: its last checkpoint, the grace period or the output.
+	IsEnding bool `protobuf:"varint,10,opt,name=is_ending,json=isEnding,proto3" json:"is_ending,omitempty"`
 	// The time up to now, without rollbacks and recovery.
 	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1328,6 +1358,13 @@ func (x *JobProgress) GetMitigation() string {
 		return x.Mitigation
 	}
 	return ""
+}
+
+func (x *JobProgress) GetIsEnding() bool {
+	if x != nil {
+		return x.IsEnding
+	}
+	return false
 }
 
 func (x *JobProgress) GetTimeAccount() *TimeAccount {
@@ -1593,7 +1630,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xa5\b\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8e\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -1619,7 +1656,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bprogress\x18\x11 \x01(\v2\x14.gang.v1.JobProgressR\bprogress\x129\n" +
 	"\taddresses\x18\x12 \x03(\v2\x1b.gang.v1.Job.AddressesEntryR\taddresses\x127\n" +
 	"\ftime_account\x18\x1e \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x120\n" +
-	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x12$\n" +
+	"\x14has_unfetched_output\x18\x1f \x01(\bR\x12hasUnfetchedOutput\x12D\n" +
+	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12!\n" +
+	"\fis_resumable\x18) \x01(\bR\visResumable\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
@@ -1636,11 +1675,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\tMigration\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\x04R\toperation\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"\x8f\x01\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xac\x01\n" +
 	"\tJobResult\x12'\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
+	"\tis_forced\x18\v \x01(\bR\bisForced\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"L\n" +
 	"\n" +
 	"Generation\x12 \n" +
@@ -1672,7 +1712,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xb2\x02\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xcf\x02\n" +
 	"\vJobProgress\x126\n" +
 	"\tstep_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bstepTime\x12A\n" +
 	"\x0fquiet_step_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rquietStepTime\x12;\n" +
@@ -1681,7 +1721,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1e\n" +
 	"\n" +
 	"mitigation\x18\x05 \x01(\tR\n" +
-	"mitigation\x127\n" +
+	"mitigation\x12\x1b\n" +
+	"\tis_ending\x18\n" +
+	" \x01(\bR\bisEnding\x127\n" +
 	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\xbe\x02\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
@@ -1783,34 +1825,35 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	14, // 15: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
 	17, // 16: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
 	15, // 17: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	23, // 18: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	24, // 19: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	1,  // 20: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	23, // 21: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	10, // 22: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	12, // 23: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	12, // 24: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	12, // 25: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	12, // 26: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	22, // 27: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	22, // 28: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	20, // 29: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	15, // 30: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	13, // 31: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 32: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	20, // 33: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	20, // 34: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	15, // 35: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	22, // 36: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	18, // 37: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	19, // 38: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	23, // 39: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	7,  // 40: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	11, // 18: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	23, // 19: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	24, // 20: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	1,  // 21: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	23, // 22: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	10, // 23: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	12, // 24: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	12, // 25: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	12, // 26: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	12, // 27: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	22, // 28: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	22, // 29: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	20, // 30: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	15, // 31: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	13, // 32: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 33: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	20, // 34: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	20, // 35: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	15, // 36: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	22, // 37: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	18, // 38: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	19, // 39: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	23, // 40: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	7,  // 41: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

@@ -23,11 +23,12 @@ func (a *application) newJobControlCommands() []*cobra.Command {
 		a.newMigrateCommand(),
 		a.newJobCallCommand("restart", "Restart a job from its newest saved checkpoint", gangpb.ClusterClient.RestartJob, describeJob),
 		a.newJobCallCommand("suspend", "Checkpoint a job and release its hosts", gangpb.ClusterClient.SuspendJob, describeJob),
-		a.newJobCallCommand("resume", "Continue a job that is suspended, or that failed because it could not be restarted", gangpb.ClusterClient.ResumeJob, describeJob),
+		a.newResumeCommand(),
+		a.newUpdateCommand(),
 		a.newSignalCommand(),
-		a.newJobCallCommand("cancel", "End a job", gangpb.ClusterClient.CancelJob, describeJob),
+		a.newCancelCommand(),
 		a.newOperationCommand(operation{
-			use: "remove JOB", summary: "Delete a finished job's record and stored output",
+			use: "remove JOB", summary: "Delete a finished job's record, stored output and checkpoint",
 			perform: func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
 				_, err := cluster.RemoveJob(ctx, &gangpb.JobRequest{Job: idOrName})
 				return "removed job " + idOrName, err
@@ -73,6 +74,19 @@ func (a *application) newJobCallCommand(name, summary string, call jobCall, desc
 			return describe(job), err
 		},
 	})
+}
+
+func (a *application) newCancelCommand() *cobra.Command {
+	var isForced bool
+	cancel := func(cluster gangpb.ClusterClient, ctx context.Context, request *gangpb.JobRequest, options ...grpc.CallOption) (*gangpb.Job, error) {
+		if isForced {
+			return cluster.KillJob(ctx, request, options...)
+		}
+		return cluster.CancelJob(ctx, request, options...)
+	}
+	command := a.newJobCallCommand("cancel", "Checkpoint a job and end it, with SIGTERM and then SIGKILL", cancel, describeJob)
+	command.Flags().BoolVarP(&isForced, "force", "f", false, "send SIGKILL at once, with no checkpoint first; the output is still saved")
+	return command
 }
 
 func describeCheckpoint(job *gangpb.Job) string {

@@ -67,7 +67,9 @@ type jobView struct {
 	Goodput     *float64           `json:"goodput"`
 	LostSeconds map[string]float64 `json:"lost_seconds"`
 
-	HasUnfetchedOutput bool `json:"has_unfetched_output"`
+	HasUnfetchedOutput bool     `json:"has_unfetched_output"`
+	IsResumable        bool     `json:"is_resumable"`
+	TimeLimitSeconds   *float64 `json:"time_limit_seconds"`
 
 	job *gangpb.Job
 }
@@ -121,7 +123,10 @@ func newJobView(job *gangpb.Job) jobView {
 		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
 	}
 	if job.GetState().IsFinal() {
-		v.ExitCode, v.HasUnfetchedOutput = new(getExitCode(job)), job.GetHasUnfetchedOutput()
+		v.ExitCode, v.HasUnfetchedOutput, v.IsResumable = new(getExitCode(job)), job.GetHasUnfetchedOutput(), job.GetIsResumable()
+	}
+	if limit := job.GetSpec().GetTimeLimit(); limit != nil {
+		v.TimeLimitSeconds = new(limit.AsDuration().Seconds())
 	}
 	if goodput, isKnown := job.GetTimeAccount().GetGoodput(); isKnown {
 		v.Goodput, v.LostSeconds = &goodput, map[string]float64{}
@@ -183,6 +188,9 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	if v.HasUnfetchedOutput {
 		fields.addField("Files", "not fetched yet; `gang wait` or `gang fetch` writes them")
 	}
+	if v.IsResumable {
+		fields.addField("Resumable", "yes; `gang resume` continues it, and `gang remove` frees its checkpoint")
+	}
 	addSpecFields(fields, v.job.GetSpec())
 	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))
 	fields.addField("Elapsed", v.formatElapsed())
@@ -214,6 +222,9 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 func (v jobView) formatReason() string {
 	if v.job.GetProgress().GetHeld() {
 		return "held until a checkpoint is saved"
+	}
+	if request := v.job.GetStopRequest(); request != nil && !v.job.GetState().IsFinal() {
+		return "ending: " + request.GetReason()
 	}
 	return v.Reason
 }

@@ -100,7 +100,7 @@ func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress := c.mitigator.GetProgress()
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
-	progress.Held = c.isHeld()
+	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
 	progress.TimeAccount = proto.CloneOf(c.account)
 	return progress
 }

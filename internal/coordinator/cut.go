@@ -129,7 +129,7 @@ func (t *cut) commit(saved results) {
 	t.askLeaderToCommit(request, func() {
 		t.job.Checkpoint, t.savedOperation = checkpoint, t.active.number
 		maps.Copy(t.job.Addresses, t.plan.Addresses)
-		t.done = t.continuation != gangpb.Continuation_CONTINUATION_RUN
+		t.done = t.continuation.EndsIncarnation()
 		t.endOperation(nil)
 		if t.done {
 			t.finish(ErrStale)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,18 +19,28 @@ import (
 const (
 	// abnormalExitGracePeriod lets the other ranks print their own errors after one has failed.
 	abnormalExitGracePeriod = time.Second
-	// terminationGracePeriod separates SIGTERM from SIGKILL when a job is canceled.
-	terminationGracePeriod = 2 * time.Second
+	// terminationGracePeriod separates SIGTERM from SIGKILL after a stop request, as in Slurm.
+	terminationGracePeriod = 30 * time.Second
 	// maxFinalSaveCount is the number of attempts to save a finished job's output.
 	maxFinalSaveCount = 8
+	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled. It
+	// outlasts the restart of a replica host.
+	finalSavePeriod = 10 * time.Minute
 )
 
 // ending tracks why and how the job ends.
 //
 // A rank's exit is not trusted at once, because a peer's crash makes healthy ranks fail too. It
 // becomes the job's result only after every host has answered Stop with its streams intact.
+//
+// A stop request becomes the result after one more cut, from which the job can be resumed. The ranks
+// stay frozen from that cut until they get SIGTERM.
 type ending struct {
-	exits map[uint32]*workerpb.RankExit
+	stopRequest *gangpb.JobResult
+	// hasQueuedStopCut is set once that cut is requested, and previousCheckpointID is the job's checkpoint then.
+	hasQueuedStopCut     bool
+	previousCheckpointID uint64
+	exits                map[uint32]*workerpb.RankExit
 	// abnormalExitTime is when the first abnormal exit was reported.
 	abnormalExitTime time.Time
 	result           *gangpb.JobResult
@@ -39,10 +50,12 @@ type ending struct {
 	// stopped is set once every host has answered Stop.
 	stopped   bool
 	saveCount int
+	// saveFailureTime is when the first attempt to save the output failed.
+	saveFailureTime time.Time
 }
 
 func (e *ending) isPending() bool {
-	return e.result != nil || !e.abnormalExitTime.IsZero()
+	return e.result != nil || e.stopRequest != nil || !e.abnormalExitTime.IsZero()
 }
 
 // decide sets the job's result, unless it has one.
@@ -52,8 +65,23 @@ func (e *ending) decide(result *gangpb.JobResult, gracePeriod time.Duration) {
 	}
 }
 
+// decideFromStopRequest adds note, unless it is empty, to the request's reason.
+func (e *ending) decideFromStopRequest(note string) {
+	result, gracePeriod := proto.CloneOf(e.stopRequest), terminationGracePeriod
+	if result.IsForced {
+		gracePeriod = 0
+	}
+	if note != "" {
+		result.Reason += "; " + note
+	}
+	e.decide(result, gracePeriod)
+}
+
 func (e *ending) fail(exitCode int32, reason string) {
-	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: exitCode, Reason: reason}, 0)
+	if e.stopRequest != nil {
+		e.decideFromStopRequest(reason)
+	}
+	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: exitCode, Reason: reason, Cause: &gangpb.Cause{Kind: gangpb.CauseCannotRun}}, 0)
 }
 
 func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {
@@ -77,7 +105,66 @@ func (e *ending) decideFromExits() {
 		e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_SUCCEEDED}, 0)
 		return
 	}
-	e.fail(cmp.Or(decisive.Code, 1), fmt.Sprintf("rank %d %s", decisive.Rank, decisive.Description))
+	cause := &gangpb.Cause{Kind: gangpb.CauseRankFailed}
+	if decisive.ExceededMemoryLimit {
+		cause.Kind = gangpb.CauseMemoryLimit
+	}
+	e.decide(&gangpb.JobResult{
+		State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: cmp.Or(decisive.Code, 1), Reason: fmt.Sprintf("rank %d %s", decisive.Rank, decisive.Description),
+		Cause: cause,
+	}, 0)
+}
+
+// requestStop takes the leader's newest stop request. A forced one ends a grace period in progress.
+func (c *Coordinator) requestStop(request *gangpb.JobResult) {
+	e := &c.ending
+	if request.IsForced && e.gracePeriod > 0 && !e.stopped && !c.done {
+		e.gracePeriod = 0
+		kill := &workerpb.Signal{Signal: int32(syscall.SIGKILL)}
+		c.broadcast(c.listHosts(), 0, &workerpb.Command{Step: &workerpb.Command_Signal{Signal: kill}}, func(results, *workerpb.Failure) {})
+	}
+	e.stopRequest = request
+}
+
+// advanceStopCut takes the cut that precedes a requested stop, and then decides the result.
+func (c *Coordinator) advanceStopCut() {
+	e := &c.ending
+	if !c.started || e.stopRequest.IsForced {
+		e.decideFromStopRequest("")
+		return
+	}
+	if !e.abnormalExitTime.IsZero() {
+		// The job is failing, and a cut would replace a checkpoint from which it can run.
+		return
+	}
+	if !e.hasQueuedStopCut {
+		if c.interruptOperation(); c.done || c.active != nil {
+			return
+		}
+		e.hasQueuedStopCut, e.previousCheckpointID, c.schedule.abortCount, c.schedule.retryTime = true, c.job.Checkpoint.GetId(), 0, time.Time{}
+		c.queue = slices.Insert(c.queue, 0, Task{Checkpoint: &gangpb.CheckpointRequest{Continuation: gangpb.Continuation_CONTINUATION_STOP}})
+	}
+	switch {
+	case c.active != nil:
+	case slices.ContainsFunc(c.queue, isStopCut):
+		if c.isCutDue() {
+			c.startCut()
+		}
+	case c.job.Checkpoint.GetId() == e.previousCheckpointID:
+		e.decideFromStopRequest(fmt.Sprintf("no checkpoint could be saved before the stop, so the newest is %d", e.previousCheckpointID))
+	default:
+		e.decideFromStopRequest("")
+	}
+}
+
+func isStopCut(task Task) bool {
+	return task.Checkpoint.GetContinuation() == gangpb.Continuation_CONTINUATION_STOP
+}
+
+func (c *Coordinator) interruptOperation() {
+	if c.active != nil && c.active.interruptible {
+		c.endOperation(ErrEnding)
+	}
 }
 
 func (c *Coordinator) advanceEnding() {
@@ -86,17 +173,18 @@ func (c *Coordinator) advanceEnding() {
 	if e.result == nil && c.started && (len(e.exits) == len(c.job.Ranks) || graceExpired) {
 		e.decideFromExits()
 	}
+	if e.result == nil && e.stopRequest != nil {
+		c.advanceStopCut()
+	}
 	if e.result == nil {
 		return
 	}
-	if c.active != nil && c.active.interruptible {
-		c.endOperation(ErrEnding)
-	}
+	c.interruptOperation()
 	switch {
 	case c.done || c.active != nil:
 	case !e.sharedStateOpen || !c.started && len(c.job.Checkpoint.GetRanks()) > 0:
 		// A commit would replace a checkpoint that may be restorable once the cause is removed.
-		c.endWithoutSaving("")
+		c.endWithoutSaving(e.result)
 	case !e.stopped:
 		c.stopRanks()
 	case !c.now.Before(c.schedule.retryTime):
@@ -112,7 +200,7 @@ func (c *Coordinator) stopRanks() {
 	})
 	stop := &workerpb.Stop{GracePeriod: durationpb.New(c.ending.gracePeriod)}
 	c.runStep(c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Stop{Stop: stop}}, func(results) {
-		c.ending.stopped, c.schedule.retryTime = true, time.Time{}
+		c.ending.stopped, c.schedule.abortCount, c.schedule.retryTime = true, 0, time.Time{}
 		c.endOperation(nil)
 		c.saveOutput()
 	})
@@ -140,26 +228,37 @@ func (c *Coordinator) commitOutput(saved results) {
 	}, func() { c.finish(ErrEnding) })
 }
 
-// retrySavingOutput handles a failed save. A job that succeeded never ends without its output: it
-// waits for a second host, or restarts elsewhere.
+// retrySavingOutput handles a failed save. A job that succeeded never ends so without its output: it
+// waits for a second host, restarts elsewhere, or is canceled.
 func (c *Coordinator) retrySavingOutput(cause error) {
 	if c.done {
 		return
 	}
+	e := &c.ending
 	c.backOffAfterAbort(cause)
-	c.ending.saveCount++
+	e.saveCount++
+	e.saveFailureTime = cmp.Or(e.saveFailureTime, c.now)
 	switch {
-	case c.ending.saveCount < maxFinalSaveCount:
-	case c.ending.result.State != gangpb.JobState_JOB_STATE_SUCCEEDED:
-		c.endWithoutSaving(fmt.Sprintf("; its last output could not be saved: %v", cause))
-	case !errors.Is(cause, ErrRefused):
-		c.requestRestart(fmt.Sprintf("the output could not be saved: %v", cause), c.job.Coordinator)
+	case e.saveCount < maxFinalSaveCount:
+	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
+		c.abandonOutput(e.stopRequest, cause)
+	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
+		if !errors.Is(cause, ErrRefused) {
+			c.requestRestart(fmt.Sprintf("the output could not be saved: %v", cause), c.job.Coordinator)
+		}
+	case c.now.Sub(e.saveFailureTime) >= finalSavePeriod:
+		c.abandonOutput(e.result, cause)
 	}
 }
 
-func (c *Coordinator) endWithoutSaving(reasonSuffix string) {
-	result := proto.CloneOf(c.ending.result)
-	result.Reason += reasonSuffix
+// abandonOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
+func (c *Coordinator) abandonOutput(result *gangpb.JobResult, cause error) {
+	result = proto.CloneOf(result)
+	result.Reason += "; " + c.job.Checkpoint.DescribeUnsavedOutput(cause.Error())
+	c.endWithoutSaving(result)
+}
+
+func (c *Coordinator) endWithoutSaving(result *gangpb.JobResult) {
 	c.finish(ErrEnding)
 	c.callLeader(&gangpb.EndJobRequest{Job: c.getIncarnation(), Result: result}, func(Reply) {})
 }

@@ -123,7 +123,7 @@ func (r HostReport) applyTo(c *Coordinator) {
 }
 
 func (r StopRequest) applyTo(c *Coordinator) {
-	c.ending.decide(r.Result, terminationGracePeriod)
+	c.requestStop(r.Result)
 }
 
 func (t Task) applyTo(c *Coordinator) {

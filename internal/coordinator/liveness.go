@@ -37,6 +37,8 @@ type hostState struct {
 	workAtRisk   time.Duration
 	// releaseTime is when the latest commit ended the host's hold.
 	releaseTime time.Time
+	// transferredBytes is the highest value that the host has reported.
+	transferredBytes uint64
 	// reportCount counts reports since output was last confirmed.
 	reportCount int
 }
@@ -68,6 +70,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	}
 	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
 	c.recordSamples(host, report.Samples)
+	c.observeTransfers(host, report.TransferredBytes)
 	for _, exit := range report.Exits {
 		if int(exit.Rank) < len(c.job.Ranks) && c.job.Ranks[exit.Rank].Host == host {
 			c.observeExit(exit)

@@ -33,6 +33,8 @@ type operation struct {
 	// stepHosts were sent the current step, and stepResults holds their answers so far.
 	stepHosts   []string
 	stepResults results
+	// stallTimeout, if not 0, renews the deadline whenever a host that has not answered transfers data.
+	stallTimeout time.Duration
 	// onTimeout, if not nil, runs after the operation has failed because overdueHosts did not answer.
 	onTimeout func(overdueHosts []string)
 	// interruptible is false once the operation must run to its end or restart the job.

@@ -28,8 +28,9 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 }
 
 // runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only
-// a timeout shows it. The disk may be the replica's or the writer's: the next attempt has other
-// replicas and twice the time, and after that the job restarts without the writer.
+// a timeout, which counts from the last transfer of data, shows it. The disk may be the replica's or the
+// writer's: the next attempt has other replicas and twice the time, and after that the job restarts
+// without the writer.
 func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(results)) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
 	save.ReplicaTimeout = durationpb.New(c.computeReplicaTimeout())
@@ -37,6 +38,7 @@ func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(res
 	for _, host := range hosts {
 		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
 	}
+	c.active.stallTimeout = timeout
 	c.active.onTimeout = func(overdueHosts []string) {
 		if c.schedule.timeoutCount++; c.schedule.timeoutCount >= maxSaveTimeoutCount {
 			c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], timeout), overdueHosts...)
@@ -52,4 +54,17 @@ func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(res
 		}
 	}
 	c.runStep(hosts, timeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, next)
+}
+
+// observeTransfers keeps a save from timing out while it advances.
+func (c *Coordinator) observeTransfers(host string, transferredBytes uint64) {
+	state, current := c.hosts[host], c.active
+	hasAdvanced := transferredBytes > state.transferredBytes
+	state.transferredBytes = max(state.transferredBytes, transferredBytes)
+	if !hasAdvanced || current == nil || current.stallTimeout == 0 || current.deadline.IsZero() {
+		return
+	}
+	if index := slices.Index(current.stepHosts, host); index >= 0 && current.stepResults[index] == nil {
+		current.deadline = c.now.Add(current.stallTimeout)
+	}
 }

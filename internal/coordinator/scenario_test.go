@@ -27,10 +27,10 @@ import (
 //	run hosts=(a,b) [restored]                the same, and complete its start without output
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
-//	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report
+//	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	report host=HOST unreachable=HOST
 //	exit rank=N [code=N] [killed]
-//	checkpoint [suspend] | migrate rank=N to=HOST | cancel
+//	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
 //
 // OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [blame=HOST]". Requests that no
 // operation waits for, such as Settle, are printed and then succeed at once.
@@ -99,7 +99,7 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 	case "migrate":
 		s.submitTask(coordinator.Task{Migrate: &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to")}})
 	case "cancel":
-		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, Reason: "by the user"}})
+		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, Reason: "by the user", IsForced: data.HasArg("forced")}})
 	default:
 		t.Fatalf("unknown command %q", data.Cmd)
 	}
@@ -136,11 +136,16 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 		t.Fatal(err)
 	}
 	silent, held := getArgument[[]string](t, data, "silent"), getArgument[[]string](t, data, "held")
+	transferring := getArgument[[]string](t, data, "transferring")
 	for range duration / coordinator.TickInterval {
 		s.now = s.now.Add(coordinator.TickInterval)
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
-				s.apply(coordinator.HostReport{Host: host, Report: &workerpb.Report{Held: slices.Contains(held, host)}})
+				report := &workerpb.Report{Held: slices.Contains(held, host)}
+				if slices.Contains(transferring, host) {
+					report.TransferredBytes = uint64(s.now.UnixMilli())
+				}
+				s.apply(coordinator.HostReport{Host: host, Report: report})
 			}
 		}
 		s.apply(coordinator.Tick{})

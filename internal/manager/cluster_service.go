@@ -47,6 +47,12 @@ func (s *clusterService) CreateJob(ctx context.Context, request *gangpb.CreateJo
 	})
 }
 
+func (s *clusterService) RenewUpload(ctx context.Context, request *gangpb.JobRequest) (*emptypb.Empty, error) {
+	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
+		return core.RenewUpload(caller, request.GetJob())
+	})
+}
+
 func (s *clusterService) GetJob(ctx context.Context, request *gangpb.JobRequest) (*gangpb.Job, error) {
 	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Job, error) {
 		return core.GetJob(caller, request.GetJob())

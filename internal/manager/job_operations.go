@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -69,6 +70,19 @@ func isSteady(state gangpb.JobState) bool {
 
 func (s *clusterService) CancelJob(ctx context.Context, request *gangpb.JobRequest) (*gangpb.Job, error) {
 	return s.changeJob(ctx, request.GetJob(), (*leader.Core).CancelJob, gangpb.JobState.IsFinal)
+}
+
+func (s *clusterService) KillJob(ctx context.Context, request *gangpb.JobRequest) (*gangpb.Job, error) {
+	return s.changeJob(ctx, request.GetJob(), (*leader.Core).KillJob, gangpb.JobState.IsFinal)
+}
+
+func (s *clusterService) UpdateJob(ctx context.Context, request *gangpb.UpdateJobRequest) (*gangpb.Job, error) {
+	update := func(core *leader.Core, caller pki.Identity, id string) error {
+		resolved := proto.CloneOf(request)
+		resolved.Job = id
+		return core.UpdateJob(caller, resolved)
+	}
+	return s.changeJob(ctx, request.GetJob(), update, func(state gangpb.JobState) bool { return !request.GetResume() || isSteady(state) })
 }
 
 func (s *clusterService) RestartJob(ctx context.Context, request *gangpb.JobRequest) (*gangpb.Job, error) {

@@ -57,6 +57,7 @@ func (r *Rank) describeExit(status sandbox.ExitStatus) *workerpb.RankExit {
 	case r.abortCode != nil:
 		exit.Code, exit.Description = int32(*r.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *r.abortCode)
 	case exit.Code != 0 && r.slot.WasOOMKilled():
+		exit.ExceededMemoryLimit = true
 		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().MemoryBytesPerRank))
 	case status.Signal != 0:
 		exit.UnexplainedKill = status.Signal == syscall.SIGKILL && !r.killRequested

@@ -48,6 +48,8 @@ type job struct {
 	// isDirectoryDurable is set once the directory's entry is synced.
 	isDirectoryDurable atomic.Bool
 
+	transferredBytes atomic.Uint64
+
 	// mu also guards the job's lineages.
 	mu       sync.Mutex
 	closeErr error
@@ -249,4 +251,15 @@ func (j *job) buildRecord() (record *storepb.PinRecord, version uint64) {
 		record.RetainedRuns = append(record.RetainedRuns, &storepb.PageRun{SegmentId: segmentID, PageCount: pageCount})
 	}
 	return record, j.version
+}
+
+// GetTransferredBytes returns how many bytes of the job's images this store has written or sent to
+// other stores since it was opened. It tells a slow save from one that hangs.
+func (s *Store) GetTransferredBytes(jobID string) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j := s.jobs[jobID]; j != nil {
+		return j.transferredBytes.Load()
+	}
+	return 0
 }

@@ -57,6 +57,9 @@ func (p peer) putRuns(ctx context.Context, runs []pageRun, data []byte, streamSt
 	request := p.newRequest()
 	request.Operation = &storepb.Request_Put{Put: put}
 	_, err := p.call(ctx, request, data, nil, timeout)
+	if err == nil {
+		p.lineage.job.transferredBytes.Add(uint64(len(data)))
+	}
 	return err
 }
 

@@ -95,6 +95,7 @@ func (w *Writer) WriteAt(ctx context.Context, data []byte, offset uint64) error 
 			if err := w.writeLeafPages(ctx, base, page, data[:pageCount*pageSize]); err != nil {
 				return err
 			}
+			w.base.lineage.job.transferredBytes.Add(pageCount * pageSize)
 			page, data = page+pageCount, data[pageCount*pageSize:]
 		}
 		return nil

@@ -45,9 +45,9 @@ func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingS
 	}
 }
 
-// sampleRanks returns a report that has only signals and samples.
+// sampleRanks returns a report that has only the values whose reading can block.
 func (j *job) sampleRanks() *workerpb.Report {
-	report := &workerpb.Report{Signals: j.config.Zones.GetSignals()}
+	report := &workerpb.Report{Signals: j.config.Zones.GetSignals(), TransferredBytes: j.config.Store.GetTransferredBytes(j.id)}
 	for _, m := range j.listMembers() {
 		if sample := m.Sample(); sample != nil {
 			report.Samples = append(report.Samples, sample)
@@ -58,7 +58,7 @@ func (j *job) sampleRanks() *workerpb.Report {
 
 func (j *job) buildReport() *workerpb.Report {
 	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
-	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples()}
+	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples(), TransferredBytes: sampled.GetTransferredBytes()}
 	members := j.listMembers()
 	for _, m := range members {
 		if exit := m.GetExit(); exit != nil {

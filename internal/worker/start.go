@@ -141,19 +141,31 @@ func (j *job) stopRanks(current *operation, step *workerpb.Stop) error {
 	if failure := j.getFailure(); failure.GetKind() == workerpb.Broken {
 		return failure
 	}
-	if j.group != nil {
+	if gracePeriod := step.GracePeriod.AsDuration(); gracePeriod > 0 {
+		// The result does not depend on the streams, which ranks on other hosts may have reset by obeying SIGTERM.
+		j.signalRanks(syscall.SIGTERM)
+		j.liftHold()
+		j.waitForExits(current.ctx, gracePeriod)
+	} else if j.group != nil {
 		if err := j.group.CheckStreams(); err != nil {
 			return err
 		}
-	}
-	if gracePeriod := step.GracePeriod.AsDuration(); gracePeriod > 0 {
-		j.signalRanks(syscall.SIGTERM)
-		j.waitForExits(current.ctx, gracePeriod)
 	}
 	j.stopped = true
 	j.freezeMu.Lock()
 	defer j.freezeMu.Unlock()
 	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
+}
+
+// liftHold lets the ranks use their whole grace period, however short the checkpoint interval is. No
+// restart repeats that work, so P2 does not count it.
+func (j *job) liftHold() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.clock != nil {
+		j.clock.Lift()
+		wake(j.clockChanged)
+	}
 }
 
 func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {

@@ -76,7 +76,10 @@ func (a *agent) sendHeartbeat() {
 		a.openSession()
 		return
 	}
-	report := &gangpb.HostReport{Load: a.getLoad()}
+	report := &gangpb.HostReport{Load: a.getLoad(), Progress: map[string]*gangpb.JobProgress{}}
+	for _, d := range a.drivers {
+		report.Progress[d.target.job.id] = d.core.GetProgress()
+	}
 	if len(open.jobIDs) != len(a.host.store.jobIDs) {
 		open.jobIDs, report.StoredJobs = a.host.store.jobIDs, &gangpb.StoredJobs{JobIds: a.host.store.jobIDs}
 	}

@@ -13,16 +13,29 @@ import (
 // checkTransition runs before next replaces the job's record in etcd.
 func (s *simulation) checkTransition(j *job, next *gangpb.Job) {
 	previous := j.stored
-	if previous.GetState().IsFinal() && next.GetState() != previous.GetState() {
+	isResumed := j.resumesAfterStop && previous.GetState() != gangpb.JobState_JOB_STATE_SUCCEEDED && next.GetState() == gangpb.JobState_JOB_STATE_QUEUED
+	if previous.GetState().IsFinal() && next.GetState() != previous.GetState() && !isResumed {
 		s.reportViolation("result: %s changed from %v to %v", j.name, previous.GetState(), next.GetState())
 	}
-	if checkpoint := next.GetCheckpoint(); checkpoint != nil && (j.committed == nil || checkpoint.Generation.Compare(j.committed.Generation) != 0) {
+	if checkpoint := next.GetCheckpoint(); checkpoint != nil && !isSameCut(checkpoint, j.resumePoint) && !isSameCut(checkpoint, j.output) {
 		s.checkCommit(j, checkpoint)
-		j.committed = checkpoint
+		if j.output = checkpoint; !checkpoint.IsOutput() {
+			j.resumePoint, j.output = checkpoint, nil
+		}
+	}
+	if j.committed = j.resumePoint; next.GetState().IsFinal() && j.output != nil {
+		j.committed = j.output
+	}
+	if j.committed != nil && !isSameCut(next.GetCheckpoint(), j.committed) {
+		s.reportViolation("P1: %s is %s with another checkpoint than %d", j.name, next.GetState().FormatName(), j.committed.Id)
 	}
 	if next.GetState().IsFinal() && !previous.GetState().IsFinal() {
 		s.checkResult(j, next)
 	}
+}
+
+func isSameCut(a, b *gangpb.Checkpoint) bool {
+	return a != nil && b != nil && a.Generation.Compare(b.Generation) == 0
 }
 
 // checkCommit checks that checkpoint is one consistent cut of the placed incarnation, on two hosts (P1).
@@ -52,7 +65,7 @@ func (s *simulation) checkCommit(j *job, checkpoint *gangpb.Checkpoint) {
 // checkHolders checks that every store that a commit record names pins its image (P1).
 func (s *simulation) checkHolders() {
 	for _, j := range s.jobs {
-		for _, saved := range j.stored.GetCheckpoint().ListImages() {
+		for _, saved := range j.stored.ListImages() {
 			for _, holder := range saved.Holders {
 				if s.stored.hosts[holder.Host].GetDescription().GetStoreId() != holder.StoreId {
 					s.reportViolation("P1: checkpoint %d of %s counts a copy in a wiped store of %s", j.stored.Checkpoint.Id, j.name, holder.Host)
@@ -148,19 +161,26 @@ func (s *simulation) checkReservedCapacity() {
 // ended, output that needs repair, or a pin that needs release.
 func (s *simulation) describePendingWork() string {
 	for _, j := range s.jobs {
-		if state := j.stored.GetState(); !state.IsFinal() {
+		if state := j.stored.GetState(); !state.IsFinal() || j.awaitsResumption() {
 			return j.name + " is " + state.FormatName()
 		}
-		if slices.ContainsFunc(j.stored.GetCheckpoint().ListImages(), func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 1 }) {
+		if slices.ContainsFunc(j.stored.ListImages(), func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 1 }) {
 			return j.name + " has only one copy of its output"
 		}
 	}
 	for _, h := range s.hosts {
-		if slices.ContainsFunc(h.store.pins, func(p pin) bool { return p.generation.Compare(p.image.job.committed.GetGeneration()) < 0 }) {
+		if slices.ContainsFunc(h.store.pins, func(p pin) bool { return p.generation.Compare(p.image.job.getOldestNeededGeneration()) < 0 }) {
 			return h.name + " pins a superseded image"
 		}
 	}
 	return ""
+}
+
+func (j *job) getOldestNeededGeneration() *gangpb.Generation {
+	if j.stored.GetRetainedCheckpoint() != nil {
+		return j.resumePoint.Generation
+	}
+	return j.committed.GetGeneration()
 }
 
 func (s *simulation) countCopies(saved *gangpb.SavedImage) (count int) {
@@ -172,8 +192,8 @@ func (s *simulation) countCopies(saved *gangpb.SavedImage) (count int) {
 	return count
 }
 
-// checkResult accepts the undisturbed result, a requested cancellation, or a reported loss of every
-// copy of some image.
+// checkResult accepts the undisturbed result, a requested stop that keeps the newest cut, or a reported
+// loss of every copy of some image.
 func (s *simulation) checkResult(j *job, final *gangpb.Job) {
 	s.counts["result "+final.State.FormatName()]++
 	isLost := func(saved *gangpb.SavedImage) bool { return s.countCopies(saved) == 0 }
@@ -184,10 +204,22 @@ func (s *simulation) checkResult(j *job, final *gangpb.Job) {
 				s.reportViolation("result: rank %d of %s wrote %v, expected %v", index, j.name, written, expected)
 			}
 		}
-	case final.State == gangpb.JobState_JOB_STATE_CANCELED && j.isCanceled:
+		if final.RetainedCheckpoint != nil {
+			s.reportViolation("result: %s succeeded and keeps a second checkpoint", j.name)
+		}
+	case final.State == gangpb.JobState_JOB_STATE_CANCELED && j.isCanceled, final.Cause.GetKind() == gangpb.CauseTimeLimit && final.Spec.TimeLimit != nil:
+		if j.resumePoint != nil && !keepsResumePoint(j, final) && !slices.ContainsFunc(j.stored.ListImages(), isLost) {
+			s.reportViolation("result: %s was stopped and did not keep checkpoint %d", j.name, j.resumePoint.Id)
+		}
 	case slices.ContainsFunc(j.stored.GetCheckpoint().ListImages(), isLost) &&
 		(strings.Contains(final.Reason, "is lost to wiped") || strings.Contains(final.Reason, "no intact copy")):
 	default:
 		s.reportViolation("result: %s %s: %s", j.name, final.State.FormatName(), final.Reason)
 	}
+}
+
+func keepsResumePoint(j *job, record *gangpb.Job) bool {
+	return slices.ContainsFunc(record.ListCheckpoints(), func(kept *gangpb.Checkpoint) bool {
+		return isSameCut(kept, j.resumePoint) && len(kept.Ranks) == len(j.resumePoint.Ranks)
+	})
 }

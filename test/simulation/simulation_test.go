@@ -26,11 +26,15 @@ type job struct {
 	rankCount, stepCount int
 	interval             time.Duration
 	hashes               [][]uint64
-	// stored is the record in etcd, and committed the newest checkpoint as it was committed.
+	// stored is the record in etcd, and committed its checkpoint as it was committed.
 	stored                  *gangpb.Job
 	committed               *gangpb.Checkpoint
 	coordinatedIncarnations map[uint64]bool
 	isCanceled, wasKilled   bool
+	// resumePoint is the newest commit from which ranks can run, and output a final state that followed it.
+	resumePoint, output *gangpb.Checkpoint
+	// resumesAfterStop makes the user resume the job after a cancellation or its time limit.
+	resumesAfterStop bool
 }
 
 // simulation is one schedule.
@@ -128,7 +132,7 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 func (s *simulation) runToCompletion() {
 	isComplete := false
 	s.repeat(nil, heartbeatPeriod, func() bool {
-		s.resumeSuspendedJobs()
+		s.resumeJobs()
 		pending := s.describePendingWork()
 		if isComplete = pending == ""; !isComplete && s.now > warmupPeriod+faultPeriod+recoveryPeriod {
 			s.reportViolation("liveness: %s %v after the last fault", pending, recoveryPeriod)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -84,9 +85,19 @@ func (s *simulation) sendUserRequest() {
 		s.schedule(nil, s.drawDuration(0, 6*time.Second), func() { s.endDrain(h) })
 	case s.drawBool(0.5):
 		s.tracef("user: cancel %s", j.name)
-		j.isCanceled = true
+		j.isCanceled, j.resumesAfterStop = true, j.resumesAfterStop || s.drawBool(0.8)
 		s.runOnLeader(func(core *leader.Core) { _ = core.CancelJob(admin, j.id) })
+	default:
+		s.limitRunTime(j, s.drawDuration(time.Second, faultPeriod))
 	}
+}
+
+func (s *simulation) limitRunTime(j *job, limit time.Duration) {
+	s.tracef("user: limit %s to %v", j.name, limit)
+	j.resumesAfterStop = true
+	s.runOnLeader(func(core *leader.Core) {
+		_ = core.UpdateJob(admin, &gangpb.UpdateJobRequest{Job: j.id, TimeLimit: durationpb.New(limit)})
+	})
 }
 
 func (s *simulation) sendTask(j *job, verb string, request proto.Message) {
@@ -106,10 +117,21 @@ func (s *simulation) endDrain(h *host) {
 	})
 }
 
-func (s *simulation) resumeSuspendedJobs() {
+func (j *job) awaitsResumption() bool {
+	kind := j.stored.GetCause().GetKind()
+	isStopped := j.stored.GetState().IsFinal() && (kind == gangpb.CauseCanceled || kind == gangpb.CauseTimeLimit)
+	hasNoHolder := func(saved *gangpb.SavedImage) bool { return len(saved.Holders) == 0 }
+	return j.stored.GetState() == gangpb.JobState_JOB_STATE_SUSPENDED ||
+		isStopped && j.resumesAfterStop && keepsResumePoint(j, j.stored) && !slices.ContainsFunc(j.stored.ListImages(), hasNoHolder)
+}
+
+// resumeJobs also removes their time limits.
+func (s *simulation) resumeJobs() {
 	for _, j := range s.jobs {
-		if j.stored.GetState() == gangpb.JobState_JOB_STATE_SUSPENDED {
-			s.runOnLeader(func(core *leader.Core) { _ = core.ResumeJob(admin, j.id) })
+		if j.awaitsResumption() {
+			s.runOnLeader(func(core *leader.Core) {
+				_ = core.UpdateJob(admin, &gangpb.UpdateJobRequest{Job: j.id, TimeLimit: durationpb.New(0), Resume: true})
+			})
 		}
 	}
 }

@@ -33,6 +33,10 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
+	j.RetainedCheckpoint = nil
+	if request.GetCheckpoint().IsOutput() {
+		j.RetainedCheckpoint = j.GetCheckpoint()
+	}
 	c.setCheckpoint(j, request.GetCheckpoint())
 	j.record.FailureCount, j.record.SuspectHosts, j.cut = 0, nil, nil
 	j.record.LinkFailureCount, j.record.BrokenLinks = 0, nil
@@ -135,7 +139,7 @@ func (c *Core) continueJob(j *job, request *gangpb.CommitCheckpointRequest) {
 		events = append(events, newCommitEvent(j.GetCheckpoint()))
 	}
 	switch continuation := request.GetContinuation(); {
-	case continuation == gangpb.Continuation_CONTINUATION_RUN:
+	case !continuation.EndsIncarnation():
 		c.saveJob(j, events...)
 	case continuation == gangpb.Continuation_CONTINUATION_END:
 		c.endJob(j, request.GetResult(), events...)

@@ -79,7 +79,7 @@ func (c *Core) holdsNeededCopy(h *host) bool {
 func (c *Core) holdsImage(h *host, matches func(*gangpb.SavedImage) bool) bool {
 	isOnHost := func(holder *gangpb.Holder) bool { return holder.GetHost() == h.name }
 	for _, j := range c.jobs {
-		for _, image := range iterateImages(j.GetCheckpoint()) {
+		for _, image := range iterateJobImages(j.Job) {
 			if slices.ContainsFunc(image.GetHolders(), isOnHost) && matches(image) {
 				return true
 			}

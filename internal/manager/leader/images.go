@@ -50,6 +50,50 @@ func iterateImages(checkpoint *gangpb.Checkpoint) iter.Seq2[imageName, *gangpb.S
 	}
 }
 
+// imageKey names an image among those of both of a job's checkpoints.
+type imageKey struct {
+	// incarnation and operation are the checkpoint's generation.
+	incarnation, operation uint64
+	name                   imageName
+}
+
+func (k imageKey) getGeneration() *gangpb.Generation {
+	return &gangpb.Generation{Incarnation: k.incarnation, Operation: k.operation}
+}
+
+// findCheckpoint returns nil if record no longer has the key's checkpoint.
+func (k imageKey) findCheckpoint(record *gangpb.Job) *gangpb.Checkpoint {
+	for _, checkpoint := range record.ListCheckpoints() {
+		if checkpoint.GetGeneration().Compare(k.getGeneration()) == 0 {
+			return checkpoint
+		}
+	}
+	return nil
+}
+
+// iterateJobImages yields every image that record keeps.
+func iterateJobImages(record *gangpb.Job) iter.Seq2[imageKey, *gangpb.SavedImage] {
+	return func(yield func(imageKey, *gangpb.SavedImage) bool) {
+		for _, checkpoint := range record.ListCheckpoints() {
+			generation := checkpoint.GetGeneration()
+			for name, image := range iterateImages(checkpoint) {
+				if !yield(imageKey{generation.GetIncarnation(), generation.GetOperation(), name}, image) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getRetentionFloor returns the oldest generation whose pins record needs.
+func getRetentionFloor(record *gangpb.Job) *gangpb.Generation {
+	floor := record.GetCheckpoint().GetGeneration()
+	if retained := record.GetRetainedCheckpoint(); retained != nil && retained.GetGeneration().Compare(floor) < 0 {
+		return retained.GetGeneration()
+	}
+	return floor
+}
+
 // findImage returns nil if checkpoint has no such image.
 func findImage(checkpoint *gangpb.Checkpoint, name imageName) *gangpb.SavedImage {
 	switch {
@@ -77,7 +121,7 @@ func listHolderHosts(image *gangpb.SavedImage) []string {
 // removeHolder drops the host from the holders of the job's images that matches selects.
 func (c *Core) removeHolder(j *job, name string, matches func(*gangpb.SavedImage) bool) {
 	isChanged := false
-	for _, image := range iterateImages(j.GetCheckpoint()) {
+	for _, image := range iterateJobImages(j.Job) {
 		if index := slices.Index(listHolderHosts(image), name); index >= 0 && matches(image) {
 			image.Holders = slices.Delete(image.Holders, index, index+1)
 			isChanged = true
@@ -113,7 +157,7 @@ func (c *Core) ReportDamagedCopy(caller string, request *gangpb.ReportDamagedCop
 // CountUnderReplicatedImages returns the number of saved images that lack a copy.
 func (c *Core) CountUnderReplicatedImages() (count int) {
 	for _, j := range c.jobs {
-		for _, image := range iterateImages(j.GetCheckpoint()) {
+		for _, image := range iterateJobImages(j.Job) {
 			if c.needsRepair(image) {
 				count++
 			}

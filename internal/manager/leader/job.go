@@ -24,6 +24,7 @@ const (
 	stateRunning    = gangpb.JobState_JOB_STATE_RUNNING
 	stateRecovering = gangpb.JobState_JOB_STATE_RECOVERING
 	stateSuspended  = gangpb.JobState_JOB_STATE_SUSPENDED
+	stateSucceeded  = gangpb.JobState_JOB_STATE_SUCCEEDED
 	stateFailed     = gangpb.JobState_JOB_STATE_FAILED
 	stateCanceled   = gangpb.JobState_JOB_STATE_CANCELED
 )
@@ -40,7 +41,7 @@ type job struct {
 	progress *gangpb.JobProgress
 	// waitReason is the scheduler's part of the job's reason. It changes too often to be stored.
 	waitReason string
-	// waitingSince is when the job began to wait for its input or for hosts.
+	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int
 	// startAt delays the next incarnation.
@@ -98,10 +99,11 @@ func listRankHosts(record *gangpb.Job) []string {
 	return hosts
 }
 
-// getRunTime returns how long the job has been running, over all incarnations.
+// getRunTime returns how long the job has been running, over all incarnations. The time after a stop
+// request does not count.
 func (c *Core) getRunTime(j *job) time.Duration {
 	runTime := j.record.GetRunTime().AsDuration()
-	if j.saved.GetJob().GetState() == stateRunning {
+	if saved := j.saved.GetJob(); saved.GetState() == stateRunning && saved.GetStopRequest() == nil {
 		runTime += c.uptime - j.savedAt
 	}
 	return runTime
@@ -127,7 +129,7 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	j.record.RunTime = durationpb.New(c.getRunTime(j))
 	c.accountStateChange(j)
-	if j.GetCheckpoint().GetGeneration().Compare(j.saved.GetJob().GetCheckpoint().GetGeneration()) != 0 {
+	if getRetentionFloor(j.Job).Compare(getRetentionFloor(j.saved.GetJob())) != 0 {
 		c.markStoringHostsStale(j.GetId())
 	}
 	c.publishJob(j)

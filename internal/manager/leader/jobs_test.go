@@ -77,7 +77,12 @@ func TestAbandonedUploadAndFinishedJobExpire(t *testing.T) {
 	h := newHarness(t, 2)
 	response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: newSpec(2)})
 	h.check(err)
-	h.advance(6*time.Hour + time.Second)
+	for range 4 {
+		h.advance(leader.UploadTimeout - time.Second)
+		h.check(h.core.RenewUpload(admin, response.GetJob().GetId()))
+	}
+	h.expectJob(response.GetJob(), "uploading", 0, "")
+	h.advance(leader.UploadTimeout + time.Second)
 	h.expectJob(response.GetJob(), "failed", 0, "not uploaded")
 	h.now = h.now.Add(leader.FinishedJobRetention)
 	h.advance(time.Minute)

@@ -20,18 +20,11 @@ const (
 	// MaxFailureCount is the number of restarts in a row, with no commit between them, that a job gets.
 	MaxFailureCount = 12
 	maxRestartDelay = 5 * time.Second
-	// stopTimeout is the time that a coordinator has to act on a stop request.
-	stopTimeout = 30 * time.Second
-	// uploadTimeout is the time that a client has to send a job's input.
-	uploadTimeout = 6 * time.Hour
 
 	maxRecentCoordinators = 4
 	maxReasonLength       = 2048
-
-	exitCodeFailure   = 1
-	exitCodeRefused   = 3
-	exitCodeTimeLimit = 124 // as with timeout(1)
-	exitCodeCanceled  = 143 // 128 + SIGTERM
+	// maxAdviceLength is the part of a reason that is kept for the command that resumes the job.
+	maxAdviceLength = 128
 )
 
 // startJob places the job's next incarnation, with one entry of hosts for each rank.
@@ -97,11 +90,11 @@ func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 	switch {
 	case j.GetStopRequest() != nil:
-		c.endJob(j, j.GetStopRequest())
+		c.endStoppedJob(j, reason)
 	case j.isBatch():
-		c.failJob(j, reason)
+		c.failJob(j, gangpb.CauseHostFailed, reason)
 	case j.record.GetFailureCount() >= MaxFailureCount:
-		c.abandonJob(j, exitCodeFailure, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
+		c.failJob(j, gangpb.CauseRestartLimit, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
@@ -113,69 +106,6 @@ func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
 
 func computeRestartDelay(failureCount uint32) time.Duration {
 	return min(coalescingDelay<<failureCount, maxRestartDelay)
-}
-
-func (c *Core) failJob(j *job, reason string) {
-	c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason})
-}
-
-// abandonJob fails a job that the cluster cannot run now. It keeps the whole checkpoint for ResumeJob.
-func (c *Core) abandonJob(j *job, exitCode int32, reason string) {
-	if len(j.GetCheckpoint().GetRanks()) > 0 {
-		reason = fmt.Sprintf("%s; `gang resume %s` tries checkpoint %d again", truncateText(reason, maxReasonLength/2), j.GetId(), j.GetCheckpoint().GetId())
-	}
-	c.recordResult(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCode, Reason: reason})
-}
-
-// endJob puts the job in its final state, in one transaction with earlierEvents. Its directory and
-// logs stay, and its ranks' images are no longer needed.
-func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
-	if j.GetCheckpoint() != nil {
-		j.Checkpoint.Ranks = nil
-	}
-	c.recordResult(j, result, earlierEvents...)
-}
-
-func (c *Core) recordResult(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
-	c.releaseJob(j, result.GetState(), result.GetReason())
-	j.ExitCode, j.EndTime = result.GetExitCode(), timestamppb.New(c.now)
-	j.HasUnfetchedOutput = j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0
-	j.record.PreviousHosts = nil
-	c.saveJob(j, append(earlierEvents, &gangpb.Event{
-		Type:    gangpb.EventJobEnded,
-		Message: joinClauses(": ", fmt.Sprintf("job %s %s", j.GetId(), j.GetState().FormatName()), j.GetReason()),
-		Numbers: map[string]float64{"exit_code": float64(j.GetExitCode())},
-		Labels:  map[string]string{"state": j.GetState().FormatName()},
-	})...)
-}
-
-// stopJob ends the job with result: through its coordinator, which can save the output, if it has one.
-func (c *Core) stopJob(j *job, result *gangpb.JobResult) {
-	switch {
-	case !j.isPlaced():
-		c.endJob(j, result)
-	case j.GetStopRequest() == nil:
-		j.StopRequest, j.stopRequestedAt = result, c.uptime
-		c.saveJob(j)
-	}
-}
-
-func (c *Core) enforceDeadlines() {
-	for _, j := range c.jobs {
-		remaining, isLimited := c.getRemainingTime(j)
-		switch {
-		case j.GetState() == stateUploading && c.hasReached(j.waitingSince+uploadTimeout):
-			c.failJob(j, fmt.Sprintf("the input was not uploaded within %v", uploadTimeout))
-		case !j.isPlaced():
-		case j.GetStopRequest() != nil:
-			if c.hasReached(j.stopRequestedAt + stopTimeout) {
-				c.endJob(j, j.GetStopRequest())
-			}
-		case isLimited && j.GetState() == stateRunning && c.hasReached(c.uptime+remaining):
-			reason := fmt.Sprintf("the job exceeded its time limit of %v", j.GetSpec().GetTimeLimit().AsDuration())
-			c.stopJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeTimeLimit, Reason: reason})
-		}
-	}
 }
 
 // ReportStarted implements gangpb.ControlServer.ReportStarted for the agent on host caller.
@@ -218,26 +148,6 @@ func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartReque
 		suspectHosts = nil
 	}
 	c.interruptJob(j, request.GetReason(), suspectHosts)
-	return nil
-}
-
-// EndJob implements gangpb.ControlServer.EndJob for the agent on host caller.
-func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
-	if j := c.jobsByID[request.GetJob().GetJobId()]; j != nil && j.GetState().IsFinal() && j.GetIncarnation() == request.GetJob().GetIncarnation() {
-		return nil
-	}
-	j, err := c.findIncarnation(caller, request.GetJob())
-	if err != nil {
-		return err
-	}
-	if !request.GetResult().GetState().IsFinal() {
-		return status.Errorf(codes.Aborted, "end job %s: state %s is not final", j.GetId(), request.GetResult().GetState().FormatName())
-	}
-	if result := request.GetResult(); result.GetState() == stateFailed && j.GetStopRequest() == nil {
-		c.abandonJob(j, result.GetExitCode(), result.GetReason())
-	} else {
-		c.endJob(j, result)
-	}
 	return nil
 }
 

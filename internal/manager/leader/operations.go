@@ -92,9 +92,21 @@ func (c *Core) CheckMigration(caller pki.Identity, request *gangpb.MigrateRankRe
 
 // CancelJob starts to end the job. It does nothing to a finished job.
 func (c *Core) CancelJob(caller pki.Identity, reference string) error {
+	return c.cancelJob(caller, reference, false)
+}
+
+// KillJob is CancelJob without a last checkpoint or a grace period.
+func (c *Core) KillJob(caller pki.Identity, reference string) error {
+	return c.cancelJob(caller, reference, true)
+}
+
+func (c *Core) cancelJob(caller pki.Identity, reference string, isForced bool) error {
 	j, err := c.findOwnJob(caller, reference)
 	if err == nil && !j.GetState().IsFinal() {
-		c.stopJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeCanceled, Reason: "canceled by " + caller.Name})
+		c.stopJob(j, &gangpb.JobResult{
+			State: stateCanceled, ExitCode: exitCodeCanceled, Reason: "canceled by " + caller.Name, IsForced: isForced,
+			Cause: &gangpb.Cause{Kind: gangpb.CauseCanceled},
+		})
 	}
 	return err
 }
@@ -129,22 +141,4 @@ func (c *Core) SuspendWaitingJob(caller pki.Identity, reference string) (isSuspe
 		c.suspendJob(j)
 	}
 	return j.GetState() == stateSuspended, nil
-}
-
-// ResumeJob queues a job that is suspended, or that has failed and kept its checkpoint. It does nothing
-// to a job that is queued or has resumed.
-func (c *Core) ResumeJob(caller pki.Identity, reference string) error {
-	j, err := c.findOwnJob(caller, reference)
-	switch {
-	case err != nil:
-		return err
-	case j.GetState() == stateSuspended || j.GetState() == stateFailed && len(j.GetCheckpoint().GetRanks()) > 0:
-		j.State, j.waitingSince = stateQueued, c.uptime
-		j.Reason, j.ExitCode, j.EndTime, j.HasUnfetchedOutput = "", 0, nil, false
-		j.record.FailureCount, j.record.SuspectHosts = 0, nil
-		c.saveJob(j)
-	case j.GetState().IsFinal() || j.GetState() == stateUploading:
-		return newStateError("resume", j)
-	}
-	return nil
 }

@@ -29,20 +29,16 @@ const (
 
 // imageCopy is an outstanding repair or verification.
 type imageCopy struct {
-	call       CallID
-	job        *job
-	image      imageName
-	generation *gangpb.Generation
+	call  CallID
+	job   *job
+	image imageKey
 	// hosts are the destination and then the sources.
 	hosts []string
 }
 
 // findImage returns nil if the job no longer needs the image.
 func (i *imageCopy) findImage() *gangpb.SavedImage {
-	if i.job.GetCheckpoint().GetGeneration().Compare(i.generation) != 0 {
-		return nil
-	}
-	return findImage(i.job.GetCheckpoint(), i.image)
+	return findImage(i.image.findCheckpoint(i.job.Job), i.image.name)
 }
 
 // repairImages starts copies of the images that have too few holders that are up and not draining.
@@ -51,12 +47,12 @@ func (c *Core) repairImages() {
 	c.cancelObsoleteCopies()
 	cluster := c.buildCluster((*host).isSchedulable)
 	for _, j := range c.jobs {
-		for name, image := range iterateImages(j.saved.GetJob().GetCheckpoint()) {
+		for key, image := range iterateJobImages(j.saved.GetJob()) {
 			if len(c.copies) >= maxCopyCount {
 				return
 			}
-			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.isCopying(j, name) {
-				c.startRepair(cluster, j, name, image)
+			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.isCopying(j, key) {
+				c.startRepair(cluster, j, key, image)
 			}
 		}
 	}
@@ -72,8 +68,8 @@ func (c *Core) needsRepair(image *gangpb.SavedImage) bool {
 	return count < requiredCopyCount
 }
 
-func (c *Core) isCopying(j *job, name imageName) bool {
-	return slices.ContainsFunc(c.copies, func(other *imageCopy) bool { return other.job == j && other.image == name })
+func (c *Core) isCopying(j *job, key imageKey) bool {
+	return slices.ContainsFunc(c.copies, func(other *imageCopy) bool { return other.job == j && other.image == key })
 }
 
 func (c *Core) cancelObsoleteCopies() {
@@ -106,7 +102,7 @@ func (c *Core) listLiveHolders(image *gangpb.SavedImage) []string {
 	return slices.DeleteFunc(listHolderHosts(image), func(name string) bool { return !c.isHostLive(name) })
 }
 
-func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, name imageName, image *gangpb.SavedImage) {
+func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, image *gangpb.SavedImage) {
 	holders, sources := listHolderHosts(image), c.listLiveHolders(image)
 	if len(sources) == 0 {
 		return
@@ -122,26 +118,21 @@ func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, name imageName, i
 		AvoidHosts:    c.listHostNames(func(h *host) bool { return c.uptime < h.avoidCopiesUntil }),
 	}
 	// The host that uses the image now has fetched its blocks already.
-	if j.isPlaced() && name >= 0 {
-		request.PreferredHosts = []string{j.GetRanks()[name].GetHost()}
+	if j.isPlaced() && key.name >= 0 {
+		request.PreferredHosts = []string{j.GetRanks()[key.name].GetHost()}
 	} else if j.isPlaced() {
 		request.PreferredHosts = []string{j.GetCoordinator()}
 	}
 	if selected := cluster.SelectReplica(request); selected != nil {
-		c.startCopy(j, name, image, c.hostsByName[selected.Name], sources)
+		c.startCopy(j, key, image, c.hostsByName[selected.Name], sources)
 	}
 }
 
-func (c *Core) startCopy(j *job, name imageName, image *gangpb.SavedImage, destination *host, sources []string) {
-	pending := &imageCopy{
-		job:        j,
-		image:      name,
-		generation: j.saved.GetJob().GetCheckpoint().GetGeneration(),
-		hosts:      append([]string{destination.name}, sources...),
-	}
+func (c *Core) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
+	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...)}
 	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
 	available.Holders = slices.DeleteFunc(slices.Clone(image.GetHolders()), func(holder *gangpb.Holder) bool { return !slices.Contains(sources, holder.GetHost()) })
-	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: pending.generation, Image: available, Addresses: c.collectAddresses(sources)}
+	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: key.getGeneration(), Image: available, Addresses: c.collectAddresses(sources)}
 	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second
 	pending.call = c.startCall(destination, message, timeout, func(result CallResult) { c.completeCopy(pending, destination, result) })
 	c.copies = append(c.copies, pending)
@@ -168,14 +159,15 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 		image.Holders = slices.Delete(image.Holders, index, index+1)
 	}
 	image.Holders = append(image.Holders, proto.CloneOf(result.Holder))
+	checkpointID := pending.image.findCheckpoint(j.Job).GetId()
 	event := &gangpb.Event{
 		Type:    gangpb.EventReplicaRepaired,
 		Host:    destination.name,
-		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image, j.GetCheckpoint().GetId()),
-		Numbers: map[string]float64{"checkpoint": float64(j.GetCheckpoint().GetId()), "size_bytes": float64(image.GetSizeBytes())},
+		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image.name, checkpointID),
+		Numbers: map[string]float64{"checkpoint": float64(checkpointID), "size_bytes": float64(image.GetSizeBytes())},
 	}
-	if pending.image >= 0 {
-		event.Rank = proto.Uint32(uint32(pending.image))
+	if pending.image.name >= 0 {
+		event.Rank = proto.Uint32(uint32(pending.image.name))
 	}
 	c.saveJob(j, event)
 }

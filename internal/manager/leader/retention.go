@@ -13,8 +13,8 @@ const (
 	// FinishedJobRetention is how long a finished job and its output are kept. Output that no client
 	// has fetched is kept until one does, or removes the job.
 	FinishedJobRetention = 7 * 24 * time.Hour
-	// MaxFinishedJobs bounds the finished jobs of each kind, so that batch jobs do not displace the
-	// output of MPI jobs.
+	// MaxFinishedJobs bounds the finished jobs of each kind, and apart from them the resumable ones, so
+	// that batch jobs displace no output and successes displace no checkpoint.
 	MaxFinishedJobs = 1000
 	// maxRemovedEventCount keeps a change within one etcd transaction.
 	maxRemovedEventCount = 100
@@ -52,8 +52,9 @@ func (c *Core) removeJob(j *job) {
 }
 
 func (c *Core) expireRecords() {
-	c.expireJobs(gangpb.JobKind_JOB_KIND_MPI)
-	c.expireJobs(gangpb.JobKind_JOB_KIND_BATCH)
+	c.expireJobs((*job).isBatch)
+	c.expireJobs((*job).isResumable)
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.isResumable() })
 	c.expireJoinTokens()
 	for sequences := range slices.Chunk(c.events.trim(c.jobsByID), maxRemovedEventCount) {
 		c.record(&statepb.Change{RemovedEvents: sequences})
@@ -62,13 +63,13 @@ func (c *Core) expireRecords() {
 
 func (j *job) mayExpire() bool { return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() }
 
-// expireJobs removes finished jobs, those that ended first before the others. A job must also have
+// expireJobs removes the finished jobs that include selects, in the order of their ends. A job must also have
 // been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
 // deletes no output.
-func (c *Core) expireJobs(kind gangpb.JobKind) {
+func (c *Core) expireJobs(include func(*job) bool) {
 	var finished []*job
 	for _, j := range c.jobs {
-		if j.mayExpire() && j.GetSpec().GetKind() == kind {
+		if j.mayExpire() && include(j) {
 			finished = append(finished, j)
 		}
 	}

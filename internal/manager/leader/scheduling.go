@@ -217,7 +217,7 @@ func (c *Core) isHostDown(name string) bool {
 func (c *Core) failIfLost(j *job) bool {
 	for name, image := range iterateImages(j.GetCheckpoint()) {
 		if len(image.GetHolders()) == 0 {
-			c.failJob(j, fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId()))
+			c.failJob(j, gangpb.CauseImageLost, fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId()))
 			return true
 		}
 	}

@@ -145,7 +145,7 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 	for _, id := range h.storedJobs {
 		retention := &gangpb.Retention{JobId: id, Remove: true}
 		if j := c.jobsByID[id]; j != nil {
-			retention = &gangpb.Retention{JobId: id, Floor: j.saved.GetJob().GetCheckpoint().GetGeneration()}
+			retention = &gangpb.Retention{JobId: id, Floor: getRetentionFloor(j.saved.GetJob())}
 		}
 		directive.Retention = append(directive.Retention, retention)
 	}

@@ -89,7 +89,7 @@ func (s *storage) validateReservedCapacity() error {
 
 func (s *storage) validateHolders() error {
 	for _, record := range s.jobs {
-		for _, image := range record.GetJob().GetCheckpoint().ListImages() {
+		for _, image := range record.GetJob().ListImages() {
 			seen := map[string]bool{}
 			for _, holder := range image.GetHolders() {
 				if seen[holder.GetHost()] || s.hosts[holder.GetHost()].GetDescription().GetStoreId() != holder.GetStoreId() {
@@ -111,7 +111,7 @@ func (s *storage) validateTransition(before, after *gangpb.Job, events []*gangpb
 	hasFewerThan := func(count int) bool {
 		return slices.ContainsFunc(after.GetCheckpoint().ListImages(), func(image *gangpb.SavedImage) bool { return len(image.GetHolders()) < count })
 	}
-	isResumable := before.GetState() == gangpb.JobState_JOB_STATE_FAILED && len(before.GetCheckpoint().GetRanks()) > 0
+	isResumable := before.GetState() != gangpb.JobState_JOB_STATE_SUCCEEDED && after.GetCheckpoint() != nil && !after.GetCheckpoint().IsOutput()
 	isResumed := isResumable && after.GetState() == gangpb.JobState_JOB_STATE_QUEUED
 	switch {
 	case before.GetState().IsFinal() && after.GetState() != before.GetState() && !isResumed:

@@ -39,11 +39,8 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		}
 	}
 	spec, err := NormalizeSpec(request.GetSpec())
-	if errors.Is(err, errAboveLimit) {
-		return nil, status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
-	}
 	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "invalid job: %v", err)
+		return nil, convertSpecError(err)
 	}
 	if activeCount >= MaxActiveJobs {
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
@@ -76,6 +73,23 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		c.saveJob(j)
 	}
 	return c.buildCreateResponse(caller, j), nil
+}
+
+// convertSpecError returns the status for an error of NormalizeSpec.
+func convertSpecError(err error) error {
+	if errors.Is(err, errAboveLimit) {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
+	}
+	return status.Errorf(codes.InvalidArgument, "invalid job: %v", err)
+}
+
+// RenewUpload implements gangpb.ClusterServer.RenewUpload.
+func (c *Core) RenewUpload(caller pki.Identity, reference string) error {
+	j, err := c.findOwnJob(caller, reference)
+	if err == nil && j.GetState() == stateUploading {
+		j.waitingSince = c.uptime
+	}
+	return err
 }
 
 // generateJobID returns a random ID. A counter would repeat IDs after the managers are restored
@@ -125,15 +139,23 @@ func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) error {
 	return nil
 }
 
+// checkCanEverFit refuses a request that would not fit even if every host were up and idle.
+func (c *Core) checkCanEverFit(request scheduler.Request) error {
+	everyHost := c.buildCluster(func(*host) bool { return true }).CloneEmpty()
+	if reason := checkHostCount(everyHost); reason != "" {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %s", reason)
+	}
+	if _, err := everyHost.Place(request); err != nil {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
+	}
+	return nil
+}
+
 // checkGangAdmission refuses an MPI job that cannot fit. Otherwise it returns the upload hosts.
 func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
 	request := scheduler.Request{RankCount: spec.CountRanks(), Demand: computeDemand(spec), KeepSpare: true}
-	everyHost := c.buildCluster(func(*host) bool { return true }).CloneEmpty()
-	if reason := checkHostCount(everyHost); reason != "" {
-		return nil, status.Errorf(codes.ResourceExhausted, "the job can never fit: %s", reason)
-	}
-	if _, err := everyHost.Place(request); err != nil {
-		return nil, status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
+	if err := c.checkCanEverFit(request); err != nil {
+		return nil, err
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
 	if reason := checkHostCount(cluster); reason != "" {

@@ -18,7 +18,7 @@ const (
 
 // heldCopy names one copy of an image of a job.
 type heldCopy struct {
-	image imageName
+	image imageKey
 	host  string
 }
 
@@ -29,9 +29,9 @@ func (c *Core) verifyIdleCopies() {
 			j.verificationTimes = nil
 			continue
 		}
-		for name, image := range iterateImages(j.saved.GetJob().GetCheckpoint()) {
+		for key, image := range iterateJobImages(j.saved.GetJob()) {
 			for _, holder := range image.GetHolders() {
-				held := heldCopy{name, holder.GetHost()}
+				held := heldCopy{key, holder.GetHost()}
 				if _, isKnown := j.verificationTimes[held]; !isKnown {
 					j.scheduleVerification(held, c.uptime+verificationDelay)
 				}

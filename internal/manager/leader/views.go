@@ -30,6 +30,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		}
 		view := c.buildBaseView(j)
 		hideSecrets(view)
+		view.RetainedCheckpoint = nil
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
 			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil
@@ -74,7 +75,7 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 
 func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	view := copyShallow(j.saved.GetJob())
-	view.Progress, view.TimeAccount = j.progress, c.buildTimeAccount(j)
+	view.Progress, view.TimeAccount, view.IsResumable = j.progress, c.buildTimeAccount(j), j.isResumable()
 	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
 	if directory := view.GetCheckpoint().GetDirectory(); view.GetState().IsFinal() && directory != nil && len(directory.GetHolders()) == 0 {
 		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")

@@ -1,6 +1,9 @@
 package guard
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The hold begins reserveSteps steps of interval/stepsPerInterval early. GrantSlack spends all but
 // minReserveSteps of them, which are left for the time that a freeze takes.
@@ -75,6 +78,11 @@ func (c *HoldClock) RaiseWorkAtRisk(now time.Time, workAtRisk time.Duration) {
 // leave a state that cannot be saved.
 func (c *HoldClock) GrantSlack() {
 	c.slackSteps = min(c.slackSteps+1, reserveSteps-minReserveSteps)
+}
+
+// Lift ends the hold for good, for ranks that are being stopped.
+func (c *HoldClock) Lift() {
+	c.interval = math.MaxInt64
 }
 
 // GetWorkAtRisk returns the running time since the newest saved cut.

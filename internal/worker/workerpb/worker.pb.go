@@ -888,7 +888,7 @@ func (x *Place) GetJob() *gangpb.Job {
 // Stop kills the host's ranks and flushes their output. It fails if a stream was broken.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If positive, ranks get SIGTERM and this long to exit.
+	// If positive, ranks get SIGTERM and this long to exit, with no hold, and streams are not checked.
 	GracePeriod   *durationpb.Duration `protobuf:"bytes,1,opt,name=grace_period,json=gracePeriod,proto3" json:"grace_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1311,6 +1311,8 @@ type Report struct {
 	Failure    *Failure             `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Hosts of the job that this host cannot reach.
 	UnreachableHosts []string `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
+	// The bytes of the job's images that the host has written or sent. It changes while a save advances.
+	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *Report) GetUnreachableHosts() []string {
 	return nil
 }
 
+func (x *Report) GetTransferredBytes() uint64 {
+	if x != nil {
+		return x.TransferredBytes
+	}
+	return 0
+}
+
 type RankExit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -1405,9 +1414,10 @@ type RankExit struct {
 	Abnormal bool                   `protobuf:"varint,4,opt,name=abnormal,proto3" json:"abnormal,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	// SIGKILL came neither from the cluster nor from the rank's memory limit.
-	UnexplainedKill bool `protobuf:"varint,6,opt,name=unexplained_kill,json=unexplainedKill,proto3" json:"unexplained_kill,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UnexplainedKill     bool `protobuf:"varint,6,opt,name=unexplained_kill,json=unexplainedKill,proto3" json:"unexplained_kill,omitempty"`
+	ExceededMemoryLimit bool `protobuf:"varint,20,opt,name=exceeded_memory_limit,json=exceededMemoryLimit,proto3" json:"exceeded_memory_limit,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RankExit) Reset() {
@@ -1478,6 +1488,13 @@ func (x *RankExit) GetTime() *timestamppb.Timestamp {
 func (x *RankExit) GetUnexplainedKill() bool {
 	if x != nil {
 		return x.UnexplainedKill
+	}
+	return false
+}
+
+func (x *RankExit) GetExceededMemoryLimit() bool {
+	if x != nil {
+		return x.ExceededMemoryLimit
 	}
 	return false
 }
@@ -1833,7 +1850,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xdc\x02\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\x89\x03\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -1842,14 +1859,16 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\fwork_at_risk\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"workAtRisk\x121\n" +
 	"\afailure\x18\x06 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x12+\n" +
-	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xcb\x01\n" +
+	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x12+\n" +
+	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x1a\n" +
 	"\babnormal\x18\x04 \x01(\bR\babnormal\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
-	"\x10unexplained_kill\x18\x06 \x01(\bR\x0funexplainedKill\"(\n" +
+	"\x10unexplained_kill\x18\x06 \x01(\bR\x0funexplainedKill\x122\n" +
+	"\x15exceeded_memory_limit\x18\x14 \x01(\bR\x13exceededMemoryLimit\"(\n" +
 	"\fHostFileList\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\"X\n" +
 	"\x13ReadHostFileRequest\x12)\n" +
