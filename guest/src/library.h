@@ -17,6 +17,17 @@
 
 #define EXPORT __attribute__((visibility("default")))
 
+// Mirrored in ../guest.go and in package sandbox.
+#define GUEST_LIBRARY_PATH "/.gang/lib/libgang.so"
+#define FAILURE_PATH "/dev/shm/.gang-failure"
+enum { INIT_PID = 1, MAIN_PID = 300 };
+
+// Reports whether the process runs in a rank's VM, and not in a test on the host.
+bool is_rank_process(void);
+// Returns the entry GANG_RANK_COUNT=N of the initial environment if the job has several ranks and neither
+// this process nor an ancestor has joined them, or else NULL.
+char *get_rank_count_entry(void);
+
 // A stopwatch is one word, so that a reader needs no lock. While it is stopped, bit 0 is clear and
 // the word is its total in ticks. While it runs, bit 0 is set and the total is the word plus the
 // current ticks.

@@ -1,8 +1,14 @@
 // Stops a program whose MPI library has not joined the job. Such a library makes each rank a job of
-// one rank, and all of them would compute the whole problem into the same files.
+// one rank, and all of them would compute the whole problem into the same files. So would
+// a launcher such as mpirun that every rank starts.
 #include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 #include "library.h"
@@ -21,16 +27,66 @@ static int get_world_size(void *library) {
   return size;
 }
 
+static char rank_count_entry[32];
+
+char *get_rank_count_entry(void) { return *rank_count_entry ? rank_count_entry : NULL; }
+
+// Ends the whole rank, since a script may ignore the failure of one command. reason is a predicate.
+__attribute__((format(printf, 1, 2))) static void fail_rank(const char *reason, ...) {
+  bool is_in_rank = is_rank_process();
+  int descriptor = is_in_rank ? open(FAILURE_PATH, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600) : -1;
+  va_list arguments;
+  va_start(arguments, reason);
+  vdprintf(descriptor < 0 ? STDERR_FILENO : descriptor, reason, arguments);
+  va_end(arguments);
+  if (descriptor >= 0) kill(MAIN_PID, SIGKILL);
+  _exit(EXIT_FAILURE);
+}
+
+// Accepts suffixes such as those of mpirun.openmpi and mpiexec.hydra.
+static bool is_launcher(const char *name) {
+  static const char *const launchers[] = {"mpirun", "mpiexec", "orterun", "prterun", "oshrun", "srun", "aprun", "jsrun"};
+  for (size_t index = 0; index < sizeof launchers / sizeof *launchers; index++) {
+    size_t length = strlen(launchers[index]);
+    if (strncmp(name, launchers[index], length) == 0 && (name[length] == '\0' || name[length] == '.')) return true;
+  }
+  return false;
+}
+
+__attribute__((constructor)) static void refuse_launcher(int argument_count, char **arguments) {
+  const char *rank_count = getenv("GANG_RANK_COUNT");
+  if (!rank_count || atoi(rank_count) <= 1) return;
+  snprintf(rank_count_entry, sizeof rank_count_entry, "GANG_RANK_COUNT=%d", atoi(rank_count));
+  bool is_query = argument_count < 2 || (argument_count == 2 && arguments[1][0] == '-');  // Such as --version.
+  if (!is_query && is_launcher(program_invocation_short_name)) {
+    fail_rank("started %s, which would run a copy of the model for each of the %s ranks: remove it from the script, "
+              "which already runs once for each rank, or give the model itself to `gang run`",
+              program_invocation_short_name, rank_count);
+  }
+}
+
+// A rank that has joined the job may start what it likes, such as a serial tool that calls MPI_Init.
+static void allow_other_worlds(void) {
+  char *rank_count = getenv("GANG_RANK_COUNT");
+  if (rank_count) memset(rank_count, '0', strlen(rank_count));
+  *rank_count_entry = '\0';
+}
+
 void verify_world_size(void *initializer) {
-  const char *expected = getenv("PMI_SIZE");
+  bool has_server = getenv("PMI_FD");
+  const char *expected = get_rank_count_entry() ? strchr(rank_count_entry, '=') + 1 : has_server ? getenv("PMI_SIZE") : NULL;
   Dl_info object;
-  if (!expected || atoi(expected) <= 1 || !getenv("PMI_FD") || !dladdr(initializer, &object)) return;
+  if (!expected || atoi(expected) <= 1 || !dladdr(initializer, &object)) return;
   void *library = dlopen(object.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
   if (!library) return;
-  if (get_world_size(library) == 1) {
-    fprintf(stderr, "libgang.so: MPI_COMM_WORLD has 1 rank, expected %s: %s does not use the PMI-1 server in PMI_FD. Use another build of MPI\n",
-            expected, object.dli_fname);
-    _exit(EXIT_FAILURE);
-  }
+  bool is_alone = get_world_size(library) == 1;
   dlclose(library);
+  if (is_alone && has_server) {
+    fail_rank("did not join the job: MPI_COMM_WORLD has 1 rank, expected %s: %s does not use the PMI-1 server in PMI_FD. Use another build of MPI",
+              expected, object.dli_fname);
+  } else if (is_alone) {
+    fail_rank("did not join the job: MPI_COMM_WORLD has 1 rank, expected %s, because a wrapper removed PMI_FD from the environment of %s", expected,
+              program_invocation_short_name);
+  }
+  allow_other_worlds();
 }

@@ -104,6 +104,7 @@ func (j *job) runInZone() (status sandbox.ExitStatus, cpuTime time.Duration, err
 		return status, 0, err
 	}
 	config.Hostname, config.Attach = j.config.HostName, group.Attach
+	config.AwaitsStreams = false
 	status, err = j.runInSandbox(config)
 	return status, group.GetCPUTime(), err
 }

@@ -11,6 +11,8 @@ import (
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/nodepaths"
 )
 
 const descriptorLimit = 1 << 20
@@ -38,6 +40,9 @@ func (p Process) run(ctx context.Context, serve func(onReady func()) error) erro
 		return err
 	}
 	defer lock.Close()
+	if err := nodepaths.Register(p.DataDirectory); err != nil && os.Geteuid() == 0 {
+		p.Logger.Info("other agents of this machine need --hide for the data directory", "error", err)
+	}
 	if err := raiseDescriptorLimit(); err != nil {
 		return err
 	}

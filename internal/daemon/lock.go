@@ -12,12 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/nodepaths"
 )
 
 // A node publishes its state as POSIX record locks on single bytes of one file. Children do not
 // inherit such locks, they vanish with their holder, and the kernel names the holder.
 const (
-	lockFileName  = "node.lock"
+	lockFileName  = nodepaths.LockFileName
 	runningOffset = 0
 	readyOffset   = 1
 )

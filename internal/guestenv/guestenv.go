@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/nodepaths"
 	"github.com/gang-cluster/gang/internal/pathname"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
@@ -23,16 +25,21 @@ const (
 // BuildSandboxConfig returns the part of a sandbox's configuration that every job has: its owner,
 // its read-only mounts, and the host directory source mounted writable as its working directory.
 func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (sandbox.Config, error) {
+	hiddenPaths = slices.Concat(hiddenPaths, nodepaths.List())
 	config := sandbox.Config{
 		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
 		WorkingDirectory: job.Spec.WorkingDirectory,
 		HiddenPaths:      hiddenPaths,
+		AwaitsStreams:    true,
 		TemporaryBytes:   job.Spec.MemoryBytesPerRank,
 		Mounts:           []sandbox.Mount{{Source: source, Target: job.Spec.WorkingDirectory, Writable: true}},
 	}
 	for _, path := range job.Spec.Mounts {
 		resolved, err := filepath.EvalSymlinks(path)
 		if err != nil {
+			return config, fmt.Errorf("mount %s: %w", path, err)
+		}
+		if err := pathname.CheckMountable(resolved); err != nil {
 			return config, fmt.Errorf("mount %s: %w", path, err)
 		}
 		if slices.ContainsFunc(hiddenPaths, func(hidden string) bool { return pathname.IsWithin(resolved, hidden) }) {
@@ -58,11 +65,19 @@ func MergeEnvironment(defaults, user []string) []string {
 			merged = append(merged, entry)
 		case name == "LD_PRELOAD":
 			merged[index] = entry + ":" + strings.TrimPrefix(merged[index], name+"=")
-		case !strings.HasPrefix(name, "PMI_"):
+		case !strings.HasPrefix(name, "PMI_") && name != "GANG_RANK_COUNT":
 			merged[index] = name + "=" + value
 		}
 	}
 	return merged
+}
+
+// BuildCommand returns the command that runs program with the submitter's process attributes.
+func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []string, files []*os.File) sandbox.Command {
+	return sandbox.Command{
+		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: environment, Files: files,
+		StackLimitBytes: spec.StackLimitBytes, Umask: spec.Umask,
+	}
 }
 
 // GetProgramPath returns the guest path of program's executable.
@@ -79,6 +94,18 @@ func GetLaunchExitCode(err error) int32 {
 		return ExitNotFound
 	}
 	return ExitCannotExecute
+}
+
+// FormatWarnings returns a line of standard error for each kind of thing that was discarded with the
+// sandbox of subject, such as "rank 3".
+func FormatWarnings(subject string, leftovers sandbox.Leftovers) (text string) {
+	if processes := leftovers.Processes; processes.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left background processes, which were killed: %v; end the script with `wait` to let them finish\n", subject, processes)
+	}
+	if files := leftovers.Files; files.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left temporary files, which were discarded: %v; write results to the working directory\n", subject, files)
+	}
+	return text
 }
 
 // DescribeExit returns the exit code that a shell would report for status, and a predicate such as

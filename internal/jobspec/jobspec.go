@@ -16,6 +16,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 const maxDefaultNameLength = 48
@@ -31,6 +32,8 @@ type Submitter struct {
 	Executable string
 	// StackLimitBytes is the soft RLIMIT_STACK, which programs inherit as they do from mpirun.
 	StackLimitBytes uint64
+	// Umask is the file mode creation mask, which programs inherit too. Nil selects 022.
+	Umask *uint32
 }
 
 // GetCurrentSubmitter returns the context of this process.
@@ -46,8 +49,13 @@ func GetCurrentSubmitter() (Submitter, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit); err != nil {
 		return Submitter{}, fmt.Errorf("get stack limit: %w", err)
 	}
+	// No call reads the mask alone. The temporary value exposes no file that another thread creates.
+	umask := unix.Umask(0o077)
+	unix.Umask(umask)
 	executable, err := os.Executable()
-	return Submitter{WorkingDirectory: directory, Environment: os.Environ(), Executable: executable, StackLimitBytes: stackLimit.Cur}, err
+	return Submitter{
+		WorkingDirectory: directory, Environment: os.Environ(), Executable: executable, StackLimitBytes: stackLimit.Cur, Umask: new(uint32(umask)),
+	}, err
 }
 
 // BuildMPISpec returns the spec of an MPI job. Its WorkingDirectory is the input directory.
@@ -84,7 +92,7 @@ func (s Submitter) BuildBatchSpec(job *config.Job, host string) (*gangpb.JobSpec
 
 func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDirectory string) (err error) {
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
-	spec.Priority, spec.StackLimitBytes = job.Priority, s.StackLimitBytes
+	spec.Priority, spec.StackLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.Umask
 	if job.TimeLimit > 0 {
 		spec.TimeLimit = durationpb.New(time.Duration(job.TimeLimit))
 	}
@@ -96,7 +104,11 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDire
 	resolver := newResolver(s.WorkingDirectory, inputDirectory, environment)
 	for _, mount := range job.Mounts {
 		path := makeAbsolute(s.WorkingDirectory, mount)
-		if _, err := os.Stat(path); err != nil {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err == nil {
+			err = pathname.CheckMountable(resolved)
+		}
+		if err != nil {
 			return fmt.Errorf("mount %q: %w", mount, err)
 		}
 		resolver.mounts.addExplicit(path)

@@ -65,6 +65,8 @@ func BuildEnvironment(config Config) []string {
 		"PMI_FD=" + strconv.Itoa(config.PMIDescriptor),
 		"PMI_RANK=" + strconv.Itoa(config.Rank),
 		"PMI_SIZE=" + strconv.Itoa(config.RankCount),
+		// With it, the guest library stops a rank that would not join the others.
+		"GANG_RANK_COUNT=" + strconv.Itoa(config.RankCount),
 		"MPI_LOCALNRANKS=1",
 		"MPI_LOCALRANKID=0",
 		// Wrapper scripts that were written for Open MPI's mpirun read these.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -92,12 +93,19 @@ func (r *Rank) startInput(ctx context.Context, stdin *inputPipe, wasReadable boo
 	return nil
 }
 
-// startForwarding drops the agent's copies of the guest's ends, so that their end can be seen.
-func (c *channels) startForwarding(r *Rank) {
+// startForwarding drops the agent's copies of the guest's ends, so that their end can be seen. It
+// calls onEnd when standard output and error are no longer forwarded.
+func (c *channels) startForwarding(r *Rank, onEnd func()) {
 	c.closeGuestFiles()
+	var forwarders sync.WaitGroup
 	for _, output := range c.outputs {
-		r.tasks.Go(func() { output.forward(r.ctx) })
+		forwarders.Go(func() { output.forward(r.ctx) })
 	}
+	r.tasks.Go(func() {
+		if forwarders.Wait(); r.ctx.Err() == nil {
+			onEnd()
+		}
+	})
 }
 
 func (c *channels) closeGuestFiles() {
@@ -120,6 +128,14 @@ func (c *channels) flushOutput(ctx, rankCtx context.Context) ([]uint64, error) {
 		offsets = append(offsets, offset)
 	}
 	return offsets, nil
+}
+
+// appendWarnings adds text to the standard error of a guest that has ended, after flushOutput.
+func (c *channels) appendWarnings(ctx context.Context, text string) error {
+	if text == "" {
+		return nil
+	}
+	return c.outputs[stderrDescriptor-stdoutDescriptor].appendText(ctx, text)
 }
 
 // capture fills in state for a frozen guest that has files.

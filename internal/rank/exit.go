@@ -16,13 +16,16 @@ import (
 
 // waitForExit records the VM's exit once everything that it wrote has reached the shared state.
 func (r *Rank) waitForExit(machine *vm.VM) {
-	exit := r.describeExit(machine.Wait())
+	exit := r.describeExit(machine.Wait(), machine.GetLeftovers())
 	if r.ctx.Err() != nil {
 		close(r.exited)
 		return
 	}
 	r.endpoint.MarkExited()
 	_, err := r.channels.flushOutput(r.ctx, r.ctx)
+	if err == nil && exit != nil && !exit.Abnormal {
+		err = r.channels.appendWarnings(r.ctx, guestenv.FormatWarnings(fmt.Sprintf("rank %d", r.index), machine.GetLeftovers()))
+	}
 	if err == nil {
 		err = r.mount.Flush(r.ctx)
 	}
@@ -44,7 +47,7 @@ func (r *Rank) recordExit(exit *workerpb.RankExit) {
 }
 
 // describeExit returns nil if the cluster killed the VM.
-func (r *Rank) describeExit(status sandbox.ExitStatus) *workerpb.RankExit {
+func (r *Rank) describeExit(status sandbox.ExitStatus, leftovers sandbox.Leftovers) *workerpb.RankExit {
 	initialized, finalized := r.channels.session.GetPhase()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -54,6 +57,8 @@ func (r *Rank) describeExit(status sandbox.ExitStatus) *workerpb.RankExit {
 	exit := &workerpb.RankExit{Rank: uint32(r.index), Time: timestamppb.Now(), Abnormal: true}
 	exit.Code, exit.Description = guestenv.DescribeExit(status)
 	switch {
+	case leftovers.Failure != "":
+		exit.Code, exit.Description = 1, leftovers.Failure
 	case r.abortCode != nil:
 		exit.Code, exit.Description = int32(*r.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *r.abortCode)
 	case exit.Code != 0 && r.slot.WasOOMKilled():

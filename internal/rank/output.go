@@ -83,6 +83,17 @@ func (p *outputPipe) flush(ctx, rankCtx context.Context) (uint64, error) {
 	}
 }
 
+// appendText continues a stream that has ended.
+func (p *outputPipe) appendText(ctx context.Context, text string) error {
+	if err := p.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.lock.Release(1)
+	output := &gangpb.LogRecord{Rank: p.rank, Stream: p.stream, Offset: p.offset, Data: []byte(text)}
+	p.offset += uint64(len(text))
+	return p.shared.appendLog(ctx, output, true)
+}
+
 // sendAvailable empties the pipe. It requires p.lock.
 func (p *outputPipe) sendAvailable(ctx context.Context) error {
 	buffer := pipeBuffers.Get().(*[pipeBufferSize]byte)

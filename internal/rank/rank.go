@@ -33,6 +33,9 @@ const (
 	// previous VM is still being reaped.
 	slotTimeout    = 30 * time.Second
 	slotRetryDelay = 5 * time.Millisecond
+	// orphanTimeout bounds the time in which a rank without a main process delays a cut or a hold.
+	// The guest library keeps the main process while others run, so only static programs need it.
+	orphanTimeout = 10 * time.Second
 )
 
 // Rank implements worker.Rank.
@@ -138,6 +141,7 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 	if err != nil {
 		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
 	}
+	config.OrphanTimeout = orphanTimeout
 	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
 	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
 	config.Mounts = append(config.Mounts,

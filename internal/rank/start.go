@@ -113,11 +113,7 @@ func (r *Rank) buildCommand() sandbox.Command {
 		Rank: r.index, RankCount: spec.CountRanks(), PMIDescriptor: pmiDescriptor,
 		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
 	})...)
-	return sandbox.Command{
-		Path: guestenv.GetProgramPath(spec, program), Arguments: program.Arguments,
-		Environment: guestenv.MergeEnvironment(defaults, spec.Environment), Files: r.channels.guestFiles,
-		StackLimitBytes: spec.StackLimitBytes,
-	}
+	return guestenv.BuildCommand(spec, program, guestenv.MergeEnvironment(defaults, spec.Environment), r.channels.guestFiles)
 }
 
 func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) {
@@ -184,7 +180,7 @@ func (r *Rank) adoptMachine(machine *vm.VM) {
 	r.mu.Lock()
 	r.machine, r.pid = machine, machine.GetPID()
 	r.mu.Unlock()
-	r.channels.startForwarding(r)
+	r.channels.startForwarding(r, machine.ReportStreamsClosed)
 	r.tasks.Go(func() { r.waitForExit(machine) })
 	r.tasks.Go(func() { r.prepareForCaptures(machine.GetPID()) })
 }

@@ -78,6 +78,7 @@ func TestIsolation(t *testing.T) {
 		}
 	}
 	t.Run("MountNeedsOwnersPermission", f.checkMountPermission)
+	t.Run("OtherNodesOfTheMachineAreHidden", f.checkOtherCluster)
 }
 
 func (f *fixture) checkJobOwnership(t *testing.T) {
@@ -134,4 +135,18 @@ func (f *fixture) checkMountPermission(t *testing.T) {
 	testcluster.MustSucceed(t, os.WriteFile(filepath.Join(shared, "data"), []byte(secretText), 0o644))
 	testcluster.MustSucceed(t, os.Chmod(private, 0o700))
 	f.expectRefusal(t, "bob", "permission denied", "run", "--mount", shared, "--", "cat", filepath.Join(shared, "data"))
+}
+
+// checkOtherCluster mounts the data of a stopped cluster, which no agent of f was told to hide.
+func (f *fixture) checkOtherCluster(t *testing.T) {
+	parent := t.TempDir()
+	other := testcluster.New(t, testcluster.Options{HostCount: 2, Directory: filepath.Join(parent, "other")})
+	testcluster.MustSucceed(t, other.Down())
+	for _, command := range []string{"run", "batch"} {
+		result := testcluster.Must(f.start(t, "admin", command, "--mount", parent, "--", "find", parent).WaitForSuccess())(t)
+		if expected := parent + "\n" + other.Directory + "\n"; result.Stdout != expected {
+			t.Errorf("the guest found:\n%sexpected only:\n%s", result.Stdout, expected)
+		}
+		f.expectRefusal(t, "admin", "the cluster's own data", command, "--mount", other.GetConfigPath(), "--", "true")
+	}
 }

@@ -54,6 +54,10 @@ type Config struct {
 	NotifySyscalls []int
 	// NotifiesFlagChanges also sends the listener the calls that set the flags of a memory mapping.
 	NotifiesFlagChanges bool
+	// AwaitsStreams lets other processes outlive a successful main process until ReportStreamsClosed,
+	// as under mpirun. OrphanTimeout, unless it is 0, bounds that wait if the main process is gone.
+	AwaitsStreams bool
+	OrphanTimeout time.Duration
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes
 	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
 	Attach func(pid int) error
@@ -70,6 +74,8 @@ type Command struct {
 	Files []*os.File
 	// StackLimitBytes is the soft RLIMIT_STACK, capped by the hard limit. Zero keeps the caller's.
 	StackLimitBytes uint64
+	// Umask is the file mode creation mask. Nil selects 022.
+	Umask *uint32
 }
 
 // RestorerConfig describes a process into which a checkpoint is restored.

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,6 +50,7 @@ type initProcess struct {
 	control          *connection
 	workingDirectory string
 	clocks           *timeNamespaces
+	ending           ending
 }
 
 type receivedRequest struct {
@@ -69,9 +69,7 @@ func runInit() error {
 	signal.Notify(childExits, unix.SIGCHLD)
 
 	process := &initProcess{control: control}
-	var mainStatus *ExitStatus
-	var gracePeriodEnded <-chan time.Time
-	for {
+	for ending := &process.ending; ; {
 		select {
 		case received := <-requests:
 			attached, err := process.handleRequest(received)
@@ -80,15 +78,13 @@ func runInit() error {
 				return err
 			}
 		case <-childExits:
-			status, hasChildren := reapChildren()
-			if status != nil {
-				mainStatus, gracePeriodEnded = status, time.After(getGracePeriod(*status))
+			if ending.handleChildSignal() {
+				return process.sendReply(ending.buildReply(), attachments{})
 			}
-			if mainStatus != nil && !hasChildren {
-				return process.sendReply(reply{Exit: mainStatus}, attachments{})
+		case <-ending.timeout:
+			if ending.handleTimeout() {
+				return process.sendReply(ending.buildReply(), attachments{})
 			}
-		case <-gracePeriodEnded:
-			return process.sendReply(reply{Exit: mainStatus}, attachments{})
 		}
 	}
 }
@@ -124,6 +120,9 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 			return attachments{}, err
 		}
 		return attachments{pid: received.Spawn.GuestPID}, nil
+	case received.StreamsClosed:
+		p.ending.handleClosedStreams()
+		return attachments{}, nil
 	default:
 		return attachments{}, unix.Kill(-MainPID, received.Signal)
 	}
@@ -133,6 +132,7 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	config := &setup.Config
 	p.workingDirectory = config.WorkingDirectory
+	p.ending = ending{hasOpenStreams: config.AwaitsStreams, orphanTimeout: config.OrphanTimeout, workingDirectory: config.WorkingDirectory}
 	unix.Umask(0o022)
 	if err := unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("mark inherited descriptors close-on-exec: %w", err)
@@ -225,16 +225,4 @@ func reapChildren() (mainStatus *ExitStatus, hasChildren bool) {
 			mainStatus = &ExitStatus{Signal: status.Signal()}
 		}
 	}
-}
-
-// getGracePeriod returns how long other processes may run on after the main process ended with status.
-// They are typically a "tee" that has yet to write the last lines. No checkpoint is possible meanwhile.
-func getGracePeriod(status ExitStatus) time.Duration {
-	switch {
-	case status.Signal == unix.SIGKILL:
-		return 0
-	case status != ExitStatus{}:
-		return time.Second
-	}
-	return 10 * time.Second
 }

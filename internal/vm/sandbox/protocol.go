@@ -21,12 +21,14 @@ const (
 	headerSize   = 4
 )
 
-// request is a message to the init. If it has neither Setup nor Spawn, it sends Signal. Both ends
+// request is a message to the init. If it has no other field, it sends Signal. Both ends
 // are the same binary, so the format needs no version.
 type request struct {
 	Setup  *setupRequest
 	Spawn  *spawnRequest
 	Signal syscall.Signal
+	// StreamsClosed reports that no process has the standard output or error open.
+	StreamsClosed bool
 }
 
 type setupRequest struct {
@@ -41,6 +43,7 @@ type spawnRequest struct {
 	Arguments, Environment []string
 	Descriptors            []int // The guest descriptor of each attached file, ascending.
 	StackLimitBytes        uint64
+	Umask                  *uint32
 	IsRestorer             bool
 	Clocks                 *clockShift
 }
@@ -51,6 +54,7 @@ type reply struct {
 	CannotExecute bool
 	NotExist      bool
 	Exit          *ExitStatus
+	Leftovers     Leftovers
 }
 
 func newReply(err error) reply {

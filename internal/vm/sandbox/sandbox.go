@@ -8,7 +8,7 @@
 // Invariants:
 //   - Only the init resolves mount sources and guest paths. The caller may serve one of them with
 //     FUSE, and would hang if it were killed while it waited for its own reply.
-//   - The init exits when the main process exits or the control socket closes, and the kernel then
+//   - The init exits when the guest has ended (see ending.go) or the control socket closes, and the kernel then
 //     kills every other process of the PID namespace.
 //   - Every guest process descends from one thread of the init, so all share one seccomp listener.
 package sandbox
@@ -42,8 +42,9 @@ type Sandbox struct {
 	callMu  sync.Mutex // Held from a request until its reply.
 	replies chan receivedReply
 
-	exited chan struct{} // Closed once the init is reaped.
-	status ExitStatus    // Valid once exited is closed.
+	exited    chan struct{} // Closed once the init is reaped.
+	status    ExitStatus    // Valid once exited is closed.
+	leftovers Leftovers     // Valid once exited is closed.
 }
 
 type receivedReply struct {
@@ -127,7 +128,7 @@ func (s *Sandbox) receiveReplies() {
 			break
 		}
 		if message.Exit != nil {
-			s.status = *message.Exit
+			s.status, s.leftovers = *message.Exit, message.Leftovers
 			break
 		}
 		s.replies <- receivedReply{message, attached}
@@ -171,7 +172,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err er
 	}
 	return s.spawn(ctx, spawnRequest{
 		GuestPID: MainPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
-		StackLimitBytes: command.StackLimitBytes,
+		StackLimitBytes: command.StackLimitBytes, Umask: command.Umask,
 	}, command.Files)
 }
 
@@ -238,6 +239,17 @@ func (s *Sandbox) GetInitPID() int { return s.init.Pid }
 func (s *Sandbox) Wait() ExitStatus {
 	<-s.exited
 	return s.status
+}
+
+// GetLeftovers waits like Wait, and returns what was discarded with the sandbox.
+func (s *Sandbox) GetLeftovers() Leftovers {
+	<-s.exited
+	return s.leftovers
+}
+
+// ReportStreamsClosed ends the wait of Config.AwaitsStreams.
+func (s *Sandbox) ReportStreamsClosed() {
+	_, _ = s.call(context.Background(), request{StreamsClosed: true}, nil) // It fails only after the exit.
 }
 
 // Signal sends signal to the process group of the main process, as mpirun does.

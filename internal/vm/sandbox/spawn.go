@@ -104,6 +104,9 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 	if spawn.GuestPID == MainPID {
 		program.addStep("create session", unix.SYS_SETSID)
 	}
+	if spawn.Umask != nil {
+		program.addStep("set umask", unix.SYS_UMASK, uintptr(*spawn.Umask))
+	}
 	var stackLimit unix.Rlimit
 	if spawn.StackLimitBytes > 0 && unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit) == nil {
 		stackLimit.Cur = min(spawn.StackLimitBytes, stackLimit.Max)
