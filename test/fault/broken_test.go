@@ -32,7 +32,7 @@ var defects = []defect{
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.replaceDisk(i.getLastRankHost())
-	}, PromiseOutput},
+	}, PromiseSaved},
 
 	{"commit without fsync", []mutation.Substitution{
 		{File: "internal/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},

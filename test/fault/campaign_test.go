@@ -17,13 +17,15 @@ import (
 )
 
 var (
-	seedFlag        = flag.Uint64("seed", 1, "seed of the campaign's first round; each further round adds 1")
-	roundCountFlag  = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
-	roundFaultsFlag = flag.Int("faults", 8, "faults in each round")
-	reportFlag      = flag.String("report", "", "`file` that receives the campaign's report as JSON")
-	lightFlag       = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else; -kind defaults to the faults of one host or link")
-	keepFlag        = flag.Bool("keep", false, "keep the history and logs of a test that passes")
-	kindFlag        = flag.String("kind", "", "inject only the kinds of faults that match this `regexp`")
+	seedFlag              = flag.Uint64("seed", 1, "seed of the campaign's first round; each further round adds 1")
+	roundCountFlag        = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
+	limitedRoundCountFlag = flag.Int("limited-rounds", 0, "further rounds, in which the hosts' links have -link-rate")
+	linkRateFlag          = flag.Int("link-rate", 200, "rate of a limited link, in `Mbit/s`")
+	roundFaultsFlag       = flag.Int("faults", 8, "faults in each round")
+	reportFlag            = flag.String("report", "", "`file` that receives the campaign's report as JSON")
+	lightFlag             = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else; -kind defaults to the faults of one host or link")
+	keepFlag              = flag.Bool("keep", false, "keep the history and logs of a test that passes")
+	kindFlag              = flag.String("kind", "", "inject only the kinds of faults that match this `regexp`")
 )
 
 // recoveryKindPattern matches the kinds of faults for which the recovery time has a target.
@@ -43,11 +45,11 @@ func TestCampaign(t *testing.T) {
 			requireSuccess(t, errors.Join(err, os.WriteFile(*reportFlag, contents, 0o644)))
 		}
 	})
-	for round := range uint64(*roundCountFlag) {
-		seed := *seedFlag + round
+	for round := range *roundCountFlag + *limitedRoundCountFlag {
+		seed := *seedFlag + uint64(round)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			report := runRound(t, gangPath, seed)
+			report := runRound(t, gangPath, seed, round >= *roundCountFlag)
 			requireNoViolations(t, report)
 			t.Logf("\n%v", report)
 			mu.Lock()
@@ -72,8 +74,11 @@ func listRoundKinds(random *rand.Rand) (kinds []faultKind) {
 	return kinds
 }
 
-func runRound(t *testing.T, gangPath string, seed uint64) *Report {
+func runRound(t *testing.T, gangPath string, seed uint64, hasLimitedLinks bool) *Report {
 	c := startCluster(t, gangPath, seed, CampaignShapes)
+	if hasLimitedLinks {
+		c.limitLinks()
+	}
 	c.stepFaultCount = int(seed) * *roundFaultsFlag
 	stop, loadResult := make(chan struct{}), make(chan error, 1)
 	shapes, operations := c.shapes, rand.New(rand.NewPCG(seed, 1))

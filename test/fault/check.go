@@ -24,12 +24,8 @@ const (
 	PromiseDiskUse   Promise = "disk use"
 )
 
-const (
-	// partialStepCount allows for the steps in progress at the cut and at the fault.
-	partialStepCount = 2
-	// maxStoreBytes is what one host needs for an image of every rank in CampaignShapes.
-	maxStoreBytes = 12 * 12 << 20
-)
+// maxStoreBytes is what one host needs for an image of every rank in CampaignShapes.
+const maxStoreBytes = 12 * 12 << 20
 
 // Violation is a broken promise.
 type Violation struct {
@@ -38,13 +34,6 @@ type Violation struct {
 }
 
 func (v Violation) String() string { return fmt.Sprintf("%s: %s", v.Promise, v.Message) }
-
-// rollback is a rank that resumed at an earlier step than it had reached.
-type rollback struct {
-	time                     time.Duration
-	rank                     int
-	reachedStep, resumedStep int
-}
 
 type process struct {
 	host string
@@ -65,6 +54,8 @@ type checker struct {
 	Report
 	faults []Record
 	jobs   map[int]*jobHistory
+	// hosts are those that have an observer.
+	hosts []string
 }
 
 // Check judges a complete history, which is in the order of time.
@@ -75,8 +66,9 @@ func Check(records []Record) *Report {
 	}
 	for _, number := range slices.Sorted(maps.Keys(c.jobs)) {
 		job := c.jobs[number]
-		rollbacks := job.extractRollbacks()
+		rollbacks := c.extractRollbacks(job)
 		c.checkOutput(job)
+		c.checkHolders(job)
 		c.checkSaved(job, rollbacks)
 		c.checkLostWork(job, rollbacks)
 		c.checkIsolation(job, rollbacks)
@@ -118,6 +110,9 @@ func (c *checker) addRecord(record Record) {
 		c.faults = append(c.faults, record)
 	case record.Usage != nil:
 		c.checkUsage(record.Time, record.Usage)
+		if !slices.Contains(c.hosts, record.Usage.Host) {
+			c.hosts = append(c.hosts, record.Usage.Host)
+		}
 	}
 }
 
@@ -157,108 +152,6 @@ func (c *checker) checkOutput(job *jobHistory) {
 	}
 }
 
-// extractRollbacks finds each process whose first step repeats one that its rank had completed. A
-// process that a rollback has replaced may run on for a while, and its steps are removed. So is the
-// only step of a process that is older than the rank's current one, if its incarnation has ended.
-func (j *jobHistory) extractRollbacks() (rollbacks []rollback) {
-	// A rank's epoch is the number of its rollbacks.
-	epochs, rankEpochs, reachedSteps := map[process]int{}, map[int]int{}, map[int]int{}
-	newestStartTimes := map[int]time.Duration{}
-	stepCounts := map[process]int{}
-	for _, record := range j.steps {
-		stepCounts[record.Step.getProcess()]++
-	}
-	var currentSteps []Record
-	for _, record := range j.steps {
-		step := record.Step
-		key := step.getProcess()
-		if _, isKnown := epochs[key]; !isKnown {
-			startTime, isRepeated := record.Time-step.IdleTime, step.Current < reachedSteps[step.Rank]
-			isStale := startTime < newestStartTimes[step.Rank] && j.getStatus(startTime).Incarnation < j.getStatus(record.Time).Incarnation
-			if isRepeated && isStale && stepCounts[key] == 1 {
-				continue
-			}
-			if isRepeated {
-				rollbacks = append(rollbacks, rollback{record.Time, step.Rank, reachedSteps[step.Rank], step.Previous})
-				rankEpochs[step.Rank]++
-			}
-			epochs[key], newestStartTimes[step.Rank] = rankEpochs[step.Rank], startTime-step.UnobservedTime
-		}
-		if epochs[key] == rankEpochs[step.Rank] {
-			reachedSteps[step.Rank], currentSteps = step.Current, append(currentSteps, record)
-		}
-	}
-	j.steps = currentSteps
-	return rollbacks
-}
-
-func (c *checker) checkLostWork(job *jobHistory, rollbacks []rollback) {
-	for _, r := range rollbacks {
-		lostStepCount, intervalStepCount := r.reachedStep-r.resumedStep, int(job.shape.Interval/job.shape.StepDuration)
-		if lostStepCount > intervalStepCount+partialStepCount {
-			c.addViolation(PromiseLostWork, "job %d rank %d went from step %d back to step %d at %v; an interval has %d steps",
-				job.number, r.rank, r.reachedStep, r.resumedStep, r.time, intervalStepCount)
-		}
-		c.MaxLostIntervals = max(c.MaxLostIntervals, float64(lostStepCount)/float64(intervalStepCount))
-		if r.rank == 0 {
-			c.RollbackCount++
-		}
-	}
-}
-
-// checkSaved requires that each checkpoint is announced with two holders, that the newest is never
-// replaced by an older one, and that no rank goes back behind a checkpoint that a client was
-// told is saved.
-func (c *checker) checkSaved(job *jobHistory, rollbacks []rollback) {
-	var newest uint64
-	for _, record := range job.statuses {
-		switch status := record.Status; {
-		case status.Checkpoint < newest && status.MinHolderCount > 0:
-			c.addViolation(PromiseSaved, "job %d has checkpoint %d at %v, after checkpoint %d", job.number, status.Checkpoint, record.Time, newest)
-		case status.Checkpoint > newest && status.MinHolderCount < 2 && !c.isDuringFault(record.Time):
-			c.addViolation(PromiseSaved, "job %d checkpoint %d has an image on %d hosts", job.number, status.Checkpoint, status.MinHolderCount)
-		}
-		newest = max(newest, record.Status.Checkpoint)
-	}
-	for _, record := range job.operations {
-		if record.Operation.Name != OperationCheckpoint || record.Operation.Error != "" {
-			continue
-		}
-		for _, r := range rollbacks {
-			if savedStep := job.findSavedStep(r.rank, record); r.time > record.Time && r.resumedStep < savedStep {
-				c.addViolation(PromiseSaved, "job %d rank %d resumed at step %d at %v, but step %d was confirmed as saved at %v",
-					job.number, r.rank, r.resumedStep, r.time, savedStep, record.Time)
-			}
-		}
-	}
-}
-
-// findSavedStep returns a lower bound on the step that a successful checkpoint request saved: the
-// rank's step at the request, or the one at which it resumed if it restarted before the reply.
-func (j *jobHistory) findSavedStep(rank int, request Record) (savedStep int) {
-	var incarnation uint64
-	for _, record := range j.steps {
-		switch step := record.Step; {
-		case step.Rank != rank:
-		case record.Time <= request.Operation.StartTime:
-			savedStep, incarnation = step.Current, j.getStatus(record.Time).Incarnation
-		case record.Time <= request.Time:
-			savedStep, incarnation = min(savedStep, j.getEarliestStep(step)), j.getStatus(record.Time).Incarnation
-		case incarnation != request.Operation.Incarnation:
-			return min(savedStep, j.getEarliestStep(step))
-		default:
-			return savedStep
-		}
-	}
-	return savedStep
-}
-
-// getEarliestStep returns the step before step, less those that fit in the time for which the observer
-// did not look.
-func (j *jobHistory) getEarliestStep(step *Step) int {
-	return max(step.Previous-int(step.UnobservedTime/j.shape.StepDuration), 0)
-}
-
 // getStatus returns the newest status at the given time.
 func (j *jobHistory) getStatus(now time.Duration) *Status {
 	count := sort.Search(len(j.statuses), func(index int) bool { return j.statuses[index].Time > now })
@@ -266,12 +159,4 @@ func (j *jobHistory) getStatus(now time.Duration) *Status {
 		return &Status{}
 	}
 	return j.statuses[count-1].Status
-}
-
-func (c *checker) isDuringFault(now time.Duration) bool {
-	return slices.ContainsFunc(c.faults, func(fault Record) bool { return len(fault.Fault.Hosts) > 0 && isInEffect(fault, now) })
-}
-
-func isInEffect(fault Record, now time.Duration) bool {
-	return fault.Time <= now && now <= fault.Fault.EndTime+detectionPeriod
 }

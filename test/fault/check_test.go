@@ -35,7 +35,7 @@ func (s *script) add(record Record) *script {
 
 func (s *script) place(incarnation uint64, host string) *script {
 	s.incarnation = incarnation
-	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}, MinHolderCount: 2}})
+	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RUNNING.String(), Incarnation: incarnation, Hosts: []string{host}}})
 }
 
 // update changes the newest record.
@@ -60,8 +60,13 @@ func (s *script) checkpointAcrossRestart(unobservedTime time.Duration) *script {
 // resumeLate has a third process take its first step, idleTime after it was restored, when the second
 // has run for 15 s.
 func (s *script) resumeLate(idleTime time.Duration) *script {
-	s.run("a", 0, 20).fail("a").place(2, "c").fail("c").place(3, "b").run("b", 15, 30)
-	return s.run("c", 15, 16).update(func(record Record) { record.Step.IdleTime = idleTime })
+	return s.resumeLateAfterFault(17*time.Second, idleTime)
+}
+
+// resumeLateAfterFault is resumeLate with a fault of the third process's host that lasts faultDuration.
+func (s *script) resumeLateAfterFault(faultDuration, idleTime time.Duration) *script {
+	s.run("a", 0, 20).fail("a").place(2, "c").fail("c").update(func(record Record) { record.Fault.EndTime += faultDuration })
+	return s.place(3, "b").run("b", 15, 30).run("c", 15, 16).update(func(record Record) { record.Step.IdleTime = idleTime })
 }
 
 // runAfterIdle is run for a process that the observer first saw idleTime before its first step.
@@ -79,7 +84,7 @@ func (s *script) observeStaleProcessLate() *script {
 }
 
 func (s *script) endIncarnation() *script {
-	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation, MinHolderCount: 2}})
+	return s.add(Record{Status: &Status{Job: 1, State: gangpb.JobState_JOB_STATE_RECOVERING.String(), Incarnation: s.incarnation}})
 }
 
 func (s *script) wait(seconds int) *script {
@@ -91,9 +96,52 @@ func (s *script) wait(seconds int) *script {
 
 func (s *script) run(host string, firstStep, lastStep int) *script {
 	for step := firstStep; step < lastStep; step++ {
-		s.add(Record{Step: &Step{Job: 1, Host: host, Previous: step, Current: step + 1}})
+		s.add(Record{Step: &Step{Job: 1, Host: host, Previous: step, Current: step + 1, RunningTime: time.Second}})
 	}
 	return s
+}
+
+// runSlowly is run with steps that take 3 s, for runningTime of which the process is not stopped.
+func (s *script) runSlowly(host string, firstStep, lastStep int, runningTime time.Duration) *script {
+	for step := firstStep; step < lastStep; step++ {
+		s.wait(2).run(host, step, step+1).update(func(record Record) { record.Step.RunningTime = runningTime })
+	}
+	return s
+}
+
+// announce repeats the newest status with a checkpoint of one image.
+func (s *script) announce(checkpoint uint64, holders ...string) *script {
+	var status Status
+	for _, record := range s.records {
+		if record.Status != nil {
+			status = *record.Status
+		}
+	}
+	status.Checkpoint, status.Holders = checkpoint, [][]string{holders}
+	return s.add(Record{Status: &status})
+}
+
+// failRestore has a fault of hosts end an incarnation on a, whose image is on holders. The next
+// incarnation, on c, ends before it runs.
+func (s *script) failRestore(holders []string, hosts ...string) *script {
+	return s.announce(0, holders...).run("a", 0, 5).fail(hosts...).beginRestore(2, "c").place(3, "d").run("d", 0, 30)
+}
+
+func (s *script) beginRestore(incarnation uint64, hosts ...string) *script {
+	return s.place(incarnation, "").update(func(record Record) {
+		record.Status.State, record.Status.Hosts = gangpb.JobState_JOB_STATE_RECOVERING.String(), hosts
+	})
+}
+
+func (s *script) observe(hosts ...string) *script {
+	for _, host := range hosts {
+		s.add(Record{Usage: &Usage{Host: host}})
+	}
+	return s
+}
+
+func (s *script) wipe(host string) *script {
+	return s.fail(host).update(func(record Record) { record.Fault.DestroysCopies = true })
 }
 
 func (s *script) fail(hosts ...string) *script {
@@ -101,7 +149,7 @@ func (s *script) fail(hosts ...string) *script {
 }
 
 func (s *script) corrupt(host string) *script {
-	return s.fail(host).update(func(record Record) { record.Fault.IsLatent = true })
+	return s.wipe(host).update(func(record Record) { record.Fault.IsLatent = true })
 }
 
 func (s *script) restartForLostBlock() *script {
@@ -121,39 +169,62 @@ func TestCheck(t *testing.T) {
 		script   *script
 		expected []Promise
 	}{
-		"undisturbed":                {newScript().run("a", 0, 20).exit("result"), nil},
-		"migration":                  {newScript().run("a", 0, 20).place(1, "b").run("b", 20, 30).exit("result"), nil},
-		"loss of one interval":       {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
-		"loss of one more step":      {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
-		"stale process":              {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
-		"older paused process":       {newScript().resumeLate(18*time.Second).run("b", 30, 40).exit("result"), nil},
-		"newer paused process":       {newScript().resumeLate(14*time.Second).run("b", 30, 40).exit("result"), []Promise{PromiseLostWork}},
-		"older process takes over":   {newScript().resumeLate(18*time.Second).run("c", 16, 40).exit("result"), []Promise{PromiseLostWork}},
-		"stale process seen late":    {newScript().observeStaleProcessLate().exit("result"), []Promise{PromiseLostWork}},
-		"aborted destination runs":   {newScript().run("a", 0, 20).migrate("a", "b").place(1, "a").migrate("a", "c").place(1, "c").run("c", 20, 25).runAfterIdle("b", 20, 23, 8*time.Second).run("c", 25, 30).exit("result"), []Promise{PromiseIsolation}},
-		"migration source runs":      {newScript().run("a", 0, 20).fail("a").place(2, "b").migrate("b", "c").place(2, "c").run("c", 15, 20).runAfterIdle("b", 15, 18, 7*time.Second).run("c", 20, 30).exit("result"), []Promise{PromiseIsolation}},
-		"loss of a confirmed step":   {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
-		"fault of another host":      {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"missed migration":           {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
-		"restore on a failed host":   {newScript().run("a", 0, 20).fail("c").run("c", 15, 16).place(2, "c").run("c", 16, 30).exit("result"), []Promise{PromiseIsolation}},
-		"long wait for slots":        {newScript().run("a", 0, 20).fail("a").endIncarnation().wait(10).place(2, "b").run("b", 15, 30).exit("result"), nil},
-		"fault after the restart":    {newScript().run("a", 0, 20).endIncarnation().fail("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"rollback without restart":   {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"missed first step":          {newScript().checkpointAcrossRestart(time.Second).exit("result"), nil},
-		"loss of a seen first step":  {newScript().checkpointAcrossRestart(time.Second / 2).exit("result"), []Promise{PromiseSaved}},
-		"host of an old incarnation": {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 17).place(3, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"host that has returned":     {newScript().run("a", 0, 20).fail("b").wait(1).place(1, "b").run("b", 20, 21).place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"failed destination":         {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(1, "a").place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"missed placement":           {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
-		"second rollback":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 20).run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"damage that is read late":   {newScript().corrupt("a").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), nil},
-		"damage on another host":     {newScript().corrupt("c").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"damage that is not read":    {newScript().run("a", 0, 20).corrupt("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
-		"other file":                 {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
-		"no end":                     {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
-		"no observer":                {newScript().exit("result"), []Promise{PromiseOutput}},
-		"too many VMs":               {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
-		"large store":                {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
+		"undisturbed":                      {newScript().run("a", 0, 20).exit("result"), nil},
+		"migration":                        {newScript().run("a", 0, 20).place(1, "b").run("b", 20, 30).exit("result"), nil},
+		"loss of one interval":             {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
+		"loss of one more step":            {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
+		"stale process":                    {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 16).run("a", 20, 21).checkpoint().fail("b").place(3, "c").run("c", 16, 30).exit("result"), nil},
+		"older paused process":             {newScript().resumeLate(18*time.Second).run("b", 30, 40).exit("result"), nil},
+		"newer paused process":             {newScript().resumeLate(14*time.Second).run("b", 30, 40).exit("result"), []Promise{PromiseLostWork}},
+		"older process takes over":         {newScript().resumeLate(18*time.Second).run("c", 16, 40).exit("result"), []Promise{PromiseLostWork}},
+		"stale process seen late":          {newScript().observeStaleProcessLate().exit("result"), []Promise{PromiseLostWork}},
+		"aborted destination runs":         {newScript().run("a", 0, 20).migrate("a", "b").place(1, "a").migrate("a", "c").place(1, "c").run("c", 20, 25).runAfterIdle("b", 20, 23, 8*time.Second).run("c", 25, 30).exit("result"), []Promise{PromiseIsolation}},
+		"migration source runs":            {newScript().run("a", 0, 20).fail("a").place(2, "b").migrate("b", "c").place(2, "c").run("c", 15, 20).runAfterIdle("b", 15, 18, 7*time.Second).run("c", 20, 30).exit("result"), []Promise{PromiseIsolation}},
+		"loss of a confirmed step":         {newScript().run("a", 0, 20).checkpoint().run("a", 20, 22).fail("a").place(2, "b").run("b", 19, 30).exit("result"), []Promise{PromiseSaved}},
+		"fault of another host":            {newScript().run("a", 0, 20).fail("c").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed migration":                 {newScript().run("a", 0, 20).run("b", 20, 22).fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
+		"restore on a failed host":         {newScript().run("a", 0, 20).fail("c").run("c", 15, 16).place(2, "c").run("c", 16, 30).exit("result"), []Promise{PromiseIsolation}},
+		"long wait for slots":              {newScript().run("a", 0, 20).fail("a").endIncarnation().wait(10).place(2, "b").run("b", 15, 30).exit("result"), nil},
+		"fault after the restart":          {newScript().run("a", 0, 20).endIncarnation().fail("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"rollback without restart":         {newScript().run("a", 0, 20).run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed first step":                {newScript().checkpointAcrossRestart(time.Second).exit("result"), []Promise{PromiseSaved}},
+		"loss of a seen first step":        {newScript().checkpointAcrossRestart(time.Second / 2).exit("result"), []Promise{PromiseSaved}},
+		"host of an old incarnation":       {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 17).place(3, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"host that has returned":           {newScript().run("a", 0, 20).fail("b").wait(1).place(1, "b").run("b", 20, 21).place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"failed destination":               {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(1, "a").place(2, "c").run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"missed placement":                 {newScript().run("a", 0, 20).migrate("a", "b").fail("b").place(2, "c").run("c", 15, 30).exit("result"), nil},
+		"second rollback":                  {newScript().run("a", 0, 20).fail("a").place(2, "b").run("b", 15, 20).run("c", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"damage that is read late":         {newScript().corrupt("a").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), nil},
+		"damage on another host":           {newScript().corrupt("c").run("a", 0, 20).restartForLostBlock().run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"damage that is not read":          {newScript().run("a", 0, 20).corrupt("a").place(2, "b").run("b", 15, 30).exit("result"), []Promise{PromiseIsolation}},
+		"loss of slow steps":               {newScript().runSlowly("a", 0, 20, 3*time.Second).fail("a").place(2, "b").run("b", 8, 30).exit("result"), []Promise{PromiseLostWork}},
+		"loss of a few slow steps":         {newScript().runSlowly("a", 0, 20, 3*time.Second).fail("a").place(2, "b").run("b", 15, 30).exit("result"), nil},
+		"loss of one more slow step":       {newScript().runSlowly("a", 0, 20, 3*time.Second).fail("a").place(2, "b").run("b", 14, 30).exit("result"), []Promise{PromiseLostWork}},
+		"loss of held steps":               {newScript().runSlowly("a", 0, 20, time.Second).fail("a").place(2, "b").run("b", 8, 30).exit("result"), nil},
+		"loss of unobserved steps":         {newScript().runSlowly("a", 0, 20, 0).fail("a").place(2, "b").run("b", 7, 30).exit("result"), []Promise{PromiseLostWork}},
+		"slow steps across a migration":    {newScript().runSlowly("a", 0, 17, 3*time.Second).place(1, "c").runSlowly("c", 17, 20, 3*time.Second).fail("c").place(2, "b").run("b", 14, 30).exit("result"), []Promise{PromiseLostWork}},
+		"older process without a fault":    {newScript().resumeLateAfterFault(0, 18*time.Second).run("b", 30, 40).exit("result"), []Promise{PromiseLostWork}},
+		"input with one holder":            {newScript().announce(0, "a").run("a", 0, 5).exit("result"), []Promise{PromiseSaved}},
+		"one holder after another fault":   {newScript().run("a", 0, 5).fail("c").wait(3).announce(1, "a").exit("result"), []Promise{PromiseSaved}},
+		"one holder after a wipe":          {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("b").announce(2, "a").exit("result"), []Promise{PromiseSaved}},
+		"holder wiped after the commit":    {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("b").announce(1, "a").announce(1, "a", "c").exit("result"), nil},
+		"holder wiped before the commit":   {newScript().wipe("b").run("a", 0, 2).announce(1, "a", "b").announce(1, "a").exit("result"), []Promise{PromiseSaved}},
+		"holder dropped before its wipe":   {newScript().announce(1, "a", "b").run("a", 0, 5).announce(1, "a").wipe("b").exit("result"), []Promise{PromiseSaved}},
+		"wipe of another host":             {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("c").announce(1, "a").exit("result"), []Promise{PromiseSaved}},
+		"copy lost in a crash":             {newScript().announce(1, "a", "b").run("a", 0, 5).fail("b").announce(1, "a").exit("result"), []Promise{PromiseSaved}},
+		"two copies lost in one wipe":      {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("b").announce(1).exit("result"), []Promise{PromiseSaved}},
+		"inherited damage":                 {newScript().corrupt("b").run("a", 0, 5).announce(1, "a", "b").announce(1, "a").exit("result"), nil},
+		"older checkpoint":                 {newScript().announce(2, "a", "b").run("a", 0, 5).announce(1, "a", "b").exit("result"), []Promise{PromiseSaved}},
+		"restore from a failed host":       {newScript().failRestore([]string{"a", "b"}, "a").exit("result"), nil},
+		"restore ends for another host":    {newScript().failRestore([]string{"b", "e"}, "a").exit("result"), []Promise{PromiseIsolation}},
+		"restore ends for a replica host":  {newScript().failRestore([]string{"b", "e"}, "a", "b").exit("result"), []Promise{PromiseIsolation}},
+		"unseen placement, all hosts fail": {newScript().observe("a", "b").run("a", 0, 5).fail("a").endIncarnation().wait(10).fail("a", "b").beginRestore(2).place(3, "b").run("b", 0, 30).exit("result"), nil},
+		"unseen placement, one host fails": {newScript().observe("a", "b").run("a", 0, 5).fail("a").endIncarnation().wait(10).fail("b").beginRestore(2).place(3, "b").run("b", 0, 30).exit("result"), []Promise{PromiseIsolation}},
+		"other file":                       {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
+		"no end":                           {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
+		"no observer":                      {newScript().exit("result"), []Promise{PromiseOutput}},
+		"too many VMs":                     {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
+		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			violations := Check(test.script.records).Violations

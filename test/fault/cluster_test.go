@@ -98,7 +98,7 @@ func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *c
 	for _, host := range c.hosts {
 		observer := &Observer{
 			History: c.history, Host: host.name, SlotCount: slotCount, StoreDirectory: host.getDiskPath("store"),
-			ListProcesses: host.listProcesses, OnStep: c.noteStep,
+			ListProcesses: host.listProcesses, IsPaused: host.isPaused.Load, OnStep: c.recordStep,
 		}
 		c.tasks.Go(func() { observer.Run(c.ctx) })
 	}
@@ -163,7 +163,7 @@ func (c *cluster) getNode(name string) *node {
 	return nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.name == name })]
 }
 
-func (c *cluster) noteStep(step Step) {
+func (c *cluster) recordStep(step Step) {
 	if step.Rank == 0 {
 		c.mu.Lock()
 		defer c.mu.Unlock()

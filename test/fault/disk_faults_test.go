@@ -73,6 +73,7 @@ func (i *injection) stallDiskThenCrash() {
 
 // replaceDisk kills victim and gives it an empty disk.
 func (i *injection) replaceDisk(victim *node) {
+	i.record.Fault.DestroysCopies = true
 	victim.kill()
 	requireSuccess(i.t, victim.waitForExit())
 	victim.unmountDisk()
@@ -92,6 +93,7 @@ func (i *injection) destroyHolderAfterCommit() {
 }
 
 func (i *injection) wipeLiveStore() {
+	i.record.Fault.DestroysCopies = true
 	victim := i.pickVictim()
 	requireSuccess(i.t, waitUntil("the removal of the store", func() bool { return os.RemoveAll(victim.getDiskPath("store")) == nil }))
 	// The agent looks at its store once a second.
@@ -111,6 +113,7 @@ func (i *injection) corruptStore() {
 // corruptSegments inverts one byte in every 16th stored block.
 func (i *injection) corruptSegments(victim *node) {
 	const blockBytes = 4096
+	i.record.Fault.DestroysCopies = true
 	_ = filepath.WalkDir(victim.getDiskPath("store"), func(path string, _ fs.DirEntry, _ error) error {
 		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 			defer file.Close()

@@ -147,6 +147,8 @@ func (i *injection) crashAgent() {
 
 func (i *injection) pauseAgent() {
 	victim := i.pickVictim()
+	victim.isPaused.Store(true)
+	defer victim.isPaused.Store(false)
 	victim.sendSignal(syscall.SIGSTOP)
 	i.waitForReplacement(victim)
 	victim.sendSignal(syscall.SIGCONT)

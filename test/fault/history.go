@@ -46,9 +46,9 @@ type Status struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// Destination is that of the job's migration, if it has one.
 	Destination string `json:"destination,omitempty"`
-	// MinHolderCount is the fewest distinct hosts that hold an image of the newest checkpoint.
-	MinHolderCount int    `json:"min_holder_count"`
-	Checkpoint     uint64 `json:"checkpoint"`
+	Checkpoint  uint64 `json:"checkpoint"`
+	// Holders has the hosts of each image of the checkpoint. It is omitted while neither changes.
+	Holders [][]string `json:"holders,omitempty"`
 }
 
 // Exit is the end of an attached `gang run`.
@@ -91,6 +91,8 @@ type Step struct {
 	PID      int    `json:"pid"`
 	Previous int    `json:"previous"`
 	Current  int    `json:"current"`
+	// RunningTime is for how long the observer saw the process not stopped since it showed Previous.
+	RunningTime time.Duration `json:"running_time,omitempty"`
 	// UnobservedTime is set in the first step of a process: how long it may have run before the sample
 	// that showed Previous.
 	UnobservedTime time.Duration `json:"unobserved_time,omitempty"`
@@ -112,6 +114,8 @@ type Fault struct {
 	Detail string `json:"detail,omitempty"`
 	// Hosts are the hosts whose jobs the fault may restart.
 	Hosts []string `json:"hosts,omitempty"`
+	// DestroysCopies marks a fault that removes or damages what Hosts have synced.
+	DestroysCopies bool `json:"destroys_copies,omitempty"`
 	// IsLatent marks damage to stored blocks, which stays until something reads them.
 	IsLatent bool `json:"is_latent,omitempty"`
 	// EndTime is when the fault was removed.

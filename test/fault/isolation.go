@@ -51,7 +51,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 		isRequested := slices.ContainsFunc(job.operations, func(record Record) bool {
 			return record.Operation.Name == OperationRestart && record.Operation.StartTime <= r.time && r.time <= record.Time+detectionPeriod
 		})
-		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return job.isAffected(fault, r, rollbacks) }) {
+		if !isRequested && !slices.ContainsFunc(c.faults, func(fault Record) bool { return c.isAffected(job, fault, r, rollbacks) }) {
 			c.addViolation(PromiseIsolation, "job %d restarted at %v with no fault on its hosts: %s", job.number, r.time, job.getStatus(r.time).Reason)
 		}
 	}
@@ -71,7 +71,7 @@ func (c *checker) checkIsolation(job *jobHistory, rollbacks []rollback) {
 
 // isAffected reports whether fault was in effect at the restart, and the ended incarnation had used
 // one of its hosts while it lasted.
-func (j *jobHistory) isAffected(fault Record, r restart, rollbacks []rollback) bool {
+func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks []rollback) bool {
 	if fault.Fault.IsLatent {
 		return j.hasReadDamage(fault, r)
 	}
@@ -86,17 +86,42 @@ func (j *jobHistory) isAffected(fault Record, r restart, rollbacks []rollback) b
 		stepEndTime = min(endTime, rollbacks[index].time)
 	}
 	hosts := slices.Concat(j.listReportedHosts(r, startTime, endTime), j.listObservedHosts(r, startTime, stepEndTime))
-	// An incarnation that never ran loses no work, and also needs the hosts that hold its images.
-	return !j.hasRun(r) || slices.ContainsFunc(hosts, func(host string) bool { return slices.Contains(fault.Fault.Hosts, host) })
+	if fault.Fault.includesAny(hosts) {
+		return true
+	}
+	if j.hasRun(r) {
+		return false
+	}
+	// A restore also needs the holders of its images. They count only if the job has had ranks or its
+	// coordinator on them during the fault, so the failure of a mere replica host excuses nothing.
+	earlierHosts := j.listReportedHosts(restart{first: 1, last: r.last}, startTime, endTime)
+	holders := slices.DeleteFunc(j.listHolders(r.time), func(host string) bool { return !slices.Contains(earlierHosts, host) })
+	// A fault of all hosts hits every placement, even one that the client never saw.
+	isEveryHostFaulty := len(c.hosts) > 0 && !slices.ContainsFunc(c.hosts, func(host string) bool { return !fault.Fault.includes(host) })
+	return isEveryHostFaulty || fault.Fault.includesAny(holders)
 }
 
+func isInEffect(fault Record, now time.Duration) bool {
+	return fault.Time <= now && now <= fault.Fault.EndTime+detectionPeriod
+}
+
+func (f *Fault) includes(host string) bool { return slices.Contains(f.Hosts, host) }
+
+func (f *Fault) includesAny(hosts []string) bool { return slices.ContainsFunc(hosts, f.includes) }
+
 // hasReadDamage reports whether a job that existed at a latent fault restarted for a lost block, and the
-// ended incarnation used the damaged host or never ran. That takes a fault of the other holder too.
+// ended incarnation ran on the damaged host or was restoring from it. That takes a fault of the other holder too.
 func (j *jobHistory) hasReadDamage(fault Record, r restart) bool {
-	isDamaged := func(host string) bool { return slices.Contains(fault.Fault.Hosts, host) }
-	return j.statuses[0].Time <= fault.Fault.EndTime && fault.Time <= r.time &&
-		strings.Contains(j.getStatus(r.time).Reason, store.ErrLost.Error()) &&
-		(!j.hasRun(r) || slices.ContainsFunc(j.listReportedHosts(r, fault.Time, r.time), isDamaged))
+	hosts := j.listReportedHosts(r, fault.Time, r.time)
+	if !j.hasRun(r) {
+		hosts = append(hosts, j.listHolders(r.time)...)
+	}
+	return j.hasExistedAt(fault) && fault.Time <= r.time && fault.Fault.includesAny(hosts) &&
+		strings.Contains(j.getStatus(r.time).Reason, store.ErrLost.Error())
+}
+
+func (j *jobHistory) hasExistedAt(fault Record) bool {
+	return j.statuses[0].Time <= fault.Fault.EndTime
 }
 
 // hasRun reports whether the client or an observer saw the ended incarnation run.

@@ -1,7 +1,10 @@
 package fault
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"time"
 )
@@ -76,4 +79,26 @@ func (i *injection) resetStreams() {
 	first, second := i.pickCommunicatingHosts()
 	first.runInside("ss", "--kill", "--tcp", fmt.Sprintf("dst %s and ( sport = %d or dport = %[2]d )", second.address, streamPort))
 	time.Sleep(500 * time.Millisecond)
+}
+
+// limitLinks gives each host's link a rate that no agent is told, and one FIFO queue in each direction.
+func (c *cluster) limitLinks() {
+	formatCommand := func(device string) []string {
+		return strings.Fields(fmt.Sprintf("tc qdisc add dev %s root tbf rate %dmbit burst 128kb latency 100ms", device, *linkRateFlag))
+	}
+	for _, host := range c.hosts {
+		host.runInside(formatCommand("eth0")...)
+		requireSuccess(c.t, runCommand(formatCommand(host.getBridgePort())...))
+	}
+}
+
+// countDelayedPackets returns how often the limit of a link has delayed a packet to a host.
+func (c *cluster) countDelayedPackets() (count int) {
+	for _, host := range c.hosts {
+		var queues []struct{ Overlimits int }
+		output, err := exec.Command("tc", "-json", "-statistics", "qdisc", "show", "dev", host.getBridgePort()).Output()
+		requireSuccess(c.t, errors.Join(err, json.Unmarshal(output, &queues)))
+		count += queues[0].Overlimits
+	}
+	return count
 }

@@ -49,6 +49,8 @@ type node struct {
 	// exited is closed when process has been reaped.
 	exited   chan struct{}
 	isKilled atomic.Bool
+	// isPaused is set while the node or its process is stopped by a fault.
+	isPaused atomic.Bool
 }
 
 // getPath returns a path beside the node's disk.
@@ -93,11 +95,13 @@ func (n *node) create() {
 	t.Cleanup(n.destroy)
 	_, err = bufio.NewReader(ready).ReadByte()
 	requireSuccess(t, err)
-	link := fmt.Sprintf("veth%d", n.holder.Process.Pid)
-	requireSuccess(t, runCommand("ip", "link", "add", "name", link, "master", n.cluster.name, "up", "type", "veth", "peer", "name", "eth0", "netns", strconv.Itoa(n.holder.Process.Pid)))
+	requireSuccess(t, runCommand("ip", "link", "add", "name", n.getBridgePort(), "master", n.cluster.name, "up", "type", "veth", "peer", "name", "eth0", "netns", strconv.Itoa(n.holder.Process.Pid)))
 	n.runInside("sh", "-c", "ip link set lo up && ip link set eth0 up && ip address add "+n.address+"/24 dev eth0")
 	n.formatDisk()
 }
+
+// getBridgePort returns the name of the peer of the node's eth0.
+func (n *node) getBridgePort() string { return fmt.Sprintf("veth%d", n.holder.Process.Pid) }
 
 func (n *node) destroy() {
 	_ = n.controlDisk(ioctlThaw, 0)
@@ -212,6 +216,7 @@ func (n *node) waitForExit() error {
 
 // setFrozen pauses or resumes all processes of the node.
 func (n *node) setFrozen(isFrozen bool) {
+	n.isPaused.Store(isFrozen)
 	value := map[bool]string{false: "0", true: "1"}[isFrozen]
 	if err := os.WriteFile(filepath.Join(n.cgroupDirectory, "cgroup.freeze"), []byte(value), 0); err != nil {
 		n.cluster.t.Error(err)

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,6 +22,10 @@ const (
 	// The processes are listed at every scanStride-th sample, and the store at every storeStride-th.
 	scanStride  = 6
 	storeStride = 100
+	// maxSampleGap is the most running time that two samples prove. The process may have been stopped in a longer gap.
+	maxSampleGap = 5 * samplePeriod
+	// stoppedStates are the states in /proc/PID/stat of a process that is frozen or in an uninterruptible wait.
+	stoppedStates = "tTD"
 )
 
 // mainProcessPattern matches the status of a process that is the main process of a VM.
@@ -33,6 +39,8 @@ type Observer struct {
 	StoreDirectory string
 	// ListProcesses returns the IDs of the host's processes.
 	ListProcesses func() []int
+	// IsPaused, if set, reports whether a fault has stopped the host or its agent, but not the observer.
+	IsPaused func() bool
 	// OnStep, if set, is called with each recorded step.
 	OnStep func(Step)
 
@@ -44,7 +52,7 @@ type Observer struct {
 }
 
 type observedVM struct {
-	nameFile *os.File
+	statFile *os.File
 	// step is -1 until the process has published one.
 	step int
 	// blankTime is the latest time at which the process had certainly published no step.
@@ -52,6 +60,9 @@ type observedVM struct {
 	// unobservedTime goes into the process's first record, as does the age of firstSampleTime.
 	unobservedTime  time.Duration
 	firstSampleTime time.Time
+	// runningSampleTime is the time of the previous sample, or zero if the process was stopped then.
+	runningSampleTime time.Time
+	runningTime       time.Duration
 }
 
 // Run records the host's steps and usage until ctx ends.
@@ -89,7 +100,7 @@ func (o *Observer) updateProcesses(pids []int) {
 	for pid, vm := range o.processes {
 		if !slices.Contains(pids, pid) {
 			if vm != nil {
-				vm.nameFile.Close()
+				vm.statFile.Close()
 			}
 			delete(o.processes, pid)
 		}
@@ -106,36 +117,63 @@ func openVM(pid int, previousScanTime time.Time) *observedVM {
 	if err != nil || !mainProcessPattern.Match(status) {
 		return nil
 	}
-	nameFile, err := os.Open(fmt.Sprintf("/proc/%d/comm", pid))
+	statFile, err := os.Open(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
 		return nil
 	}
-	return &observedVM{nameFile: nameFile, step: -1, blankTime: previousScanTime}
+	return &observedVM{statFile: statFile, step: -1, blankTime: previousScanTime}
 }
 
 // sampleVM records a change of the VM's step, and reports whether the VM still exists.
 func (o *Observer) sampleVM(pid int, vm *observedVM) bool {
-	var name [16]byte
 	sampleTime := time.Now()
-	length, _ := vm.nameFile.ReadAt(name[:], 0)
-	step := Step{Host: o.Host, PID: pid, Previous: vm.step}
-	_, err := fmt.Sscanf(string(name[:length]), "@%5x%2x%6x", &step.Job, &step.Rank, &step.Current)
+	name, isStopped, exists := readProcessState(vm.statFile)
+	vm.addSample(sampleTime, isStopped || o.IsPaused != nil && o.IsPaused())
+	if name == StepperName && vm.step < 0 {
+		// The process has yet to publish step 0, which the next sample may miss.
+		vm.step, vm.unobservedTime, vm.firstSampleTime = 0, time.Since(vm.blankTime), sampleTime
+	}
+	step := Step{Host: o.Host, PID: pid, Previous: vm.step, RunningTime: vm.runningTime}
+	_, err := fmt.Sscanf(name, "@%5x%2x%6x", &step.Job, &step.Rank, &step.Current)
 	switch {
 	case err != nil:
-		vm.blankTime = sampleTime
+		vm.blankTime, vm.runningTime = sampleTime, 0
 	case vm.step < 0:
 		vm.step, vm.unobservedTime, vm.firstSampleTime = step.Current, time.Since(vm.blankTime), sampleTime
 	case vm.step != step.Current:
 		if !vm.firstSampleTime.IsZero() {
 			step.UnobservedTime, step.IdleTime = vm.unobservedTime, time.Since(vm.firstSampleTime)
 		}
-		vm.step, vm.firstSampleTime = step.Current, time.Time{}
+		vm.step, vm.firstSampleTime, vm.runningTime = step.Current, time.Time{}, 0
 		o.History.Append(Record{Step: &step})
 		if o.OnStep != nil {
 			o.OnStep(step)
 		}
 	}
-	return length > 0
+	return exists
+}
+
+// readProcessState reads the fields comm and state of /proc/PID/stat.
+func readProcessState(statFile *os.File) (name string, isStopped, exists bool) {
+	var buffer [64]byte
+	length, _ := statFile.ReadAt(buffer[:], 0)
+	start, end := bytes.IndexByte(buffer[:length], '('), bytes.LastIndexByte(buffer[:length], ')')
+	if start < 0 || end < start || end+2 >= length {
+		return "", true, false
+	}
+	return string(buffer[start+1 : end]), strings.IndexByte(stoppedStates, buffer[end+2]) >= 0, true
+}
+
+// addSample counts the time between two samples as running time if the process was stopped in neither.
+func (vm *observedVM) addSample(sampleTime time.Time, isStopped bool) {
+	if isStopped {
+		vm.runningSampleTime = time.Time{}
+		return
+	}
+	if !vm.runningSampleTime.IsZero() {
+		vm.runningTime += min(sampleTime.Sub(vm.runningSampleTime), maxSampleGap)
+	}
+	vm.runningSampleTime = sampleTime
 }
 
 // MeasureAllocatedBytes returns the disk space of the files in directory, which may be changing.

@@ -18,7 +18,7 @@ type Report struct {
 	RollbackCount             int
 	// OperationCounts counts the successful operations by name.
 	OperationCounts map[string]int
-	// MaxLostIntervals is the most steps that a rollback lost, as a share of the steps in an interval.
+	// MaxLostIntervals is the most running time that a rollback lost, as a share of the interval.
 	MaxLostIntervals float64
 	PeakStoreBytes   int64
 	// Faults is indexed by kind.

@@ -117,6 +117,25 @@ func TestStepsContinueWithoutManagers(t *testing.T) {
 	requireNoViolations(t, report)
 }
 
+// TestCrashOnLimitedLinks has a save, a restore and a repair share the links with the ranks' messages.
+func TestCrashOnLimitedLinks(t *testing.T) {
+	gangPath := getGangPath(t)
+	t.Parallel()
+	var delayedPacketCount int
+	report, _ := runScenario(t, gangPath, scenarioShape, func(i *injection) {
+		i.limitLinks()
+		i.requestOperation(OperationCheckpoint)
+		victim := i.getLastRankHost()
+		i.replaceDisk(victim)
+		i.waitForReplacement(victim)
+		delayedPacketCount = i.countDelayedPackets()
+	})
+	requireNoViolations(t, report)
+	if delayedPacketCount == 0 {
+		t.Error("no packet was delayed, expected that the links limit the traffic")
+	}
+}
+
 // TestHoldDuringNetlinkExchange has the end of each interval fall where the rank cannot be saved.
 func TestHoldDuringNetlinkExchange(t *testing.T) {
 	gangPath := getGangPath(t)

@@ -106,22 +106,30 @@ func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 		Job: number, State: job.State.String(), Reason: job.Reason, Incarnation: job.Incarnation,
 		Hosts: listPlacedHosts(job), Destination: job.Migration.GetDestination(), Checkpoint: job.Checkpoint.GetId(),
 	}
-	for index, image := range job.Checkpoint.ListImages() {
-		hosts := map[string]bool{}
-		for _, holder := range image.Holders {
-			hosts[holder.Host] = true
-		}
-		if index == 0 || len(hosts) < status.MinHolderCount {
-			status.MinHolderCount = len(hosts)
-		}
-	}
-	w.History.Append(Record{Status: status})
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	previous, holders := w.jobs[number].GetCheckpoint(), listHolders(job.Checkpoint)
+	if previous.GetId() != status.Checkpoint || !slices.EqualFunc(listHolders(previous), holders, slices.Equal) {
+		status.Holders = holders
+	}
+	w.History.Append(Record{Status: status})
 	if w.jobs == nil {
 		w.jobs = map[int]*gangpb.Job{}
 	}
 	w.jobs[number] = job
+}
+
+// listHolders returns the distinct hosts of each image of checkpoint, which may be nil.
+func listHolders(checkpoint *gangpb.Checkpoint) (holders [][]string) {
+	for _, image := range checkpoint.ListImages() {
+		hosts := []string{}
+		for _, holder := range image.Holders {
+			hosts = append(hosts, holder.Host)
+		}
+		slices.Sort(hosts)
+		holders = append(holders, slices.Compact(hosts))
+	}
+	return holders
 }
 
 // ListJobHosts returns the hosts of a job's ranks, coordinator and migration, sorted.
