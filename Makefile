@@ -1,4 +1,5 @@
 SHELL := /bin/bash
+.SHELLFLAGS := -o pipefail -c
 # Holds Go if the system's is too old.
 GO_DIRECTORY := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/gang/go
 export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
@@ -6,10 +7,15 @@ export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
 # Debian packages that the examples need, and the further ones that tests need.
 EXAMPLE_PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
 PACKAGES := nftables iproute2 e2fsprogs chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev pkgconf
+QEMU_PACKAGES := qemu-system-x86 busybox-static cpio kmod debootstrap
 SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.
 RACE_PACKAGES := ./api/... ./internal/...
+# It names the tests that were skipped unexpectedly. With STRICT=1, they fail the target.
+CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
+QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-zones
 
+.PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
 .PHONY: deb demo examples setup-go setup-examples night build test test-race lint generate setup clean
 
 build: setup-go ## Write bin/gang
@@ -27,8 +33,29 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 
 # test/e2e runs alone, because a rank moves away from noise only if another host is quiet.
 test: setup build ## Run all tests; those that start VMs need root
-	go test -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e)
-	go test -count 1 -timeout 30m ./test/e2e
+	go test -json -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e) | $(CHECK_SKIPS)
+	go test -json -count 1 -timeout 30m ./test/e2e | $(CHECK_SKIPS)
+
+test-broken-simulation: ## Require that the simulation catches each deliberately broken build
+	go test -json -count 1 -timeout 30m ./test/simulation -run Broken -broken-builds | $(CHECK_SKIPS)
+
+# A cluster needs about two cores.
+test-broken-faults: setup ## Require that the fault tests catch each deliberately broken build; needs root
+	go test -json -count 1 -timeout 30m ./test/fault -run Broken -broken -parallel $$((($$(nproc) + 1) / 2)) | $(CHECK_SKIPS)
+
+test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in emulated machines; needs root
+
+test-qemu-zones: build-qemu
+	test/qemu/run test/qemu/check-zones
+
+test-qemu-delegated test-qemu-unprivileged: test-qemu-%: build-qemu
+	test/qemu/run test/qemu/check-cluster $*
+
+test-qemu-systemd: build-qemu
+	test/qemu/run-systemd $$(ls -t dist/gang_*.deb | head -1)
+
+build-qemu: setup-qemu deb examples
+	go test -c -o build/zone.test ./internal/zone
 
 test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
@@ -42,8 +69,9 @@ episodes: setup build ## Measure detection and remedies under seeded noise; take
 	$$(command -v mpicc.mpich || echo mpicc) -O3 -o bin/workload bench/episodes/workload/workload.c
 	bin/episodes $(EPISODES_FLAGS)
 
-lint: ## Check formatting, and run go vet and golangci-lint
+lint: ## Check formatting and the links in Markdown files, and run go vet and golangci-lint
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
+	go run ./scripts/checklinks $$(find . -name '*.md' -not -path './build/*' -not -path './.*')
 	go vet ./...
 	golangci-lint run --allow-parallel-runners ./...
 
@@ -53,6 +81,9 @@ generate: ## Regenerate protobuf code; needs buf, protoc-gen-go and protoc-gen-g
 
 setup: setup-examples ## Install what examples and tests need and the machine lacks
 	@scripts/setup-packages $(PACKAGES)
+
+setup-qemu: setup
+	@scripts/setup-packages $(QEMU_PACKAGES)
 
 # It follows setup-go, because apt-get runs only once at a time.
 setup-examples: setup-go

@@ -6,7 +6,7 @@ Jobs that share disks must each commit a cut within one interval of the previous
 job's next cut at the latest time at which no host exceeded its budget, or else at the time with the least peak load. It had only unit tests.
 
 `bench/stagger` runs 12 jobs of three sizes on 3 hosts. The runs below used one loaded machine, with each host's store on a loop device
-capped by a cgroup, a 30 s interval, and jobs of 3 minutes. [performance.md](../docs/performance.md#staggering) has separate machines.
+capped by a cgroup, a 30 s interval, and jobs of 3 minutes.
 
 At 50 MiB/s, one round of cuts keeps a disk busy for about 40% of the interval:
 

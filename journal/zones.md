@@ -25,7 +25,7 @@ These come from the kernel's interfaces, not from comparisons. The alternatives 
 `GetSignals`, with its memory probe, takes 0.32 ms on a loaded 32-vCPU machine (`BenchmarkGetSignals`), or
 0.3% of a core at 10 calls a second.
 
-`bench/zones` runs storms beside a job. [performance.md](../docs/performance.md#zones) has the figures. Its first version compared
+`bench/zones` runs storms beside a job. Its first version compared
 plain step times, which differed by up to 8% either way between two quiet windows. Dividing by the CPU time of the model's arithmetic
 brought that to 1%.
 

@@ -5,13 +5,22 @@ package mutation
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 )
 
-// Substitution replaces the only occurrence of Old in File, which is relative to the module's root.
+// Substitution replaces the only occurrence of Old in File, which is relative to the module's root. If File
+// has none, the code may have moved, and all production code in and below File's directory is searched.
+//
+// Old is Go code, in which white space does not matter and $name matches any identifier. In New, $name
+// stands for that identifier. When the code changes beyond that, copy the new expression into Old, and
+// write in New how it would be wrong.
 type Substitution struct {
 	File, Old, New string
 }
@@ -23,15 +32,22 @@ func WriteOverlay(directory string, substitutions []Substitution) (overlayPath s
 	if err != nil {
 		return "", fmt.Errorf("find the module's root: %w", err)
 	}
-	root, replacements := filepath.Dir(strings.TrimSpace(string(moduleFile))), map[string]string{}
-	for index, substitution := range substitutions {
-		original := filepath.Join(root, substitution.File)
-		source, isChanged := replacements[original]
-		if !isChanged {
-			source = original
+	root, changed := filepath.Dir(strings.TrimSpace(string(moduleFile))), map[string]string{}
+	for _, substitution := range substitutions {
+		sources, err := readSources(filepath.Join(root, filepath.Dir(substitution.File)), changed)
+		if err != nil {
+			return "", err
 		}
-		replacements[original] = filepath.Join(directory, fmt.Sprintf("%d_%s", index, filepath.Base(original)))
-		if err := substitution.writeCopy(source, replacements[original]); err != nil {
+		path, source, err := substitution.apply(root, sources)
+		if err != nil {
+			return "", err
+		}
+		changed[path] = source
+	}
+	replacements := map[string]string{}
+	for path, source := range changed {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d_%s", len(replacements), filepath.Base(path)))
+		if err := os.WriteFile(replacements[path], []byte(source), 0o600); err != nil {
 			return "", err
 		}
 	}
@@ -43,13 +59,53 @@ func WriteOverlay(directory string, substitutions []Substitution) (overlayPath s
 	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }
 
-func (s Substitution) writeCopy(source, destination string) error {
-	contents, err := os.ReadFile(source)
-	if err != nil {
+// readSources returns the production code below directory by path. Files in changed take precedence.
+func readSources(directory string, changed map[string]string) (map[string]string, error) {
+	sources := map[string]string{}
+	return sources, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		if source, isChanged := changed[path]; isChanged {
+			sources[path] = source
+			return nil
+		}
+		contents, err := os.ReadFile(path)
+		sources[path] = string(contents)
 		return err
+	})
+}
+
+// apply returns the file of sources that contains Old, after the replacement.
+func (s Substitution) apply(root string, sources map[string]string) (path, source string, err error) {
+	pattern := compilePattern(s.Old)
+	if path := filepath.Join(root, s.File); pattern.MatchString(sources[path]) {
+		sources = map[string]string{path: sources[path]}
 	}
-	if count := strings.Count(string(contents), s.Old); count != 1 {
-		return fmt.Errorf("%s has %d occurrences of %q, expected 1", s.File, count, s.Old)
+	var matchingPaths []string
+	for _, path := range slices.Sorted(maps.Keys(sources)) {
+		matchingPaths = append(matchingPaths, slices.Repeat([]string{path}, len(pattern.FindAllStringIndex(sources[path], -1)))...)
 	}
-	return os.WriteFile(destination, []byte(strings.Replace(string(contents), s.Old, s.New, 1)), 0o600)
+	if len(matchingPaths) != 1 {
+		return "", "", fmt.Errorf("%s has %d occurrences of %q, expected 1; update the substitution to match the code %v",
+			filepath.Dir(s.File), len(matchingPaths), s.Old, matchingPaths)
+	}
+	return matchingPaths[0], pattern.ReplaceAllString(sources[matchingPaths[0]], s.New), nil
+}
+
+var tokenPattern = regexp.MustCompile(`(\$?)(\w+)|\S`)
+
+func compilePattern(code string) *regexp.Regexp {
+	var parts []string
+	for _, token := range tokenPattern.FindAllStringSubmatch(code, -1) {
+		switch isVariable, word := token[1] != "", token[2]; {
+		case isVariable:
+			parts = append(parts, `\b(?P<`+word+`>\w+)\b`)
+		case word != "":
+			parts = append(parts, `\b`+word+`\b`)
+		default:
+			parts = append(parts, regexp.QuoteMeta(strings.ToValidUTF8(token[0], "?")))
+		}
+	}
+	return regexp.MustCompile(strings.Join(parts, `\s*`))
 }

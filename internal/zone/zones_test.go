@@ -66,8 +66,13 @@ func mustOpen(t testing.TB, config Config, hierarchies []hierarchy) *Zones {
 
 // forEachBackend runs test with the system's cgroups, with v2 without controllers, and with none.
 func forEachBackend(t *testing.T, test func(t *testing.T, hierarchies []hierarchy)) {
-	t.Run("system", func(t *testing.T) { test(t, findHierarchies()) })
 	t.Run("no cgroups", func(t *testing.T) { test(t, nil) })
+	forEachCgroupBackend(t, test)
+}
+
+// forEachCgroupBackend is forEachBackend without the backend that has no cgroups.
+func forEachCgroupBackend(t *testing.T, test func(t *testing.T, hierarchies []hierarchy)) {
+	t.Run("system", func(t *testing.T) { test(t, findHierarchies()) })
 	t.Run("v2 without controllers", func(t *testing.T) {
 		for _, h := range parseHierarchies(readSetting("/proc/self/cgroup"), readSetting("/proc/self/mountinfo")) {
 			if h.isUnified {
@@ -80,12 +85,35 @@ func forEachBackend(t *testing.T, test func(t *testing.T, hierarchies []hierarch
 	})
 }
 
-func requireIsolation(t *testing.T, z *Zones, name string) {
+// requireCgroups skips the test unless this process can create a child of its cgroup that has one of the
+// given files. It asks the kernel, so that a defect of this package cannot cause a skip.
+func requireCgroups(t *testing.T, fileNames ...string) {
 	t.Helper()
-	for _, isolation := range z.ListIsolation() {
-		if isolation.Name == name && !isolation.InForce {
-			t.Skipf("%s is not in force: %s", name, isolation.Detail)
+	memberships, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		t.Skipf("the kernel has no cgroups: %v", err)
+	}
+	for line := range strings.Lines(string(memberships)) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		// Under version 2, an earlier test may have moved this process into a leaf.
+		parent := filepath.Join("/sys/fs/cgroup", fields[1], strings.TrimSuffix(fields[2], agentsLeaf))
+		hasFile := func(name string) bool { return unix.Access(filepath.Join(parent, name), unix.F_OK) == nil }
+		if unix.Access(parent, unix.W_OK) == nil && slices.ContainsFunc(fileNames, hasFile) {
+			return
 		}
+	}
+	t.Skipf("this process has no writable cgroup with one of %v", fileNames)
+}
+
+// requireMemoryController skips the test unless children of this process's cgroup can have memory limits.
+func requireMemoryController(t *testing.T) {
+	t.Helper()
+	requireCgroups(t, "memory.limit_in_bytes", "memory.max")
+	// Under version 2, only a cgroup without other processes can pass a controller on.
+	_, path, _ := strings.Cut(readSetting("/proc/self/cgroup"), "0::")
+	members := strings.Fields(readSetting(filepath.Join("/sys/fs/cgroup", path, "cgroup.procs")))
+	if len(members) > 1 {
+		t.Skipf("cgroup %s has the processes %v, expected only this one", path, members)
 	}
 }
 
@@ -235,8 +263,8 @@ func TestShareRisesInSteps(t *testing.T) {
 }
 
 func TestMemoryLimitKillsTheRank(t *testing.T) {
+	requireMemoryController(t)
 	z := mustOpen(t, newConfig(t), findHierarchies())
-	requireIsolation(t, z, "memory-limit")
 	slot, err := z.Reserve(1, 32<<20)
 	if err != nil {
 		t.Fatal(err)
@@ -252,10 +280,10 @@ func TestMemoryLimitKillsTheRank(t *testing.T) {
 }
 
 func TestOpenRemovesLeftoversAndSparesOtherSchedulers(t *testing.T) {
-	forEachBackend(t, func(t *testing.T, hierarchies []hierarchy) {
+	forEachCgroupBackend(t, func(t *testing.T, hierarchies []hierarchy) {
+		requireCgroups(t, "cgroup.procs")
 		config := newConfig(t)
 		killed := mustOpen(t, config, hierarchies)
-		requireIsolation(t, killed, "cgroups")
 		neighbor := mustOpen(t, newConfig(t), hierarchies) // The same name in another cluster.
 		slot, slotErr := killed.Reserve(1, 64<<20)
 		neighborSlot, neighborErr := neighbor.Reserve(1, 64<<20)

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,18 +23,22 @@ func (f *fixture) waitForCommodityShare(hostName, description string, matches fu
 	}))
 }
 
-// skipIfBatchJobStarves waits for a throttle, and skips the test if other work on the machine leaves
-// the batch job, which has idle priority, too little CPU time to slow a rank.
-func (f *fixture) skipIfBatchJobStarves(batch *tc.Process) {
-	f.t.Helper()
-	const minCPUShare, observationTime = 0.6, 5 * time.Second
-	start := time.Now()
-	f.check(tc.WaitUntil(f.ctx, "the batch job is throttled or has run for a while", func() (bool, error) {
-		return len(f.listEvents(jobName, gangpb.EventZoneThrottled)) > 0 || time.Since(start) > observationTime, nil
-	}))
-	share := getBatchCPUTime(batch).Seconds() / time.Since(start).Seconds()
-	if len(f.listEvents(jobName, gangpb.EventZoneThrottled)) == 0 && share < minCPUShare && !batch.HasExited() {
-		f.t.Skipf("the batch job gets %.2f CPUs, expected at least %v", share, minCPUShare)
+// requireIdleCPUTime skips the test if other work on the machine leaves a process with idle priority, as
+// a batch job has, too little time on one of cpus to slow a rank. It measures a process of its own.
+func requireIdleCPUTime(t *testing.T, cpus []int) {
+	t.Helper()
+	const minCPUShare, observationTime = 0.6, time.Second
+	for _, cpu := range cpus {
+		probe := exec.Command("taskset", "--cpu-list", strconv.Itoa(cpu), "chrt", "--idle", "0", "sh", "-c", "while :; do :; done")
+		tc.MustSucceed(t, probe.Start())
+		time.Sleep(observationTime)
+		tc.MustSucceed(t, probe.Process.Kill())
+		if err := probe.Wait(); probe.ProcessState.Exited() {
+			t.Fatalf("%v ended by itself: %v", probe, err)
+		}
+		if share := (probe.ProcessState.UserTime() + probe.ProcessState.SystemTime()).Seconds() / observationTime.Seconds(); share < minCPUShare {
+			t.Skipf("a process with idle priority gets %.2f of CPU %d, expected at least %v", share, cpu, minCPUShare)
+		}
 	}
 }
 
@@ -48,6 +54,7 @@ func TestBatchJobThatSlowsARankIsThrottledAndGetsItsCapacityBack(t *testing.T) {
 	lockPath := filepath.Join(directory, "lock")
 	tc.MustSucceed(t, os.WriteFile(lockPath, nil, 0o644))
 	idleCPUs := tc.Must(tc.SelectNoiseLayout())(t).Options.CPUs
+	requireIdleCPUTime(t, idleCPUs[:min(len(idleCPUs), 2)])
 	f := newFixture(t, tc.Options{CPUs: idleCPUs, HostCount: 2, HostCPUCount: 1, ReservedCPUCount: 1})
 	job := f.start(jobName, workload{rankCount: 1, command: []string{program, "rank", lockPath}}, "--mount", directory)
 	f.check(job.WaitForStdout(f.ctx, "step 100 "))
@@ -55,7 +62,6 @@ func TestBatchJobThatSlowsARankIsThrottledAndGetsItsCapacityBack(t *testing.T) {
 
 	batch := tc.Must(f.Start(f.ctx, t.TempDir(), "batch", "--host", host, "--mount", directory, "--", program, "batch", lockPath))(t)
 	t.Cleanup(func() { batch.Wait() })
-	f.skipIfBatchJobStarves(batch)
 	throttle := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventZoneThrottled, 0))(t)
 	if throttle.Host != host || throttle.Numbers["commodity_cpus"] <= 0 || throttle.Numbers["slowdown_ratio"] <= 1 {
 		t.Errorf("event is %+v, expected a throttle of %s with its evidence", throttle, host)
