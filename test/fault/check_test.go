@@ -8,7 +8,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/store"
 )
 
 // script builds the history of one job with one rank, whose interval has 10 steps.
@@ -153,7 +152,7 @@ func (s *script) corrupt(host string) *script {
 }
 
 func (s *script) restartForLostBlock() *script {
-	return s.place(s.incarnation+1, "b").update(func(record Record) { record.Status.Reason = store.ErrLost.Error() })
+	return s.place(s.incarnation+1, "b").update(func(record Record) { record.Status.Cause = gangpb.CauseImageLost })
 }
 
 func (s *script) checkpoint() *script {

@@ -17,7 +17,7 @@ const (
 var exportFlag = flag.String("export", "", "absolute `directory` into which TestExport writes what -prepared needs; with -broken, also the broken builds")
 
 // TestExport prepares the checks for other machines, which then need only MPICH's libraries, ip, ss,
-// nft and mkfs.ext4.
+// tc, nft and mkfs.ext4.
 func TestExport(t *testing.T) {
 	if *exportFlag == "" {
 		t.Skip("select with -export")

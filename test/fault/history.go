@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 // Record is one entry of a history. Exactly one of its pointers is set.
@@ -38,10 +40,12 @@ type Submit struct {
 
 // Status is a state of a job that the cluster sent to a client.
 type Status struct {
-	Job         int    `json:"job"`
-	State       string `json:"state"`
-	Reason      string `json:"reason,omitempty"`
-	Incarnation uint64 `json:"incarnation"`
+	Job    int    `json:"job"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// Cause is why the previous incarnation or the job ended.
+	Cause       gangpb.CauseKind `json:"cause,omitempty"`
+	Incarnation uint64           `json:"incarnation"`
 	// Hosts run the job's ranks or its coordinator.
 	Hosts []string `json:"hosts,omitempty"`
 	// Destination is that of the job's migration, if it has one.

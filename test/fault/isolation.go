@@ -2,11 +2,9 @@ package fault
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/store"
 )
 
 const (
@@ -117,7 +115,7 @@ func (j *jobHistory) hasReadDamage(fault Record, r restart) bool {
 		hosts = append(hosts, j.listHolders(r.time)...)
 	}
 	return j.hasExistedAt(fault) && fault.Time <= r.time && fault.Fault.includesAny(hosts) &&
-		strings.Contains(j.getStatus(r.time).Reason, store.ErrLost.Error())
+		j.getStatus(r.time).Cause == gangpb.CauseImageLost
 }
 
 func (j *jobHistory) hasExistedAt(fault Record) bool {

@@ -103,7 +103,7 @@ func (w *Workload) followJob(ctx context.Context, number int, name string) (stop
 
 func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 	status := &Status{
-		Job: number, State: job.State.String(), Reason: job.Reason, Incarnation: job.Incarnation,
+		Job: number, State: job.State.String(), Reason: job.Reason, Cause: job.Cause.GetKind(), Incarnation: job.Incarnation,
 		Hosts: listPlacedHosts(job), Destination: job.Migration.GetDestination(), Checkpoint: job.Checkpoint.GetId(),
 	}
 	w.mu.Lock()
