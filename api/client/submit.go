@@ -45,10 +45,8 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		options.InputDirectory = spec.GetWorkingDirectory()
 	}
 	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), OnProgress: options.OnProgress}
-	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
-		if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
-			return nil, err
-		}
+	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
+		return nil, err
 	}
 	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: rand.Text(), DryRun: options.DryRun}
 	response, err := c.createJobWithGracePeriod(ctx, request)

@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
-	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openZones, a.openStore, a.openWorker, a.describeHost} {
+	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
 		if err := open(); err != nil {
 			a.close()
 			return err
@@ -162,11 +162,6 @@ func (a *agent) openZones() (err error) {
 		return err
 	}
 	a.onClose(a.zones.Close)
-	a.batch = batch.NewRunner(batch.Config{
-		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), Zones: a.zones, HiddenPaths: a.config.HiddenPaths,
-		OnStart: a.reportBatchStart, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
-	})
-	a.onClose(a.batch.Close)
 	return nil
 }
 
@@ -189,6 +184,16 @@ func (a *agent) openStore() (err error) {
 		return err
 	}
 	a.onClose(func() { _ = a.store.Close() })
+	return nil
+}
+
+func (a *agent) openBatchRunner() error {
+	a.batch = batch.NewRunner(batch.Config{
+		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), ScratchDirectory: filepath.Join(a.getPath(scratchDirectoryName), batchDirectoryName),
+		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: 30 * time.Second,
+		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
+	})
+	a.onClose(a.batch.Close)
 	a.retention = newRetentionQueue(a.store, a.batch, a.config.Logger)
 	return nil
 }

@@ -94,12 +94,15 @@ func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.S
 	if err != nil {
 		return err
 	}
-	if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {
-		err := s.batch.ReadLogs(ctx, job.Id, request.Follow, stream.Send)
-		if errors.Is(err, fs.ErrNotExist) {
-			return status.Error(codes.Unavailable, err.Error())
+	if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH && job.Checkpoint.GetLogs() == nil {
+		readErr := s.batch.ReadLogs(ctx, job.Id, request.Follow, stream.Send)
+		if !errors.Is(readErr, fs.ErrNotExist) {
+			return readErr
 		}
-		return err
+		// The job may have ended meanwhile, and its log moved to the store.
+		if job, err = s.getOwnJob(ctx, job.Id); err != nil || job.Checkpoint.GetLogs() == nil {
+			return status.Error(codes.Unavailable, readErr.Error())
+		}
 	}
 	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {
 		if err := log.Read(ctx, request.Follow, stream.Send); !errors.Is(err, joblog.ErrClosed) {

@@ -93,6 +93,9 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 			load = current
 		}
 		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress()}
+		for _, id := range a.batch.ListSavingJobs() {
+			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
+		}
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID

@@ -62,7 +62,7 @@ func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image
 		if err != nil {
 			return err
 		}
-		saved, err := s.worker.PinOnTwoHosts(ctx, image, store.Generation{}, plan.DirectoryReplica, plan.Addresses[plan.DirectoryReplica].GetControl())
+		saved, err := s.pinAsPlanned(ctx, image, store.Generation{}, plan)
 		if err == nil {
 			checkpoint := &gangpb.Checkpoint{Generation: &gangpb.Generation{}, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}
 			_, err = s.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
@@ -73,6 +73,15 @@ func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image
 			return status.Errorf(codes.Unavailable, "save the input of job %s: %v", job.Id, err)
 		}
 	}
+}
+
+// pinAsPlanned saves image here and on the plan's directory replica. A cluster of one host has none.
+func (a *agent) pinAsPlanned(ctx context.Context, image *store.Image, generation store.Generation, plan *gangpb.CheckpointPlan) (*gangpb.SavedImage, error) {
+	if replica := plan.DirectoryReplica; replica != "" {
+		return a.worker.PinOnTwoHosts(ctx, image, generation, replica, plan.Addresses[replica].GetControl())
+	}
+	holders := []*gangpb.Holder{{Host: a.config.Name, StoreId: a.store.GetID()}}
+	return &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: holders}, image.Pin(ctx, generation)
 }
 
 // uploadReader reads the data of an upload's messages.

@@ -1,5 +1,5 @@
 // Package batch runs analytics jobs in a host's commodity zone. A batch job is sandboxed like a
-// rank but has no network, no checkpoints and a scratch directory that ends with it.
+// rank but has no network and no checkpoints. Its job directory and log are saved once, when it ends.
 package batch
 
 import (
@@ -8,24 +8,38 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/zone"
 )
 
 // Config configures a Runner.
 type Config struct {
 	HostName string
-	// Directory has one subdirectory for each job, which keeps its log until Remove.
-	Directory   string
-	Zones       *zone.Zones
-	HiddenPaths []string
-	// OnStart and OnEnd report to the leader. Their context ends when the job is withdrawn.
+	// Directory has one subdirectory for each job, which keeps its log until it is in the store.
+	// If that fails, it stays until Remove.
+	Directory string
+	// ScratchDirectory holds the job directories of running jobs.
+	ScratchDirectory string
+	Store            *store.Store
+	Zones            *zone.Zones
+	HiddenPaths      []string
+	// GracePeriod separates SIGTERM from SIGKILL when a job is stopped.
+	GracePeriod time.Duration
+	// OnStart, Commit and OnEnd report to the leader. Their context ends when the job is withdrawn.
+	// Commit ends the job with its output. OnEnd ends it without, if there is none or Commit has failed.
+	Commit  func(ctx context.Context, job *gangpb.Job, output Output, result *gangpb.JobResult) error
 	OnStart func(ctx context.Context, job *gangpb.Job, pid int)
 	OnEnd   func(ctx context.Context, job *gangpb.Job, result *gangpb.JobResult)
 	Logger  *slog.Logger
@@ -35,6 +49,11 @@ type Config struct {
 type Runner struct {
 	config Config
 	tasks  sync.WaitGroup
+	// savePermit is held while a job's files are on the disk twice, for which it has left room.
+	savePermit *semaphore.Weighted
+
+	// assigned is the value of jobs for the heartbeat, which must not wait for mu and the disk.
+	assigned atomic.Pointer[map[string]*job]
 
 	mu sync.Mutex
 	// jobs keeps a job until it is withdrawn, so that it never starts twice.
@@ -43,19 +62,21 @@ type Runner struct {
 
 // NewRunner returns a Runner with no jobs.
 func NewRunner(config Config) *Runner {
-	return &Runner{config: config, jobs: map[string]*job{}}
+	r := &Runner{config: config, savePermit: semaphore.NewWeighted(1), jobs: map[string]*job{}}
+	r.assigned.Store(new(r.jobs))
+	return r
 }
 
 // Assign starts the jobs that are new, stops those with a stop request and kills all others.
 func (r *Runner) Assign(descriptions []*gangpb.Job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	previous := r.jobs
+	previous := maps.Clone(r.jobs)
 	r.jobs = map[string]*job{}
 	for _, description := range descriptions {
 		j := previous[description.Id]
 		if j == nil {
-			j = newJob(&r.config, description)
+			j = r.newJob(description)
 			r.tasks.Go(j.run)
 		}
 		if description.StopRequest != nil {
@@ -64,6 +85,7 @@ func (r *Runner) Assign(descriptions []*gangpb.Job) {
 		r.jobs[description.Id] = j
 		delete(previous, description.Id)
 	}
+	r.assigned.Store(new(r.jobs))
 	for _, j := range previous {
 		j.cancel()
 	}
@@ -93,7 +115,8 @@ func (r *Runner) Signal(jobID string, signal syscall.Signal) bool {
 	return j != nil
 }
 
-// ReadLogs sends a job's output. If the job ends meanwhile, it starts over and sends all of it.
+// ReadLogs sends a job's output. If the job ends meanwhile, it starts over and sends all of it, or
+// returns fs.ErrNotExist if the log has moved to the store.
 func (r *Runner) ReadLogs(ctx context.Context, jobID string, follow bool, send joblog.SendFunc) error {
 	if j := r.findJob(jobID); j != nil && j.log != nil {
 		if err := j.log.Read(ctx, follow, send); !errors.Is(err, joblog.ErrClosed) {
@@ -105,6 +128,18 @@ func (r *Runner) ReadLogs(ctx context.Context, jobID string, follow bool, send j
 		return fmt.Errorf("host %s has no log of job %s: %w", r.config.HostName, jobID, fs.ErrNotExist)
 	}
 	return err
+}
+
+// ListSavingJobs returns the IDs of the assigned jobs whose programs have ended.
+func (r *Runner) ListSavingJobs() (ids []string) {
+	for _, j := range *r.assigned.Load() {
+		select {
+		case <-j.ended:
+			ids = append(ids, j.description.Id)
+		default:
+		}
+	}
+	return ids
 }
 
 // ListJobs returns the IDs of the jobs whose logs the host keeps.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,12 +10,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/zone"
 )
@@ -31,6 +36,25 @@ type fixture struct {
 	// started is closed when the job has been reported as started.
 	started chan struct{}
 	results chan *gangpb.JobResult
+	// commitErr fails the commit. Otherwise it fills in savedLog and outputDirectory.
+	commitErr       error
+	savedLog        atomic.Pointer[[]*gangpb.LogBatch]
+	outputDirectory string
+}
+
+func (f *fixture) commit(ctx context.Context, _ *gangpb.Job, output Output, result *gangpb.JobResult) error {
+	var changes bytes.Buffer
+	var log []*gangpb.LogBatch
+	err := errors.Join(f.commitErr, jobfs.ExportChanges(ctx, output.Directory, &changes),
+		joblog.ReadImage(ctx, output.Logs, func(batch *gangpb.LogBatch) error { log = append(log, batch); return nil }))
+	if err == nil {
+		_, err = jobfs.ApplyChanges(ctx, &changes, f.outputDirectory)
+	}
+	if err == nil {
+		f.savedLog.Store(&log)
+		f.results <- result
+	}
+	return err
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -49,9 +73,15 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(zones.Close)
-	f := &fixture{t: t, started: make(chan struct{}), results: make(chan *gangpb.JobResult, 2)}
+	f := &fixture{t: t, outputDirectory: t.TempDir(), started: make(chan struct{}), results: make(chan *gangpb.JobResult, 2)}
+	blocks, err := store.Open(store.Config{Directory: t.TempDir(), Logger: logger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = blocks.Close() })
 	f.Runner = NewRunner(Config{
-		HostName: "host", Directory: t.TempDir(), Zones: zones, Logger: logger,
+		HostName: "host", Directory: t.TempDir(), ScratchDirectory: t.TempDir(), Store: blocks, Zones: zones, GracePeriod: 2 * time.Second, Logger: logger,
+		Commit:  f.commit,
 		OnStart: func(context.Context, *gangpb.Job, int) { close(f.started) },
 		OnEnd:   func(_ context.Context, _ *gangpb.Job, result *gangpb.JobResult) { f.results <- result },
 	})
@@ -87,14 +117,21 @@ func (f *fixture) expectResult(state gangpb.JobState, exitCode int32, reason str
 func (f *fixture) readOutput(stream gangpb.LogStream) string {
 	f.t.Helper()
 	var output strings.Builder
-	err := f.ReadLogs(f.t.Context(), jobID, false, func(batch *gangpb.LogBatch) error {
+	collect := func(batch *gangpb.LogBatch) error {
 		for _, record := range batch.Records {
 			if record.Stream == stream {
 				output.Write(record.Data)
 			}
 		}
 		return nil
-	})
+	}
+	err := f.ReadLogs(f.t.Context(), jobID, false, collect)
+	if saved := f.savedLog.Load(); saved != nil {
+		output.Reset()
+		for _, batch := range *saved {
+			err = collect(batch)
+		}
+	}
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -110,16 +147,31 @@ func (f *fixture) waitForStdout(text string) {
 	}
 }
 
-func TestFinishedJobKeepsOnlyItsLogUntilItIsRemoved(t *testing.T) {
+func TestFinishedJobLeavesItsFilesAndLogOnlyInTheStore(t *testing.T) {
 	f := newFixture(t)
-	f.startScript("echo result > file; cat file; printf warning >&2")
+	f.startScript("echo result > file; cat file")
 	f.expectResult(gangpb.JobState_JOB_STATE_SUCCEEDED, 0, "of CPU time")
-	f.Assign(nil)
+	f.Close()
+	contents, err := os.ReadFile(filepath.Join(f.outputDirectory, "file"))
+	if stdout := f.readOutput(gangpb.LogStream_LOG_STREAM_STDOUT); string(contents) != "result\n" || stdout != "result\n" {
+		t.Errorf("the file has %q (error: %v) and stdout %q, expected the line result in both", contents, err, stdout)
+	}
+	if ids := f.ListJobs(); len(ids) > 0 {
+		t.Errorf("the logs of %v remain outside the store", ids)
+	}
+}
+
+func TestUnsavedJobFailsAndKeepsItsLogUntilItIsRemoved(t *testing.T) {
+	f := newFixture(t)
+	f.commitErr = errors.New("rejected")
+	f.startScript("echo result > file; cat file; printf warning >&2")
+	f.expectResult(gangpb.JobState_JOB_STATE_FAILED, 1, "its files could not be saved: rejected")
+	f.Close()
 	stdout, stderr := f.readOutput(gangpb.LogStream_LOG_STREAM_STDOUT), f.readOutput(gangpb.LogStream_LOG_STREAM_STDERR)
 	if stdout != "result\n" || stderr != "warning" {
 		t.Errorf("stdout is %q and stderr %q, expected the line result and the unfinished line warning", stdout, stderr)
 	}
-	if _, err := os.Stat(filepath.Join(f.config.Directory, jobID, scratchDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(f.config.ScratchDirectory, jobID)); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the scratch directory remains: %v", err)
 	}
 	if ids := f.ListJobs(); !slices.Equal(ids, []string{jobID}) {

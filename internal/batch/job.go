@@ -1,10 +1,10 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,18 +12,17 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
-const (
-	logDirectoryName     = "log"
-	scratchDirectoryName = "scratch"
-	// terminationGracePeriod separates SIGTERM from SIGKILL when a job is stopped.
-	terminationGracePeriod = 2 * time.Second
-)
+const logDirectoryName = "log"
 
 type job struct {
 	config      *Config
@@ -32,36 +31,90 @@ type job struct {
 	// ctx ends when the job is withdrawn from the host.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// directoryCtx also ends, with abandon, when the job directory can no longer be served.
+	directoryCtx context.Context
+	abandon      context.CancelCauseFunc
+	savePermit   *semaphore.Weighted
 	// log is nil if opening it failed with logErr.
-	log     *joblog.Log
-	logErr  error
-	signals chan syscall.Signal
+	log      *joblog.Log
+	logErr   error
+	admitLog diskspace.AdmitFunc
+	// streamOffsets is indexed by gangpb.LogStream.
+	streamOffsets [2]uint64
+	signals       chan syscall.Signal
+	// killRequests holds the cause of the first request.
+	killRequests chan error
 	// stopRequested is closed when stopRequest is set, and ended when the program has ended.
 	stopRequest   atomic.Pointer[gangpb.JobResult]
 	stopRequested chan struct{}
 	ended         chan struct{}
 }
 
-func newJob(config *Config, description *gangpb.Job) *job {
+func (r *Runner) newJob(description *gangpb.Job) *job {
 	j := &job{
-		config: config, description: description, directory: filepath.Join(config.Directory, description.Id),
+		config: &r.config, description: description, directory: filepath.Join(r.config.Directory, description.Id),
+		savePermit: r.savePermit, admitLog: diskspace.NewGuard(r.config.Directory, diskspace.Batch), killRequests: make(chan error, 1),
 		signals: make(chan syscall.Signal), stopRequested: make(chan struct{}), ended: make(chan struct{}),
 	}
 	j.ctx, j.cancel = context.WithCancel(context.Background())
+	j.directoryCtx, j.abandon = context.WithCancelCause(j.ctx)
 	j.log, j.logErr = joblog.Open(j.ctx, filepath.Join(j.directory, logDirectoryName), nil)
 	return j
 }
 
 func (j *job) requestStop(result *gangpb.JobResult) {
-	if j.stopRequest.CompareAndSwap(nil, result) {
+	if j.stopRequest.Swap(result) == nil {
 		close(j.stopRequested)
+	}
+	if result.IsForced {
+		j.kill(errors.New("a forced cancellation"))
+	}
+}
+
+// kill ends the program, and fails the job because of cause. Its output is still saved.
+func (j *job) kill(cause error) {
+	select {
+	case j.killRequests <- cause:
+	default:
 	}
 }
 
 func (j *job) run() {
-	result := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1}
-	status, cpuTime, err := j.runInZone()
+	defer j.abandon(nil)
+	directory, err := j.openDirectory()
+	defer func() {
+		if err := directory.close(); err != nil {
+			j.config.Logger.Warn("cannot remove a batch job's directory", "job", j.description.Id, "error", err)
+		}
+	}()
+	if j.log != nil {
+		defer j.log.Close()
+	}
+	if err = cmp.Or(j.logErr, err); err != nil {
+		close(j.ended)
+		j.config.OnEnd(j.ctx, j.description, j.buildResult(ending{}, err))
+		return
+	}
+	// A process that waits for a request to the job directory cannot be killed.
+	defer context.AfterFunc(j.directoryCtx, directory.mount.Abandon)()
+	result := j.buildResult(j.runInZone(directory.mountPath))
 	close(j.ended)
+	err = j.writeOutput(directory, func(output Output) error { return j.config.Commit(j.ctx, j.description, output, result) })
+	if err != nil {
+		j.config.OnEnd(j.ctx, j.description, describeLostOutput(result, cmp.Or(context.Cause(j.directoryCtx), err)))
+	} else if err := os.RemoveAll(j.directory); err != nil {
+		j.config.Logger.Warn("cannot remove a batch job's log", "job", j.description.Id, "error", err)
+	}
+}
+
+// ending is how the program ended.
+type ending struct {
+	status  sandbox.ExitStatus
+	cpuTime time.Duration
+}
+
+func (j *job) buildResult(end ending, err error) *gangpb.JobResult {
+	result := &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1}
 	switch {
 	case j.stopRequest.Load() != nil:
 		result = j.stopRequest.Load()
@@ -71,60 +124,68 @@ func (j *job) run() {
 			result.ExitCode = guestenv.GetLaunchExitCode(err)
 		}
 	default:
-		code, description := guestenv.DescribeExit(status)
-		result.ExitCode, result.Reason = code, fmt.Sprintf("the command %s after %v of CPU time", description, cpuTime.Round(time.Millisecond))
+		code, description := guestenv.DescribeExit(end.status)
+		result.ExitCode, result.Reason = code, fmt.Sprintf("the command %s after %v of CPU time", description, end.cpuTime.Round(time.Millisecond))
 		if code == 0 {
 			result.State = gangpb.JobState_JOB_STATE_SUCCEEDED
 		}
 	}
-	j.config.OnEnd(j.ctx, j.description, result)
+	return result
 }
 
-func (j *job) runInZone() (status sandbox.ExitStatus, cpuTime time.Duration, err error) {
-	if j.logErr != nil {
-		return status, 0, j.logErr
+// describeLostOutput returns the result of a job whose output cannot be saved, which never succeeds.
+func describeLostOutput(result *gangpb.JobResult, cause error) *gangpb.JobResult {
+	result = proto.CloneOf(result)
+	if result.State == gangpb.JobState_JOB_STATE_SUCCEEDED {
+		result.State, result.ExitCode = gangpb.JobState_JOB_STATE_FAILED, 1
 	}
-	defer j.log.Close()
+	result.Reason += fmt.Sprintf("; its files could not be saved: %v", cause)
+	return result
+}
+
+func (j *job) runInZone(mountPath string) (end ending, err error) {
 	group, err := j.config.Zones.NewBatchGroup(j.description.Id)
 	if err != nil {
-		return status, 0, err
+		return end, err
 	}
 	defer group.Release()
-	scratch, owner := filepath.Join(j.directory, scratchDirectoryName), j.description.Owner
-	if err := os.MkdirAll(scratch, 0o700); err != nil {
-		return status, 0, err
-	}
-	defer os.RemoveAll(scratch)
-	// An agent that is root only in a user namespace has one ID, which its guests then share.
-	if err := os.Chown(scratch, int(owner.GetUid()), int(owner.GetGid())); err != nil && !errors.Is(err, syscall.EINVAL) {
-		return status, 0, err
-	}
-	config, err := guestenv.BuildSandboxConfig(j.description, scratch, j.config.HiddenPaths)
+	config, err := guestenv.BuildSandboxConfig(j.description, mountPath, j.config.HiddenPaths)
 	if err != nil {
-		return status, 0, err
+		return end, err
 	}
 	config.Hostname, config.Attach = j.config.HostName, group.Attach
-	config.AwaitsStreams = false
-	status, err = j.runInSandbox(config)
-	return status, group.GetCPUTime(), err
+	end.status, err = j.runInSandbox(config)
+	end.cpuTime = group.GetCPUTime()
+	return end, err
 }
 
-func (j *job) runInSandbox(config sandbox.Config) (sandbox.ExitStatus, error) {
+func (j *job) runInSandbox(config sandbox.Config) (status sandbox.ExitStatus, err error) {
 	var forwarders sync.WaitGroup
 	defer forwarders.Wait()
 	box, err := sandbox.Start(j.ctx, config)
 	if err != nil {
-		return sandbox.ExitStatus{}, err
+		return status, err
 	}
 	defer box.Kill()
 	pid, err := j.startProgram(box, &forwarders)
 	if err != nil {
-		return sandbox.ExitStatus{}, err
+		return status, err
 	}
-	exited := make(chan sandbox.ExitStatus, 1)
-	go func() { exited <- box.Wait() }()
+	go func() {
+		forwarders.Wait()
+		box.ReportStreamsClosed()
+	}()
 	go j.config.OnStart(j.ctx, j.description, pid)
-	return j.superviseProgram(box, exited), nil
+	status, err = j.superviseProgram(box)
+	forwarders.Wait()
+	warnings := []byte(guestenv.FormatWarnings("the command", box.GetLeftovers()))
+	err = cmp.Or(err, j.appendOutput(gangpb.LogStream_LOG_STREAM_STDERR, warnings, true))
+	select {
+	case cause := <-j.killRequests:
+		err = cmp.Or(err, cause)
+	default:
+	}
+	return status, err
 }
 
 func (j *job) startProgram(box *sandbox.Sandbox, forwarders *sync.WaitGroup) (pid int, err error) {
@@ -144,27 +205,31 @@ func (j *job) startProgram(box *sandbox.Sandbox, forwarders *sync.WaitGroup) (pi
 		forwarders.Go(func() { j.forwardOutput(reader, stream) })
 	}
 	spec := j.description.Spec
-	return box.Run(j.ctx, sandbox.Command{
-		Path: guestenv.GetProgramPath(spec, spec.Programs[0]), Arguments: spec.Programs[0].Arguments,
-		Environment: spec.Environment, Files: files, StackLimitBytes: spec.StackLimitBytes,
-	})
+	return box.Run(j.ctx, guestenv.BuildCommand(spec, spec.Programs[0], spec.Environment, files))
 }
 
-// superviseProgram passes signals and requests on to the program until it exits.
-func (j *job) superviseProgram(box *sandbox.Sandbox, exited <-chan sandbox.ExitStatus) sandbox.ExitStatus {
-	stopRequested, withdrawn := j.stopRequested, j.ctx.Done()
+// superviseProgram passes signals and requests on to the program until it exits. It returns the cause
+// of a kill, if there was one.
+func (j *job) superviseProgram(box *sandbox.Sandbox) (status sandbox.ExitStatus, cause error) {
+	exited := make(chan sandbox.ExitStatus, 1)
+	go func() { exited <- box.Wait() }()
+	stopRequested := j.stopRequested
 	var gracePeriodEnded <-chan time.Time
 	for {
-		signal := syscall.SIGKILL
+		var signal syscall.Signal
 		select {
 		case status := <-exited:
-			return status
+			return status, nil
 		case signal = <-j.signals:
 		case <-stopRequested:
-			signal, stopRequested, gracePeriodEnded = syscall.SIGTERM, nil, time.After(terminationGracePeriod)
+			signal, stopRequested, gracePeriodEnded = syscall.SIGTERM, nil, time.After(j.config.GracePeriod)
 		case <-gracePeriodEnded:
-		case <-withdrawn:
-			withdrawn = nil
+		case <-j.directoryCtx.Done():
+		case cause = <-j.killRequests:
+		}
+		if signal == 0 {
+			box.Kill()
+			return <-exited, cause
 		}
 		if err := box.Signal(signal); err != nil {
 			j.config.Logger.Debug("signal not delivered", "job", j.description.Id, "signal", signal, "error", err)
@@ -172,22 +237,27 @@ func (j *job) superviseProgram(box *sandbox.Sandbox, exited <-chan sandbox.ExitS
 	}
 }
 
-// forwardOutput copies a pipe to the log. After an error it closes the pipe, as a full disk would
-// fail the program's own writes.
+// forwardOutput copies a pipe to the log. An error kills the job.
 func (j *job) forwardOutput(pipe *os.File, stream gangpb.LogStream) {
 	defer pipe.Close()
-	output, buffer := &gangpb.LogRecord{Stream: stream}, make([]byte, 64<<10)
-	for {
+	buffer := make([]byte, 64<<10)
+	for isEnd := false; !isEnd; {
 		length, readErr := pipe.Read(buffer)
-		output.Data = buffer[:length]
-		err := errors.Join(j.log.Append(output, readErr != nil), readErr)
-		j.log.Publish(j.log.GetSize())
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				j.config.Logger.Warn("cannot log a batch job's output", "job", j.description.Id, "error", err)
-			}
+		spaceErr := j.admitLog(length, j.log.GetUnsavedBytes)
+		isEnd = readErr != nil || spaceErr != nil
+		if err := cmp.Or(spaceErr, j.appendOutput(stream, buffer[:length], isEnd)); err != nil {
+			j.kill(fmt.Errorf("append to the job's log: %w", err))
 			return
 		}
-		output.Offset += uint64(length)
 	}
+}
+
+// appendOutput is called by one goroutine at a time for each stream.
+func (j *job) appendOutput(stream gangpb.LogStream, data []byte, isEnd bool) error {
+	if err := j.log.Append(&gangpb.LogRecord{Stream: stream, Offset: j.streamOffsets[stream], Data: data}, isEnd); err != nil {
+		return err
+	}
+	j.streamOffsets[stream] += uint64(len(data))
+	j.log.Publish(j.log.GetSize())
+	return nil
 }

@@ -62,6 +62,7 @@ func (a *application) newAgentCommand() *cobra.Command {
 	addAgentStorageFlags(flags, &agent.StagingMemory, &agent.StorageBandwidth)
 	flags.BoolVar(&agent.SharedCPUs, "shared-cpus", false, "other agents use the same CPUs, so none is exclusive")
 	flags.StringArrayVar(&agent.HiddenPaths, "hide", nil, "`path` that jobs must not read, besides the data directory (repeatable)")
+	flags.BoolVar(&agent.CleanUp, "clean-up", false, "remove the zones of an agent that has died, and exit")
 	return a.completeDaemonCommand(command, &agent.Process, func(ctx context.Context, configPath string) error {
 		secretPaths := append(agent.HiddenPaths, configPath, agent.JoinTokenFile)
 		agent.HiddenPaths = nil

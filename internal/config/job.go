@@ -58,6 +58,8 @@ func NewJob() *Job {
 func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVarP(&j.Name, "name", "J", j.Name, "name of the job (default: the program's name)")
 	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "pass `VAR` from this environment, or set VAR=VALUE (repeatable)")
+	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
+	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Int32Var(&j.Priority, "priority", j.Priority, "jobs with higher values start first")
@@ -69,8 +71,6 @@ func (j *Job) AddFlags(flags *pflag.FlagSet) {
 	flags.VarP(&j.CPUsPerRank, "cpus-per-rank", "c", "reserved CPUs of each rank")
 	flags.Var(&j.MemoryPerRank, "memory-per-rank", "memory limit of each rank")
 	flags.Var(&j.CheckpointInterval, "checkpoint-interval", "most work that a host failure may cost")
-	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
-	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
 	flags.Var(Choice{&j.Mitigation, []string{MitigationAuto, MitigationOff}}, "mitigation", "throttle noisy neighbors and migrate stragglers")
 	flags.BoolVar(&j.NoQueue, "no-queue", j.NoQueue, "exit with 3 if the job cannot start now")
 	j.AddCommonFlags(flags)

@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/zone"
 )
 
 // Agent holds the settings of `gang agent`. Zero values select defaults that suit the machine.
@@ -39,10 +40,15 @@ type Agent struct {
 	SharedCPUs       bool
 	// HiddenPaths are absolute. The data directory is always hidden.
 	HiddenPaths []string
+	// CleanUp makes Run remove the zones of an agent that has died, instead of starting one.
+	CleanUp bool
 }
 
 // Run serves until ctx ends. It re-executes the process once, in a private mount namespace.
 func (a Agent) Run(ctx context.Context) error {
+	if a.CleanUp {
+		return a.removeZones()
+	}
 	if len(a.Managers) == 0 {
 		return errors.New("no manager address: set --managers HOST:PORT, or `managers: [HOST:PORT]` in the file of --config")
 	}
@@ -89,6 +95,17 @@ func (a Agent) Run(ctx context.Context) error {
 			OnReady:               onReady,
 		})
 	})
+}
+
+// removeZones lifts the limits from other schedulers' processes. On cgroup v2, systemd cannot start the
+// agent again while such a process keeps a zone, and with it the unit's controllers, in use.
+func (a Agent) removeZones() error {
+	lock, err := LockDirectory(a.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return zone.RemoveLeftovers(agent.GetZoneDirectory(a.DataDirectory))
 }
 
 func (a *Agent) applyDefaults() (err error) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -27,7 +28,9 @@ type ServerConfig struct {
 	Image sparse.Reader
 	// ScratchDirectory holds the changes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
-	Logger           *slog.Logger
+	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
+	AdmitWrite diskspace.AdmitFunc
+	Logger     *slog.Logger
 	// OnFailure reports a storage error or a lost client. The job must restart.
 	OnFailure func(error)
 	// OnFatal reports an error of the program, such as ErrMappingConflict, that a restart would repeat.
@@ -92,6 +95,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	if s.backing.Scratch, err = blockmap.NewScratch(config.ScratchDirectory); err != nil {
 		return nil, fmt.Errorf("start job directory server: %w", err)
 	}
+	s.backing.Scratch.AdmitWrite = config.AdmitWrite
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }

@@ -60,14 +60,6 @@ func GetCurrentSubmitter() (Submitter, error) {
 
 // BuildMPISpec returns the spec of an MPI job. Its WorkingDirectory is the input directory.
 func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
-	inputDirectory, err := s.resolveInputDirectory(job.InputDirectory)
-	if err != nil {
-		return nil, err
-	}
-	outputDirectory := makeAbsolute(s.WorkingDirectory, job.OutputDirectory)
-	if err := checkOutputDirectory(outputDirectory); err != nil {
-		return nil, err
-	}
 	if job.MemoryPerRank == 0 || job.CheckpointInterval == 0 {
 		return nil, fmt.Errorf("memory-per-rank is %v and checkpoint-interval is %v, expected both above 0", job.MemoryPerRank, job.CheckpointInterval)
 	}
@@ -76,21 +68,27 @@ func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
 		CpusPerRank:        uint32(job.CPUsPerRank),
 		MemoryBytesPerRank: uint64(job.MemoryPerRank),
 		CheckpointInterval: durationpb.New(time.Duration(job.CheckpointInterval)),
-		WorkingDirectory:   inputDirectory,
-		OutputDirectory:    outputDirectory,
 		MitigationDisabled: job.Mitigation == config.MitigationOff,
 		NoQueue:            job.NoQueue,
 	}
-	return spec, s.completeSpec(spec, job, inputDirectory)
+	return spec, s.completeSpec(spec, job)
 }
 
-// BuildBatchSpec returns the spec of a batch job, which has no input: its program is a mount.
+// BuildBatchSpec is BuildMPISpec for a batch job. An empty host selects the least loaded one.
 func (s Submitter) BuildBatchSpec(job *config.Job, host string) (*gangpb.JobSpec, error) {
-	spec := &gangpb.JobSpec{Kind: gangpb.JobKind_JOB_KIND_BATCH, WorkingDirectory: s.WorkingDirectory, Host: host}
-	return spec, s.completeSpec(spec, job, "")
+	spec := &gangpb.JobSpec{Kind: gangpb.JobKind_JOB_KIND_BATCH, Host: host}
+	return spec, s.completeSpec(spec, job)
 }
 
-func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job, inputDirectory string) (err error) {
+func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
+	inputDirectory, err := s.resolveInputDirectory(job.InputDirectory)
+	if err != nil {
+		return err
+	}
+	spec.WorkingDirectory, spec.OutputDirectory = inputDirectory, makeAbsolute(s.WorkingDirectory, job.OutputDirectory)
+	if err := checkOutputDirectory(spec.OutputDirectory); err != nil {
+		return err
+	}
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.Umask
 	if job.TimeLimit > 0 {

@@ -23,7 +23,6 @@ var prefixMarkers = []string{"conda-meta", "pyvenv.cfg", "lib/python3.*/os.py", 
 
 // mountSet collects the host paths that a VM needs beyond the system and input directories.
 type mountSet struct {
-	// inputDirectory is empty for a job without input.
 	inputDirectory string
 	paths          []string
 }

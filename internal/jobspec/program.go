@@ -39,7 +39,7 @@ type resolver struct {
 
 func newResolver(workingDirectory, inputDirectory string, environment environment) *resolver {
 	r := &resolver{
-		baseDirectories: []string{cmp.Or(inputDirectory, workingDirectory), workingDirectory},
+		baseDirectories: []string{inputDirectory, workingDirectory},
 		searchPath:      filepath.SplitList(cmp.Or(environment["PATH"], defaultSearchPath)),
 		mounts:          mountSet{inputDirectory: inputDirectory},
 		visited:         map[string]bool{},
@@ -72,7 +72,7 @@ func (r *resolver) resolveProgram(name string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("program %q: %w", name, err)
 	}
-	if relative, isInput := strings.CutPrefix(path, r.mounts.inputDirectory+"/"); isInput && r.mounts.inputDirectory != "" {
+	if relative, isInput := strings.CutPrefix(path, r.mounts.inputDirectory+"/"); isInput {
 		return "./" + relative, nil
 	}
 	return path, nil

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/pmi"
@@ -24,6 +25,7 @@ var pmiRegion = sparse.GetRegion(joblog.RegionCount)
 type sharedState struct {
 	files    *jobfs.Server
 	log      *joblog.Log
+	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
 
 	directoryImages *chain
@@ -34,7 +36,7 @@ type sharedState struct {
 }
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
-	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain()}
+	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
 	shared.hostFiles = &archiver{job: j, images: j.newChain(), restored: description}
 	if err := errors.Join(j.openDirectory(current.ctx, shared, description), j.openLog(current.ctx, shared, description)); err != nil {
 		shared.close()
@@ -55,6 +57,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
 		Image:            image,
 		ScratchDirectory: filepath.Join(j.directory, "files"),
+		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
 		Logger:           j.logger,
 		OnFailure: func(err error) {
 			if errors.Is(err, store.ErrLost) {

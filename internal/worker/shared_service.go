@@ -75,7 +75,10 @@ func (h *Host) AppendLog(_ context.Context, request *workerpb.AppendLogRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if err := shared.log.Append(request.Output, request.EndOfStream); err != nil {
+	if err = shared.admitLog(len(request.Output.GetData()), shared.log.GetUnsavedBytes); err == nil {
+		err = shared.log.Append(request.Output, request.EndOfStream)
+	}
+	if err != nil {
 		j.recordFailure(workerpb.NewHostFailure(workerpb.Broken, h.config.Name, fmt.Errorf("append to the job's log: %w", err)))
 		return nil, err
 	}

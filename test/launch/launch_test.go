@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 
 type fixture struct{ *testcluster.Cluster }
 
-var jobCommands = []string{"run"}
+var jobCommands = []string{"run", "batch"}
 
 func (f fixture) start(t *testing.T, directory string, arguments ...string) *testcluster.Process {
 	t.Helper()

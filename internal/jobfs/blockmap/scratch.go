@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -47,7 +48,9 @@ func (c *chunk) markPages(start, end uint64, isPresent bool) {
 // Scratch is one sparse, unlinked file that holds the changed pages of all files.
 // It is safe for concurrent use.
 type Scratch struct {
-	file *os.File
+	// AdmitWrite, if it is set before the first write, may refuse each one.
+	AdmitWrite diskspace.AdmitFunc
+	file       *os.File
 
 	mu          sync.Mutex
 	endOffset   uint64
@@ -88,6 +91,13 @@ func (s *Scratch) GetCapacity() (totalBytes, freeBytes uint64, err error) {
 		return 0, 0, fmt.Errorf("statfs of scratch file: %w", err)
 	}
 	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
+}
+
+// measureDiskUse returns the bytes that the scratch file occupies, or 0 if it is closed.
+func (s *Scratch) measureDiskUse() uint64 {
+	var status unix.Stat_t
+	_ = s.control(func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return uint64(status.Blocks) * 512
 }
 
 // CountChunks returns the number of chunks in use.
@@ -148,6 +158,11 @@ func (s *Scratch) readAt(buffer []byte, offset uint64) error {
 }
 
 func (s *Scratch) writeAt(data []byte, offset uint64) error {
+	if s.AdmitWrite != nil {
+		if err := s.AdmitWrite(len(data), s.measureDiskUse); err != nil {
+			return err
+		}
+	}
 	if _, err := s.file.WriteAt(data, int64(offset)); err != nil {
 		return fmt.Errorf("write %d bytes to scratch file at offset %d: %w", len(data), offset, err)
 	}

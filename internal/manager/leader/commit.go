@@ -30,7 +30,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(request.GetCheckpoint())); err != nil {
+	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
 	j.RetainedCheckpoint = nil
@@ -65,7 +65,7 @@ func (c *Core) commitInput(caller string, request *gangpb.CommitCheckpointReques
 	if input.GetId() != 0 || input.GetGeneration().Compare(nil) != 0 || len(input.GetRanks()) > 0 {
 		return status.Errorf(codes.Aborted, "commit input of job %s: expected ID 0, the zero generation and no rank images", j.GetId())
 	}
-	if err := c.validateCopies(input); err != nil {
+	if err := c.validateCopies(j, input); err != nil {
 		return status.Errorf(codes.Aborted, "commit input of job %s: %v", j.GetId(), err)
 	}
 	c.setCheckpoint(j, input)
@@ -84,8 +84,8 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 	generation := proposed.GetGeneration()
 	isEnd := request.GetContinuation() == gangpb.Continuation_CONTINUATION_END
 	switch rankCount := len(proposed.GetRanks()); {
-	case j.isBatch():
-		return errors.New("a batch job has no checkpoints")
+	case j.isBatch() && (!isEnd || rankCount != 0):
+		return errors.New("a batch job saves only its output")
 	case proposed.GetId() != current.GetId()+1:
 		return fmt.Errorf("expected ID %d", current.GetId()+1)
 	case generation.GetIncarnation() != j.GetIncarnation() || generation.Compare(current.GetGeneration()) <= 0:
@@ -103,7 +103,7 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 }
 
 // validateCopies enforces P1: each image is in the current stores of two hosts.
-func (c *Core) validateCopies(checkpoint *gangpb.Checkpoint) error {
+func (c *Core) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 	if checkpoint.GetDirectory() == nil {
 		return errors.New("it has no image of the job directory")
 	}
@@ -120,11 +120,19 @@ func (c *Core) validateCopies(checkpoint *gangpb.Checkpoint) error {
 				return fmt.Errorf("%s lists host %s twice", name, holder.GetHost())
 			}
 		}
-		if len(hosts) < requiredCopyCount {
-			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), requiredCopyCount)
+		if len(hosts) < c.countRequiredCopies(j.GetSpec()) {
+			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), c.countRequiredCopies(j.GetSpec()))
 		}
 	}
 	return nil
+}
+
+// countRequiredCopies lets a cluster of one host run batch jobs.
+func (c *Core) countRequiredCopies(spec *gangpb.JobSpec) int {
+	if spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH && len(c.hosts) == 1 {
+		return 1
+	}
+	return requiredCopyCount
 }
 
 func (c *Core) isCurrentStore(holder *gangpb.Holder) bool {

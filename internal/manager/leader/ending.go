@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ func (c *Core) failJob(j *job, kind gangpb.CauseKind, reason string) {
 // endJob puts the job in its final state, in one transaction with earlierEvents. Its checkpoint becomes
 // its output. Unless it succeeded, it also keeps the newest state from which it can run.
 func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event) {
+	// A batch job that changed no file commits its input again. It must expire although nobody waits for it.
+	isUnchanged := j.isBatch() && bytes.Equal(j.GetCheckpoint().GetDirectory().GetReference(), j.GetRetainedCheckpoint().GetDirectory().GetReference())
 	if j.GetRetainedCheckpoint().IsOutput() {
 		// The job was resumed, and has saved nothing since.
 		j.exchangeCheckpoints()
@@ -44,7 +47,7 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 	}
 	c.releaseJob(j, result.GetState(), joinClauses("; ", truncateText(result.GetReason(), maxReasonLength-maxAdviceLength), c.adviseResumption(j, result)))
 	j.ExitCode, j.EndTime, j.Cause = result.GetExitCode(), timestamppb.New(c.now), result.GetCause()
-	j.HasUnfetchedOutput = j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0
+	j.HasUnfetchedOutput = j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0 && !isUnchanged
 	j.record.PreviousHosts = nil
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobEnded,
@@ -75,9 +78,7 @@ func (c *Core) adviseResumption(j *job, result *gangpb.JobResult) string {
 // saving the output.
 func (c *Core) endStoppedJob(j *job, cause string) {
 	result := proto.CloneOf(j.GetStopRequest())
-	if !j.isBatch() {
-		result.Reason += "; " + j.GetCheckpoint().DescribeUnsavedOutput(cause)
-	}
+	result.Reason += "; " + j.GetCheckpoint().DescribeUnsavedOutput(cause)
 	c.endJob(j, result)
 }
 
@@ -140,6 +141,9 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 
 // getResumePoint returns the saved state from which the job would run next, or nil if it has none.
 func (j *job) getResumePoint() *gangpb.Checkpoint {
+	if j.isBatch() {
+		return nil
+	}
 	if j.GetCheckpoint().IsOutput() {
 		return j.GetRetainedCheckpoint()
 	}

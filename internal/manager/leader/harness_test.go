@@ -224,11 +224,11 @@ func newSpec(rankCount uint32) *gangpb.JobSpec {
 	return &gangpb.JobSpec{Programs: []*gangpb.Program{{RankCount: rankCount, Path: "model"}}, WorkingDirectory: "/run"}
 }
 
-// trySubmit creates a job, and commits its input if it has one.
+// trySubmit creates a job, and commits its input.
 func (h *harness) trySubmit(spec *gangpb.JobSpec) (string, error) {
 	response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec})
 	id := response.GetJob().GetId()
-	if err != nil || spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH {
+	if err != nil {
 		return id, err
 	}
 	caller, fence := response.GetUploadHosts()[0], &gangpb.JobIncarnation{JobId: id}

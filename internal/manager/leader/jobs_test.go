@@ -127,7 +127,7 @@ func TestStopRequestReachesCoordinatorAndIsEnforced(t *testing.T) {
 }
 
 func TestBatchJobs(t *testing.T) {
-	h := newHarness(t, 2)
+	h := newHarness(t, 3)
 	first, second := h.submit(newBatchSpec("")), h.submit(newBatchSpec(""))
 	if first.GetCoordinator() == second.GetCoordinator() {
 		t.Errorf("both batch jobs run on %s", first.GetCoordinator())
@@ -143,6 +143,31 @@ func TestBatchJobs(t *testing.T) {
 	h.restart(second.GetCoordinator(), false)
 	h.advance(time.Second)
 	h.expectJob(pinned, "running", 1, "")
+}
+
+func TestBatchOutputIsKeptUntilFetchedUnlessItIsTheInput(t *testing.T) {
+	h := newHarness(t, 2)
+	for _, isChanged := range []bool{false, true} {
+		job := h.submit(newBatchSpec(""))
+		output := &gangpb.Checkpoint{
+			Id: 1, Generation: &gangpb.Generation{Incarnation: 1, Operation: 1},
+			Directory: h.newImage("host-0", "host-1"), Logs: h.newImage("host-0"),
+		}
+		output.Directory.Reference = job.GetCheckpoint().GetDirectory().GetReference()
+		if isChanged {
+			output.Directory.Reference = []byte("changed")
+		}
+		request := &gangpb.CommitCheckpointRequest{Job: getFence(job), Checkpoint: output, Continuation: gangpb.Continuation_CONTINUATION_END, Result: succeeded}
+		if h.core.CommitCheckpoint(job.GetCoordinator(), request) == nil {
+			t.Fatal("the leader accepted a log with one copy")
+		}
+		output.Logs = h.newImage("host-0", "host-1")
+		h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+		h.flush()
+		if ended := h.expectJob(job, "succeeded", 1, ""); ended.GetHasUnfetchedOutput() != isChanged {
+			t.Errorf("has_unfetched_output is %v, expected %v", ended.GetHasUnfetchedOutput(), isChanged)
+		}
+	}
 }
 
 func TestPublishedEventsAreFilteredAndBounded(t *testing.T) {

@@ -26,9 +26,13 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 	if err != nil {
 		return nil, err
 	}
+	if c.countRequiredCopies(j.GetSpec()) == 1 {
+		return &gangpb.CheckpointPlan{}, nil
+	}
 	// The first copies: of each rank's image, and then of the directory.
 	sources := []string{caller}
-	if !isInput {
+	isCut := !isInput && !j.isBatch()
+	if isCut {
 		sources = append(listRankHosts(j.Job), caller)
 	}
 	replicas, err := c.selectReplicas(j, sources, request.GetAvoidHosts())
@@ -36,7 +40,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		return nil, err
 	}
 	var delay time.Duration
-	if !isInput {
+	if isCut {
 		c.setReplicas(j, replicas)
 		delay = c.bookCut(j, slices.Concat(sources, replicas), request)
 	}

@@ -30,9 +30,9 @@ func (c *Core) scheduleJobs() {
 	for _, j := range c.jobs {
 		switch {
 		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
+		case c.failIfLost(j):
 		case j.isBatch():
 			batch = append(batch, j)
-		case c.failIfLost(j):
 		case j.GetState() == stateRecovering:
 			recovering = append(recovering, j)
 		case j.GetState() == stateQueued:
@@ -157,6 +157,10 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 	// Free room only shrinks during a pass.
 	isFull := map[string]bool{}
 	for _, j := range jobs {
+		if input := j.GetCheckpoint().GetDirectory(); input != nil && !slices.ContainsFunc(listHolderHosts(input), c.isHostLive) {
+			c.keepQueued(j, "waiting for a host that holds the input: "+strings.Join(listHolderHosts(input), ", "))
+			continue
+		}
 		name := j.GetSpec().GetHost()
 		if !isFull[name] {
 			if target := cluster.SelectBatchHost(name); target != nil {

@@ -50,9 +50,8 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
 		SubmitTime: timestamppb.New(c.now),
 	}}
-	isBatch := spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH
-	if isBatch {
-		err = c.checkBatchAdmission(spec)
+	if spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH {
+		record.UploadHosts, err = c.checkBatchAdmission(spec)
 	} else {
 		record.UploadHosts, err = c.checkGangAdmission(spec)
 	}
@@ -67,11 +66,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		record.Sequence = c.jobs[len(c.jobs)-1].record.GetSequence() + 1
 	}
 	j := c.addJob(record)
-	if isBatch {
-		c.submitJob(j)
-	} else {
-		c.saveJob(j)
-	}
+	c.saveJob(j)
 	return c.buildCreateResponse(caller, j), nil
 }
 
@@ -127,16 +122,34 @@ func (c *Core) submitJob(j *job) {
 	})
 }
 
-func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) error {
+// checkBatchAdmission refuses a batch job that cannot be accepted. Otherwise it returns the upload hosts.
+func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
 	if spec.GetHost() != "" {
 		if _, err := c.findHost(spec.GetHost()); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if spec.GetNoQueue() && c.buildCluster((*host).isSchedulable).SelectBatchHost(spec.GetHost()) == nil {
-		return status.Errorf(codes.ResourceExhausted, "the job cannot start now: %s", explainBatchShortage(spec.GetHost()))
+	cluster := c.buildCluster((*host).isSchedulable)
+	if target := cluster.SelectBatchHost(spec.GetHost()); target != nil {
+		uploadHosts = []string{target.Name}
+	} else if spec.GetNoQueue() {
+		return nil, status.Errorf(codes.ResourceExhausted, "the job cannot start now: %s", explainBatchShortage(spec.GetHost()))
 	}
-	return nil
+	// A draining host still takes a second copy.
+	upCount := len(c.listHostNames((*host).isLive))
+	if uploadHosts = c.selectUploadHosts(uploadHosts); len(uploadHosts) == 0 || upCount < c.countRequiredCopies(spec) {
+		return nil, c.newUploadError(fmt.Sprintf("it needs %d hosts, one of them ready; hosts that are up: %d", c.countRequiredCopies(spec), upCount))
+	}
+	return uploadHosts, nil
+}
+
+func (c *Core) newUploadError(reason string) error {
+	code := codes.ResourceExhausted
+	if slices.ContainsFunc(c.hosts, (*host).isSuspect) {
+		// The client tries again. Agents need seconds to leave a leader that is paused or cut off.
+		code = codes.Unavailable
+	}
+	return status.Errorf(code, "the job's input cannot be saved now: %s", reason)
 }
 
 // checkCanEverFit refuses a request that would not fit even if every host were up and idle.
@@ -159,12 +172,7 @@ func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, e
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
 	if reason := checkHostCount(cluster); reason != "" {
-		code := codes.ResourceExhausted
-		if slices.ContainsFunc(c.hosts, (*host).isSuspect) {
-			// The client tries again. Agents need seconds to leave a leader that is paused or cut off.
-			code = codes.Unavailable
-		}
-		return nil, status.Errorf(code, "the job's input cannot be saved now: %s", reason)
+		return nil, c.newUploadError(reason)
 	}
 	placement, err := cluster.Place(request)
 	if err != nil && spec.GetNoQueue() {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 // Defaults and limits of a gangpb.JobSpec. The limits keep a job's record within one etcd request.
@@ -100,15 +101,15 @@ func validateKind(spec *gangpb.JobSpec) error {
 		if spec.GetHost() != "" {
 			return fmt.Errorf("host is %q, but only a batch job can select its host", spec.GetHost())
 		}
-		if spec.GetWorkingDirectory() == "" {
-			return errors.New("it has no working_directory")
-		}
 	case gangpb.JobKind_JOB_KIND_BATCH:
 		if spec.CountRanks() != 1 {
 			return fmt.Errorf("a batch job has %d ranks, expected 1", spec.CountRanks())
 		}
 	default:
 		return fmt.Errorf("kind %d is unknown", spec.GetKind())
+	}
+	if spec.GetWorkingDirectory() == "" {
+		return errors.New("it has no working_directory")
 	}
 	return nil
 }
@@ -147,6 +148,9 @@ func validateGuestStrings(spec *gangpb.JobSpec) error {
 	for _, mount := range spec.GetMounts() {
 		if !path.IsAbs(mount) || containsNUL(mount) {
 			return fmt.Errorf("mount %q is not an absolute path", mount)
+		}
+		if err := pathname.CheckMountable(path.Clean(mount)); err != nil {
+			return fmt.Errorf("mount %q: %w", mount, err)
 		}
 	}
 	if directory := spec.GetWorkingDirectory(); directory != "" && (!path.IsAbs(directory) || containsNUL(directory)) {

@@ -1,0 +1,61 @@
+// Package diskspace keeps one job's log or files from filling the disk that all jobs of a host share.
+package diskspace
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// checkInterval is the number of written bytes for each statfs.
+	checkInterval = 1 << 20
+	// The reserve is one part in reserveDivisor of the disk, and at most maxReserveBytes.
+	reserveDivisor  = 10
+	maxReserveBytes = 4 << 30
+	// A writer may use the reserve until it has written one part in allowanceDivisor of it.
+	allowanceDivisor = 8
+)
+
+// Class says how much space a writer must leave free.
+type Class struct {
+	// reserveCount multiplies the reserve, and copyCount the writer's bytes that are not in the store yet.
+	reserveCount, copyCount uint64
+}
+
+var (
+	// MPI leaves the reserve, and room for the next checkpoint of its data.
+	MPI = Class{reserveCount: 1, copyCount: 1}
+	// Batch leaves so much more that batch jobs reach their limit long before any MPI job does.
+	Batch = Class{reserveCount: 2, copyCount: 4}
+)
+
+// AdmitFunc is called before a write of byteCount bytes, and returns an error to refuse it.
+// getUnsavedBytes returns the size of the writer's data that is on the disk but not in the store.
+type AdmitFunc = func(byteCount int, getUnsavedBytes func() uint64) error
+
+// NewGuard returns the AdmitFunc of one writer, which is safe for concurrent use. Its error wraps
+// ENOSPC. directory is on the disk that the writer uses.
+func NewGuard(directory string, class Class) AdmitFunc {
+	var writtenBytes atomic.Uint64
+	return func(byteCount int, getUnsavedBytes func() uint64) error {
+		total := writtenBytes.Add(uint64(byteCount))
+		var status unix.Statfs_t
+		// If statfs fails, the write reports its own error.
+		if total%checkInterval >= uint64(byteCount) || unix.Statfs(directory, &status) != nil {
+			return nil //nolint:nilerr // See above.
+		}
+		return class.checkUsage(status.Blocks*uint64(status.Bsize), status.Bavail*uint64(status.Bsize), total, getUnsavedBytes())
+	}
+}
+
+func (c Class) checkUsage(diskBytes, freeBytes, writtenBytes, unsavedBytes uint64) error {
+	reserveBytes := min(diskBytes/reserveDivisor, maxReserveBytes)
+	if writtenBytes <= reserveBytes/allowanceDivisor || freeBytes >= c.reserveCount*reserveBytes+c.copyCount*unsavedBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: the job has %s of unsaved output, and the %s that are free are needed to save it and for other jobs",
+		unix.ENOSPC, humanize.IBytes(unsavedBytes), humanize.IBytes(freeBytes))
+}
