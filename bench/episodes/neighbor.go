@@ -123,7 +123,12 @@ func (n neighbor) runAsBatchJob(ctx context.Context, cluster harness.Cluster, ho
 	if err != nil {
 		return start, err
 	}
-	output, err := cluster.Run(ctx, "batch", "--host", host, "--mount", n.InputPath, "--", program, neighborArgument, string(description))
+	emptyDirectory, err := os.MkdirTemp("", "batch")
+	if err != nil {
+		return start, err
+	}
+	defer os.RemoveAll(emptyDirectory)
+	output, err := cluster.Run(ctx, "batch", "--input", emptyDirectory, "--output", emptyDirectory, "--host", host, "--mount", n.InputPath, "--", program, neighborArgument, string(description))
 	if err != nil {
 		return start, err
 	}

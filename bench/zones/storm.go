@@ -55,7 +55,12 @@ func (b *benchmark) runStorm(ctx context.Context, storm, origin string) error {
 	var command *exec.Cmd
 	switch origin {
 	case originBatch:
-		command = b.cluster.NewCommand(ctx, append([]string{"batch", "--host", b.host.Name, "--mount", executable, "--mount", b.cluster.Binary, "--", "sh", "-c", script}, parameters...)...)
+		emptyDirectory, err := os.MkdirTemp("", "batch")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(emptyDirectory)
+		command = b.cluster.NewCommand(ctx, append([]string{"batch", "--input", emptyDirectory, "--output", emptyDirectory, "--host", b.host.Name, "--mount", executable, "--mount", b.cluster.Binary, "--", "sh", "-c", script}, parameters...)...)
 		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	case originJoined:
 		// The command of docs/zones.md.

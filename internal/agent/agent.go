@@ -190,7 +190,7 @@ func (a *agent) openStore() (err error) {
 func (a *agent) openBatchRunner() error {
 	a.batch = batch.NewRunner(batch.Config{
 		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), ScratchDirectory: filepath.Join(a.getPath(scratchDirectoryName), batchDirectoryName),
-		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: 30 * time.Second,
+		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: batchGracePeriod,
 		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
 	})
 	a.onClose(a.batch.Close)

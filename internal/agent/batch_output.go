@@ -16,7 +16,11 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-const batchCommitRetryDelay = 500 * time.Millisecond
+const (
+	batchCommitRetryDelay = 500 * time.Millisecond
+	// batchGracePeriod separates SIGTERM from SIGKILL, as for MPI jobs.
+	batchGracePeriod = 30 * time.Second
+)
 
 // commitBatchOutput ends a batch job with result, once its output is on two hosts. A batch job cannot
 // be repeated, so it waits for a leader and a second host until ctx ends.

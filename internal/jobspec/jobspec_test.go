@@ -118,7 +118,7 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 
 func TestBatchProgramIsMounted(t *testing.T) {
 	directory := t.TempDir()
-	executable := filepath.Join(directory, "renamed")
+	executable := filepath.Join(t.TempDir(), "renamed")
 	if err := os.WriteFile(executable, []byte("#!/bin/sh\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -128,7 +128,7 @@ func TestBatchProgramIsMounted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff([]string{executable, executable}, append(spec.Mounts, spec.Programs[0].Path)); diff != "" {
+	if diff := cmp.Diff([]string{executable, executable, directory, directory}, append(spec.Mounts, spec.Programs[0].Path, spec.WorkingDirectory, spec.OutputDirectory)); diff != "" {
 		t.Error(diff)
 	}
 }

@@ -41,6 +41,9 @@ func TestBatchJobOnOneHostKeepsItsFilesAtTheTimeLimit(t *testing.T) {
 }
 
 func TestNoJobFillsAHostsDisk(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("small disks need root")
+	}
 	t.Parallel()
 	root := filepath.Join(t.TempDir(), "cluster")
 	for _, host := range []string{"host-0", "host-1"} {

@@ -173,7 +173,12 @@ func (c Cluster) RunBatch(ctx context.Context, host string, load Load) (result L
 	if err != nil {
 		return result, err
 	}
-	output, err := c.Run(ctx, "batch", "--host", host, "--", program, loadArgument, string(description))
+	emptyDirectory, err := os.MkdirTemp("", "batch")
+	if err != nil {
+		return result, err
+	}
+	defer os.RemoveAll(emptyDirectory)
+	output, err := c.Run(ctx, "batch", "--input", emptyDirectory, "--output", emptyDirectory, "--host", host, "--", program, loadArgument, string(description))
 	if err != nil {
 		return result, err
 	}
