@@ -19,7 +19,7 @@ Only the last was built. The others were rejected by arithmetic and are not meas
 
 ## Choice
 
-A 48-byte pointer holds a block's position, address, XXH3-128 hash and data page count. Since the
+A 48-byte pointer holds a block's position, address, 128-bit [hash](page-hash.md) and data page count. Since the
 address is valid on every host, a replica stores a batch with one `pwrite` and keeps no index.
 Successive writers of one process append to the same segment, so a rank has one file and a pin needs
 one `fdatasync`. A restart, a migration or 64 GiB of appended data starts another file.

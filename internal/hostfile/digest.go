@@ -2,6 +2,7 @@ package hostfile
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -12,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Digest is the XXH3-128 hash of a file's contents.
+// Digest is the first half of the SHA-256 hash of a file's contents.
 type Digest [16]byte
 
 // ParseDigest accepts the bytes of a Digest.
@@ -25,17 +26,28 @@ func ParseDigest(data []byte) (Digest, error) {
 
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
-// copyAndHash returns the digest of the bytes that it copied.
-func copyAndHash(destination io.Writer, source io.Reader) (Digest, error) {
-	hasher := xxh3.New()
-	_, err := io.Copy(io.MultiWriter(hasher, destination), source)
-	return hasher.Sum128().Bytes(), err
+// contentHashes are the digests by which images can name the same contents.
+type contentHashes struct {
+	digest Digest
+	// firstReleaseDigest is XXH3-128. No new image records it.
+	firstReleaseDigest Digest
+}
+
+func (h contentHashes) matches(saved Digest) bool {
+	return saved == h.digest || saved == h.firstReleaseDigest
+}
+
+// copyAndHash returns the hashes of the bytes that it copied.
+func copyAndHash(destination io.Writer, source io.Reader) (contentHashes, error) {
+	hasher, firstReleaseHasher := sha256.New(), xxh3.New()
+	_, err := io.Copy(io.MultiWriter(hasher, firstReleaseHasher, destination), source)
+	return contentHashes{Digest(hasher.Sum(nil)), firstReleaseHasher.Sum128().Bytes()}, err
 }
 
 // pendingDigest is a digest that is computed in the background.
 type pendingDigest struct {
 	done  chan struct{}
-	value Digest
+	value contentHashes
 	err   error
 }
 
@@ -81,20 +93,20 @@ func (d *pendingDigest) compute(file *os.File, key cacheKey) {
 }
 
 // getResult returns false while the digest is being computed.
-func (d *pendingDigest) getResult() (value Digest, isDone bool, err error) {
+func (d *pendingDigest) getResult() (value contentHashes, isDone bool, err error) {
 	select {
 	case <-d.done:
 		return d.value, true, d.err
 	default:
-		return Digest{}, false, nil
+		return contentHashes{}, false, nil
 	}
 }
 
-func (d *pendingDigest) waitForValue(ctx context.Context) (Digest, error) {
+func (d *pendingDigest) waitForValue(ctx context.Context) (contentHashes, error) {
 	select {
 	case <-d.done:
 		return d.value, d.err
 	case <-ctx.Done():
-		return Digest{}, ctx.Err()
+		return contentHashes{}, ctx.Err()
 	}
 }

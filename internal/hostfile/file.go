@@ -70,11 +70,22 @@ func (f *File) NeedsCopy() bool { return f.needsCopy.Load() }
 
 // WaitForDigest returns the digest of the contents.
 func (f *File) WaitForDigest(ctx context.Context) (Digest, error) {
-	digest, err := f.digest.waitForValue(ctx)
+	hashes, err := f.waitForHashes(ctx)
+	return hashes.digest, err
+}
+
+// HasDigest reports whether the contents are those that an image names by saved.
+func (f *File) HasDigest(ctx context.Context, saved Digest) (bool, error) {
+	hashes, err := f.waitForHashes(ctx)
+	return err == nil && hashes.matches(saved), err
+}
+
+func (f *File) waitForHashes(ctx context.Context) (contentHashes, error) {
+	hashes, err := f.digest.waitForValue(ctx)
 	if err != nil {
-		return digest, fmt.Errorf("hash %s: %w", f.file.Name(), err)
+		return hashes, fmt.Errorf("hash %s: %w", f.file.Name(), err)
 	}
-	return digest, nil
+	return hashes, nil
 }
 
 // compress writes a Zstandard stream of the contents, and fails unless they have the expected digest.
@@ -87,7 +98,7 @@ func (f *File) compress(destination io.Writer, expected Digest) error {
 	if err := errors.Join(err, encoder.Close()); err != nil {
 		return fmt.Errorf("read %s: %w", f.file.Name(), err)
 	}
-	if actual != expected {
+	if actual.digest != expected {
 		return fmt.Errorf("%s was modified after the snapshot", f.file.Name())
 	}
 	return nil

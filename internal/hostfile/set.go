@@ -117,7 +117,7 @@ func (s *Set) ListRequiredCopies(ctx context.Context) ([]Digest, error) {
 // ReadFile is a Source of the files whose digests this host has given out.
 func (s *Set) ReadFile(_ context.Context, digest Digest, destination io.Writer) error {
 	for _, file := range s.listFiles() {
-		if value, isDone, _ := file.digest.getResult(); isDone && value == digest && file.IsIntact() {
+		if value, isDone, _ := file.digest.getResult(); isDone && value.digest == digest && file.IsIntact() {
 			return file.compress(destination, digest)
 		}
 	}

@@ -51,16 +51,16 @@ func decompressFile(ctx context.Context, source Source, expected Digest, destina
 	if fetchError := fetch.Wait(); fetchError != nil {
 		return fetchError
 	}
-	if err == nil && actual != expected {
-		err = fmt.Errorf("the contents have digest %s, expected %s", actual, expected)
+	if err == nil && !actual.matches(expected) {
+		err = fmt.Errorf("the contents have digest %s, expected %s", actual.digest, expected)
 	}
 	return err
 }
 
-func decompressStream(destination io.Writer, compressed io.Reader) (Digest, error) {
+func decompressStream(destination io.Writer, compressed io.Reader) (contentHashes, error) {
 	decoder, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return Digest{}, err
+		return contentHashes{}, err
 	}
 	defer decoder.Close()
 	return copyAndHash(destination, decoder)

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -259,11 +258,12 @@ func BenchmarkLocalRead(b *testing.B) {
 }
 
 func BenchmarkRooflineHash(b *testing.B) {
+	hasher := newBlockHasher(1)
 	data := generateData(newRandom(1), benchmarkImageSize)
 	b.SetBytes(benchmarkImageSize)
 	for b.Loop() {
 		for page := range slices.Chunk(data, pageSize) {
-			xxh3.Hash128(page)
+			hasher.hashPage(page)
 		}
 	}
 }

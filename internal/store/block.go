@@ -71,14 +71,12 @@ type address struct {
 type block struct {
 	span
 	address address
-	hash    xxh3.Uint128
+	hash    blockHash
 	// dataPageCount is the number of image pages that hold data in span.
 	dataPageCount uint64
 }
 
 func (b block) isHole() bool { return b.dataPageCount == 0 }
-
-func (b block) matches(data []byte) bool { return xxh3.Hash128(data) == b.hash }
 
 func (b block) String() string {
 	return fmt.Sprintf("level %d block for offset %#x (segment %016x, page %d)",
@@ -86,7 +84,7 @@ func (b block) String() string {
 }
 
 func appendPointer(data []byte, b block) []byte {
-	for _, field := range [...]uint64{b.level<<levelShift | b.firstPage, b.address.segmentID, b.address.page, b.hash.Hi, b.hash.Lo, b.dataPageCount} {
+	for _, field := range [...]uint64{b.level<<levelShift | b.firstPage, b.address.segmentID, b.address.page, b.hash.high, b.hash.low, b.dataPageCount} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
 	return data
@@ -98,7 +96,7 @@ func decodePointer(data []byte) (block, error) {
 	b := block{
 		span:          span{firstPage: getField(0) % (1 << levelShift), level: getField(0) >> levelShift},
 		address:       address{segmentID: getField(1), page: getField(2)},
-		hash:          xxh3.Uint128{Hi: getField(3), Lo: getField(4)},
+		hash:          blockHash{high: getField(3), low: getField(4)},
 		dataPageCount: getField(5),
 	}
 	isValid := b.level <= topLevel && b.firstPage < imagePageCount && b.firstPage&(b.getPageCount()-1) == 0 &&

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	// A frame is the lengths of its header and payload (32 bits each), a protobuf header and the payload.
 	framePrefixSize = 8
 	maxHeaderSize   = 64 << 10

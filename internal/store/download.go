@@ -168,6 +168,7 @@ func (l *lineage) removePresent(blocks []block) []block {
 
 // download is a batch of blocks that may come from several sources.
 type download struct {
+	hasher  blockHasher
 	blocks  []block
 	data    []byte
 	isPaced bool
@@ -177,7 +178,7 @@ type download struct {
 
 // readSources asks each source with a short timeout, then the silent ones with a long timeout.
 func (i *Image) readSources(ctx context.Context, blocks []block, data []byte) error {
-	d := download{blocks: blocks, data: data, isPaced: i.sources.isPaced, missing: make([]int, len(blocks))}
+	d := download{hasher: i.lineage.hasher, blocks: blocks, data: data, isPaced: i.sources.isPaced, missing: make([]int, len(blocks))}
 	for index := range d.missing {
 		d.missing[index] = index
 	}
@@ -244,7 +245,7 @@ func (d *download) readSource(ctx context.Context, candidate source, timeout tim
 	}
 	var stillMissing []int
 	for position, index := range d.missing {
-		if page := getPage(received, position); !d.blocks[index].matches(page) {
+		if page := getPage(received, position); !d.hasher.verifyBlock(d.blocks[index], page) {
 			stillMissing = append(stillMissing, index)
 		} else if isPartial {
 			copy(getPage(d.data, index), page)

@@ -12,7 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
-var sampleBlock = block{span{65, 0}, address{7, 9}, xxh3.Uint128{Hi: 1, Lo: 2}, 1}
+var sampleBlock = block{span{65, 0}, address{7, 9}, blockHash{1, 2}, 1}
 
 func FuzzReference(f *testing.F) {
 	contents, _ := cutChecksum(encodeReference(3, sampleBlock))

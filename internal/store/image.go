@@ -99,7 +99,7 @@ func (i *Image) wrapError(operation string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s image %016x of job %s: %w", operation, i.root.top.hash.Hi, i.lineage.job.id, err)
+	return fmt.Errorf("%s image %016x of job %s: %w", operation, i.root.top.hash.high, i.lineage.job.id, err)
 }
 
 func (i *Image) newReader(ctx context.Context) blockReader {

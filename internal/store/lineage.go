@@ -33,9 +33,10 @@ type root struct {
 
 // lineage holds the local blocks and roots of the images that descend from one image without a base.
 type lineage struct {
-	store *Store
-	job   *job
-	id    uint64
+	store  *Store
+	job    *job
+	id     uint64
+	hasher blockHasher
 
 	sweepMu sync.Mutex // Serializes sweeps.
 	syncMu  sync.Mutex // Serializes syncs.
@@ -80,6 +81,7 @@ func newLineage(j *job, id uint64) *lineage {
 		store:            j.store,
 		job:              j,
 		id:               id,
+		hasher:           newBlockHasher(id),
 		mu:               &j.mu,
 		roots:            map[block]*root{},
 		segments:         map[uint64]*segment{},

@@ -57,7 +57,7 @@ func (l *lineage) readSegments(blocks []block, data []byte) (missing []int, err 
 			return nil, err
 		}
 		for i := range int(run.pageCount) {
-			if i >= readPageCount || !blocks[index].matches(getPage(data, index)) {
+			if i >= readPageCount || !l.hasher.verifyBlock(blocks[index], getPage(data, index)) {
 				missing = append(missing, index)
 			}
 			index++

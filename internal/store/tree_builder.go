@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-
-	"github.com/zeebo/xxh3"
 )
 
 // treeBuilder applies a writer's changes to its base, and visits only the changed paths.
@@ -89,6 +87,6 @@ func (w *Writer) storeNode(ctx context.Context, target span, children *node, bas
 	if err != nil {
 		return block{}, err
 	}
-	top.address, top.hash = addresses[0], xxh3.Hash128(page[:])
+	top.address, top.hash = addresses[0], hashNode(page[:])
 	return top, nil
 }

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -173,7 +171,7 @@ func (w *Writer) storePages(ctx context.Context, firstPage uint64, data []byte, 
 		if bytes.Equal(contents, zeroPage[:]) {
 			continue
 		}
-		page := block{span: span{firstPage: firstPage + uint64(index)}, hash: xxh3.Hash128(contents), dataPageCount: 1}
+		page := block{span: span{firstPage: firstPage + uint64(index)}, hash: w.base.lineage.hasher.hashPage(contents), dataPageCount: 1}
 		if basePage := baseChildren[page.firstPage%fanout]; hasSameContents(page, basePage) {
 			page = basePage
 		} else {

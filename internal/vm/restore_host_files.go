@@ -42,9 +42,9 @@ func (p *hostFileProbe) verify(ctx context.Context) error {
 	if p.err != nil {
 		return fmt.Errorf("mapped file: %w: %w", p.err, ErrIncompatibleHost)
 	}
-	digest, err := p.file.WaitForDigest(ctx)
-	if err == nil && digest != hostfile.Digest(p.saved.Digest) {
-		err = fmt.Errorf("mapped file %s has digest %s, expected %x: %w", p.saved.Path, digest, p.saved.Digest, ErrIncompatibleHost)
+	isSame, err := p.file.HasDigest(ctx, hostfile.Digest(p.saved.Digest))
+	if err == nil && !isSame {
+		err = fmt.Errorf("mapped file %s does not have digest %x: %w", p.saved.Path, p.saved.Digest, ErrIncompatibleHost)
 	}
 	return err
 }
