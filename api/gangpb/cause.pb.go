@@ -49,7 +49,7 @@ const (
 	CauseKind_CAUSE_KIND_CANNOT_RUN CauseKind = 11
 	CauseKind_CAUSE_KIND_TIME_LIMIT CauseKind = 12
 	CauseKind_CAUSE_KIND_CANCELED   CauseKind = 13
-	// The job could not start at once, and must not wait.
+	// The job could not start at once and must not wait, or the leader refused a placement that was in use.
 	CauseKind_CAUSE_KIND_REFUSED CauseKind = 14
 	// Too many restarts in a row saved no checkpoint.
 	CauseKind_CAUSE_KIND_RESTART_LIMIT  CauseKind = 15

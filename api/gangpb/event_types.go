@@ -11,6 +11,8 @@ const (
 	EventJobHeld      = "job_held"
 	EventJobEnded     = "job_ended"
 
+	EventTimeLimitWarning = "time_limit_warning"
+
 	EventCheckpointStarted   = "checkpoint_started"
 	EventCheckpointCommitted = "checkpoint_committed"
 	EventCheckpointAborted   = "checkpoint_aborted"

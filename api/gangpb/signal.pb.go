@@ -33,7 +33,7 @@ type JobSignal struct {
 	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// How long the ranks had run by then, without rollbacks. Later incarnations deliver it at that point.
 	RunTime *durationpb.Duration `protobuf:"bytes,4,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
-	// If set, a later incarnation delivers it after at most this long.
+	// If set, a later incarnation delivers it after at most this long, and none does once the job has ended.
 	MaxReplayDelay *durationpb.Duration `protobuf:"bytes,5,opt,name=max_replay_delay,json=maxReplayDelay,proto3" json:"max_replay_delay,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -62,11 +62,11 @@ func (s *agentService) Migrate(ctx context.Context, request *gangpb.MigrateReque
 	return s.runTask(ctx, request.Job, coordinator.Task{Migrate: request})
 }
 
-func (s *agentService) Signal(ctx context.Context, request *gangpb.SignalRequest) (*emptypb.Empty, error) {
+func (s *agentService) Signal(_ context.Context, request *gangpb.SignalRequest) (*emptypb.Empty, error) {
 	if s.batch.Signal(request.Job.GetJobId(), syscall.Signal(request.Signal)) {
 		return &emptypb.Empty{}, nil
 	}
-	return s.runTask(ctx, request.Job, coordinator.Task{Signal: request})
+	return nil, status.Errorf(codes.Unavailable, "host %s does not run batch job %s", s.config.Name, request.Job.GetJobId())
 }
 
 func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnation, task coordinator.Task) (*emptypb.Empty, error) {

@@ -32,7 +32,7 @@ func (c *coordinators) stopOthers(jobs []*gangpb.Job) {
 	}
 }
 
-// start starts a coordinator for each job that has none, and passes stop requests on.
+// start starts a coordinator for each job that has none, and passes signals and stop requests on.
 func (c *coordinators) start(jobs []*gangpb.Job) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,6 +52,7 @@ func (c *coordinators) start(jobs []*gangpb.Job) {
 				Logger:         c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
 			})
 		}
+		c.drivers[job.Id].UpdateSignals(job.Signals)
 		if job.StopRequest != nil {
 			c.drivers[job.Id].RequestStop(job.StopRequest)
 		}

@@ -25,6 +25,8 @@ const (
 	reconnectDelay    = 100 * time.Millisecond
 	// inventoryInterval is how often the store's usage and jobs are read.
 	inventoryInterval = time.Second
+	// A host with less than minFreeDiskBytes gets no new ranks, copies or batch jobs.
+	minFreeDiskBytes = 16 << 20
 )
 
 var (
@@ -97,6 +99,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
 		}
 		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
+		report.Load.IsDiskFull = inventory.freeBytes < minFreeDiskBytes
 		if isFirst {
 			report.Description, description.StoreId = description, inventory.storeID
 			report.DiskRevisions = a.witness.GetRevisions()
@@ -124,7 +127,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 	if err := a.checkClusterID(directive.ClusterId); err != nil {
 		return err
 	}
-	a.failureTimeout.Set(directive.FailureTimeout.AsDuration())
+	a.failureTimeout.Set(directive.ConfiguredFailureTimeout.AsDuration(), directive.FailureTimeout.AsDuration())
 	if a.config.Credentials.Revoke(directive.Revocations...) {
 		if err := a.config.Credentials.SaveRevocations(a.getPath(revocationsFileName)); err != nil {
 			a.config.Logger.Warn("a restarted agent will admit revoked peers until it reaches the leader", "error", err)

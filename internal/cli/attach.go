@@ -3,11 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -91,7 +91,7 @@ func (a *application) forwardSignals(ctx context.Context, interrupted <-chan str
 			_, err = cancelJob(ctx, cluster, jobID)
 		case received := <-signals:
 			if received != syscall.SIGPIPE {
-				_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: jobID, Signal: int32(received.(syscall.Signal))})
+				_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: jobID, Signal: int32(received.(syscall.Signal)), RequestId: rand.Text()})
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -120,7 +120,12 @@ func (a *application) newStateReporter() func(*gangpb.Job) {
 			if lastMessage == "" {
 				return
 			}
-		case gangpb.JobState_JOB_STATE_RECOVERING, gangpb.JobState_JOB_STATE_SUSPENDED:
+		case gangpb.JobState_JOB_STATE_RECOVERING:
+			if job.GetCause().GetKind() == gangpb.CauseConnectionLost && job.GetCoordinator() == "" {
+				// The leader usually names the host that has failed before it places the job again.
+				return
+			}
+		case gangpb.JobState_JOB_STATE_SUSPENDED:
 		default:
 			return
 		}
@@ -143,7 +148,7 @@ func describeJob(job *gangpb.Job) string {
 	case gangpb.JobState_JOB_STATE_FAILED:
 		message += fmt.Sprintf(" failed with exit code %d", getExitCode(job))
 	case gangpb.JobState_JOB_STATE_CANCELED:
-		if strings.HasPrefix(job.GetReason(), "canceled") {
+		if job.GetCause().GetKind() == gangpb.CauseCanceled {
 			return replaceControlCharacters(message + " was " + job.GetReason())
 		}
 		message += " was canceled"

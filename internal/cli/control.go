@@ -2,17 +2,17 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/config"
 )
 
 type jobCall func(gangpb.ClusterClient, context.Context, *gangpb.JobRequest, ...grpc.CallOption) (*gangpb.Job, error)
@@ -139,14 +139,11 @@ func (a *application) newSignalCommand() *cobra.Command {
 		Args:              expectArguments("JOB", "SIGNAL"),
 		ValidArgsFunction: completeInOrder(a.completeJob, cobra.FixedCompletions([]string{"USR1", "USR2", "HUP", "INT", "TERM"}, cobra.ShellCompDirectiveNoFileComp)),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			number, err := strconv.ParseUint(arguments[1], 10, 8)
+			signal, err := config.ParseSignal(arguments[1])
 			if err != nil {
-				number = uint64(unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(arguments[1]), "SIG")))
+				return usageError{fmt.Errorf("SIGNAL is %q, expected a name such as USR1, or a number from 1 to %d", arguments[1], gangpb.MaxSignal)}
 			}
-			if number == 0 {
-				return usageError{fmt.Errorf("SIGNAL is %q, expected a name such as USR1, or a number", arguments[1])}
-			}
-			_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: arguments[0], Signal: int32(number)})
+			_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: arguments[0], Signal: int32(signal), RequestId: rand.Text()})
 			return err
 		}),
 	}

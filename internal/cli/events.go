@@ -93,13 +93,22 @@ type eventView struct {
 	Host     string  `json:"host"`
 	Message  string  `json:"message"`
 	Sequence uint64  `json:"sequence"`
+
+	// These are omitted if empty. Events about stragglers have a label named cause instead.
+	Cause      string `json:"cause,omitempty"`
+	CauseHost  string `json:"cause_host,omitempty"`
+	CauseImage string `json:"cause_image,omitempty"`
 }
 
 var fixedEventFields = []string{"time", "type", "job", "rank", "host", "message", "sequence"}
 
 // appendEventJSON puts an event's numbers and labels after its fixed fields, which take precedence.
 func appendEventJSON(buffer []byte, event *gangpb.Event) []byte {
-	buffer = appendJSON(buffer, eventView{formatTime(event.GetTime()), event.GetType(), event.GetJob(), event.Rank, event.GetHost(), event.GetMessage(), event.GetSequence()})
+	cause := event.GetCause()
+	buffer = appendJSON(buffer, eventView{
+		formatTime(event.GetTime()), event.GetType(), event.GetJob(), event.Rank, event.GetHost(), event.GetMessage(), event.GetSequence(),
+		cause.GetKind().FormatName(), cause.GetHost(), cause.GetImage(),
+	})
 	buffer = buffer[:len(buffer)-len("}")]
 	keys := slices.AppendSeq(slices.AppendSeq(make([]string, 0, 16), maps.Keys(event.GetNumbers())), maps.Keys(event.GetLabels()))
 	slices.Sort(keys)

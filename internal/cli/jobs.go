@@ -58,6 +58,7 @@ type jobView struct {
 	RankCount   int                `json:"rank_count"`
 	Priority    int32              `json:"priority"`
 	Reason      string             `json:"reason"`
+	Cause       *causeView         `json:"cause"`
 	Coordinator string             `json:"coordinator"`
 	ExitCode    *int               `json:"exit_code"`
 	SubmitTime  *string            `json:"submit_time"`
@@ -72,6 +73,20 @@ type jobView struct {
 	TimeLimitSeconds   *float64 `json:"time_limit_seconds"`
 
 	job *gangpb.Job
+}
+
+type causeView struct {
+	Kind  string `json:"kind"`
+	Host  string `json:"host"`
+	Image string `json:"image"`
+}
+
+// newCauseView returns nil if no cause is recorded.
+func newCauseView(cause *gangpb.Cause) *causeView {
+	if cause.GetKind().FormatName() == "" {
+		return nil
+	}
+	return &causeView{Kind: cause.GetKind().FormatName(), Host: cause.GetHost(), Image: cause.GetImage()}
 }
 
 type rankView struct {
@@ -110,6 +125,7 @@ func newJobView(job *gangpb.Job) jobView {
 		RankCount:   job.GetSpec().CountRanks(),
 		Priority:    job.GetSpec().GetPriority(),
 		Reason:      job.GetReason(),
+		Cause:       newCauseView(job.GetCause()),
 		Coordinator: job.GetCoordinator(),
 		SubmitTime:  formatTime(job.GetSubmitTime()),
 		StartTime:   formatTime(job.GetStartTime()),

@@ -41,7 +41,9 @@ type Coordinator struct {
 	hosts    map[string]*hostState
 	// heldHosts are the keys of hosts whose ranks wait for a commit.
 	heldHosts []string
-	started   bool
+	// isRestored is set if the ranks continue from images.
+	isRestored bool
+	started    bool
 	// done is set once the incarnation is over, or its end is in the leader's hands.
 	done bool
 
@@ -63,7 +65,8 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 	c := &Coordinator{
 		job:           proto.CloneOf(job),
 		now:           now,
-		detector:      failureDetector{clock: liveness.NewClock(now), timeout: liveness.DefaultTimeout},
+		detector:      failureDetector{clock: liveness.NewClock(now), configuredTimeout: liveness.DefaultTimeout},
+		isRestored:    len(job.Checkpoint.GetRanks()) > 0,
 		continuations: map[uint64]func(Reply){},
 		hosts:         map[string]*hostState{},
 		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
@@ -87,6 +90,9 @@ func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	c.now = now
 	event.applyTo(c)
 	c.runDueTimers()
+	if !c.done && c.started {
+		c.sendSignals()
+	}
 	if !c.done {
 		c.advanceEnding()
 	}

@@ -77,11 +77,11 @@ func (e *ending) decideFromStopRequest(note string) {
 	e.decide(result, gracePeriod)
 }
 
-func (e *ending) fail(exitCode int32, reason string) {
+func (e *ending) fail(failure *workerpb.Failure) {
 	if e.stopRequest != nil {
-		e.decideFromStopRequest(reason)
+		e.decideFromStopRequest(failure.Message)
 	}
-	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: exitCode, Reason: reason, Cause: &gangpb.Cause{Kind: gangpb.CauseCannotRun}}, 0)
+	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: failure.ExitCode, Reason: failure.Message, Cause: failure.BuildCause()}, 0)
 }
 
 func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {
@@ -244,7 +244,9 @@ func (c *Coordinator) retrySavingOutput(cause error) {
 		c.abandonOutput(e.stopRequest, cause)
 	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
 		if !errors.Is(cause, ErrRefused) {
-			c.requestRestart(fmt.Sprintf("the output could not be saved: %v", cause), c.job.Coordinator)
+			failure := workerpb.NewFailure(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
+			failure.Host = c.job.Coordinator
+			c.restartAfter(failure)
 		}
 	case c.now.Sub(e.saveFailureTime) >= finalSavePeriod:
 		c.abandonOutput(e.result, cause)

@@ -26,15 +26,21 @@ var (
 	ErrEnding = errors.New("the job is ending")
 )
 
-// Event is an input of a Coordinator: Tick, Reply, HostReport, StopRequest or Task.
+// Event is an input of a Coordinator: Tick, Reply, HostReport, SignalUpdate, StopRequest or Task.
 type Event interface {
 	applyTo(*Coordinator)
 }
 
 // Tick tells the coordinator that time has passed.
 type Tick struct {
-	// FailureTimeout is the host's current one. Zero means liveness.DefaultTimeout.
-	FailureTimeout time.Duration
+	// FailureTimeout is the host's current one, which the leader may have extended from ConfiguredTimeout.
+	// Zero means liveness.DefaultTimeout.
+	FailureTimeout, ConfiguredTimeout time.Duration
+}
+
+// NewTick returns a Tick with the host's timeout.
+func NewTick(timeout *liveness.Timeout) Tick {
+	return Tick{FailureTimeout: timeout.Get(), ConfiguredTimeout: timeout.GetConfigured()}
 }
 
 // Reply answers a Request. The driver repeats a request to the leader until the answer is definite,
@@ -57,13 +63,12 @@ type StopRequest struct {
 	Result *gangpb.JobResult
 }
 
-// Task asks for a cut, a migration or a signal. Exactly one request is set.
+// Task asks for a cut or a migration. Exactly one request is set.
 type Task struct {
 	// ID is returned in the task's Completion. It is not 0.
 	ID         uint64
 	Checkpoint *gangpb.CheckpointRequest
 	Migrate    *gangpb.MigrateRequest
-	Signal     *gangpb.SignalRequest
 
 	// remedy is set on a migration that the mitigator asked for.
 	remedy *straggler.Action
@@ -98,7 +103,8 @@ type Completion struct {
 }
 
 func (t Tick) applyTo(c *Coordinator) {
-	c.detector.timeout = cmp.Or(t.FailureTimeout, liveness.DefaultTimeout)
+	c.detector.hostTimeout = cmp.Or(t.FailureTimeout, liveness.DefaultTimeout)
+	c.detector.configuredTimeout = cmp.Or(t.ConfiguredTimeout, liveness.DefaultTimeout)
 	if !c.done {
 		c.checkLiveness()
 	}
@@ -127,12 +133,9 @@ func (r StopRequest) applyTo(c *Coordinator) {
 }
 
 func (t Task) applyTo(c *Coordinator) {
-	switch {
-	case c.done:
+	if c.done {
 		c.completeTask(t, ErrStale)
-	case t.Signal != nil:
-		c.signalRanks(t)
-	default:
+	} else {
 		c.queue = append(c.queue, t)
 	}
 }

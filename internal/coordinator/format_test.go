@@ -55,6 +55,7 @@ func formatRequest(message proto.Message) string {
 		appendIf(true, "commit=%t", request.Commit)
 	case *gangpb.RequestRestartRequest:
 		appendIf(true, "suspects=%v %q", request.SuspectHosts, request.Reason)
+		appendIf(true, "cause=%s(%s)", request.Cause.GetKind().FormatName(), request.Cause.GetHost())
 		appendIf(request.Reporter != "", "reporter=%s", request.Reporter)
 	case *gangpb.EndJobRequest:
 		appendIf(true, "result=%s %q", request.Result.State.FormatName(), request.Result.Reason)

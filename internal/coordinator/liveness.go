@@ -3,7 +3,6 @@ package coordinator
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -11,24 +10,20 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-const (
-	// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
-	holdReportDelay = 500 * time.Millisecond
-	// unexplainedKillSuffix marks the reason of a restart, which the next incarnation receives.
-	unexplainedKillSuffix = ", which the cluster did not send"
-)
+// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
+const holdReportDelay = 500 * time.Millisecond
 
 // failureDetector judges hosts by the coordinator's uptime, so that its own stalls are not their silence.
 type failureDetector struct {
 	clock    liveness.Clock
 	uptime   time.Duration
 	overload liveness.Overload
-	// timeout is the host's failure timeout, before overload extends it.
-	timeout time.Duration
+	// configuredTimeout is the managers' failure timeout, and hostTimeout what the leader has made of it.
+	configuredTimeout, hostTimeout time.Duration
 }
 
-func (d *failureDetector) getTimeout() time.Duration {
-	return d.timeout * d.overload.GetFactor(d.uptime)
+func (d *failureDetector) getTimeouts() liveness.Timeouts {
+	return liveness.ComputeTimeouts(liveness.Extend(d.configuredTimeout, d.hostTimeout, d.overload.GetFactor(d.uptime)))
 }
 
 // hostState is what the coordinator last heard from one host.
@@ -41,6 +36,8 @@ type hostState struct {
 	transferredBytes uint64
 	// reportCount counts reports since output was last confirmed.
 	reportCount int
+	// sentSignal is the sequence of the newest signal that the host has, or that is on its way.
+	sentSignal uint64
 }
 
 func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
@@ -52,7 +49,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		return
 	}
 	wasHeld := c.isHeld()
-	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.timeout)
+	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
 	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
@@ -82,16 +79,19 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	}
 	c.confirmOutput(state)
 	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
-		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), host, peers)
+		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), peers[0], host, peers)
 	}
 }
 
 // observeExit records an exit. An unexplained SIGKILL usually comes from the host, so it restarts
 // the job, unless one also ended the previous incarnation and no cut has committed since.
 func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
-	isRepeated := c.savedOperation == 0 && strings.Contains(c.job.Reason, unexplainedKillSuffix)
+	isRepeated := c.savedOperation == 0 && c.job.Cause.GetKind() == gangpb.CauseUnexplainedKill
 	if exit.UnexplainedKill && c.ending.result == nil && !isRepeated {
-		c.requestRestart(fmt.Sprintf("rank %d %s%s", exit.Rank, exit.Description, unexplainedKillSuffix))
+		c.endIncarnation(&gangpb.RequestRestartRequest{
+			Reason: fmt.Sprintf("rank %d %s, which the cluster did not send", exit.Rank, exit.Description),
+			Cause:  &gangpb.Cause{Kind: gangpb.CauseUnexplainedKill, Host: c.job.Ranks[exit.Rank].Host},
+		})
 	}
 	c.ending.recordExit(c.now, exit)
 }
@@ -115,10 +115,10 @@ func (c *Coordinator) confirmOutput(reporter *hostState) {
 }
 
 func (c *Coordinator) checkLiveness() {
-	timeout := c.detector.getTimeout()
-	if silent := c.listSilentHosts(timeout); len(silent) > 0 {
+	timeouts := c.detector.getTimeouts()
+	if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
 		// The hosts that fell silent together reach the timeout a few reports apart.
-		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeout), c.job.Coordinator, c.listSilentHosts(timeout/2))
+		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeouts.Failure), silent[0], c.job.Coordinator, c.listSilentHosts(timeouts.Suspicion))
 		return
 	}
 	c.checkOperationDeadline()

@@ -120,7 +120,7 @@ func (c *Coordinator) failOperation(failure *workerpb.Failure) {
 func (c *Coordinator) handleFailure(failure *workerpb.Failure) {
 	switch failure.Kind {
 	case workerpb.Fatal:
-		c.ending.fail(failure.ExitCode, failure.Message)
+		c.ending.fail(failure)
 	case workerpb.Broken:
 		c.restartAfter(failure)
 	case workerpb.Transient, workerpb.Stale:
@@ -171,11 +171,11 @@ func (c *Coordinator) checkOperationDeadline() {
 // getCandidateTimeout is the failure timeout, or as little as half of it while starting over is cheap.
 // A migration that waits delays the next cut, and may keep the gang frozen.
 func (c *Coordinator) getCandidateTimeout() time.Duration {
-	timeout := c.detector.getTimeout()
+	timeouts := c.detector.getTimeouts()
 	if !c.active.interruptible {
-		return timeout
+		return timeouts.Failure
 	}
-	return min(max(c.active.candidateReportUptime-c.active.startUptime, timeout/2), timeout)
+	return min(max(c.active.candidateReportUptime-c.active.startUptime, timeouts.Candidate), timeouts.Failure)
 }
 
 func (c *Coordinator) timeOutOperation(current *operation) {
@@ -206,10 +206,4 @@ func (c *Coordinator) startNextOperation() {
 			return
 		}
 	}
-}
-
-func (c *Coordinator) signalRanks(task Task) {
-	command := &workerpb.Command{Step: &workerpb.Command_Signal{Signal: &workerpb.Signal{Signal: task.Signal.Signal}}}
-	c.broadcast(c.listHosts(), 0, command, func(results, *workerpb.Failure) {})
-	c.completeTask(task, nil)
 }

@@ -9,17 +9,27 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// requestRestart ends the incarnation. Empty names in suspectHosts are ignored.
+// requestRestart ends the incarnation because a step does not succeed on suspectHosts, which is not empty.
 func (c *Coordinator) requestRestart(reason string, suspectHosts ...string) {
-	suspectHosts = slices.DeleteFunc(suspectHosts, func(host string) bool { return host == "" })
-	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, SuspectHosts: suspectHosts})
+	cause := &gangpb.Cause{Kind: gangpb.CauseHostError, Host: suspectHosts[0]}
+	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, Cause: cause, SuspectHosts: suspectHosts})
 }
 
 // restartAfter ends the incarnation, and passes on whom cause blames.
 func (c *Coordinator) restartAfter(cause error) {
 	failure := workerpb.ClassifyError(cause, workerpb.Transient)
 	if failure.Reporter == "" {
-		c.requestRestart(failure.Message, failure.Host)
+		request := &gangpb.RequestRestartRequest{Reason: failure.Message, Cause: failure.BuildCause()}
+		if failure.Host != "" {
+			request.SuspectHosts = []string{failure.Host}
+		}
+		if errors.Is(cause, ErrRefused) {
+			request.Cause.Kind = gangpb.CauseRefused
+		}
+		if request.Cause.Image != "" {
+			request.Cause.EarlierImages = c.job.Cause.ListLostImages(request.Cause.CheckpointId)
+		}
+		c.endIncarnation(request)
 		return
 	}
 	peers := []string{failure.Host}
@@ -28,12 +38,13 @@ func (c *Coordinator) restartAfter(cause error) {
 			peers = append(peers, replica.host)
 		}
 	}
-	c.reportBrokenLinks(failure.Message, failure.Reporter, peers)
+	c.reportBrokenLinks(failure.Message, failure.Host, failure.Reporter, peers)
 }
 
-// reportBrokenLinks ends the incarnation because reporter cannot reach peers.
-func (c *Coordinator) reportBrokenLinks(reason, reporter string, peers []string) {
-	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, SuspectHosts: peers, Reporter: reporter})
+// reportBrokenLinks ends the incarnation because reporter cannot reach peers, which include host.
+func (c *Coordinator) reportBrokenLinks(reason, host, reporter string, peers []string) {
+	cause := &gangpb.Cause{Kind: gangpb.CauseHostUnreachable, Host: host}
+	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, Cause: cause, SuspectHosts: peers, Reporter: reporter})
 }
 
 func (c *Coordinator) endIncarnation(request *gangpb.RequestRestartRequest) {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -22,9 +23,11 @@ const (
 // timeout and a long one after it. Each abort doubles the wait, in case the replicas are only busy.
 func (c *Coordinator) computeReplicaTimeout() time.Duration {
 	const maxDoublingCount = 3
-	failureTimeout := c.detector.getTimeout()
-	timeout := min(max(c.estimateCutDuration(), failureTimeout*2/5), 3*failureTimeout)
-	return timeout << min(c.schedule.abortCount, maxDoublingCount)
+	timeouts := c.detector.getTimeouts()
+	timeout := min(max(c.estimateCutDuration(), timeouts.MinReplica), timeouts.MaxReplica)
+	// The aborts may stem from the overload that has extended timeouts already.
+	limit := liveness.ComputeTimeouts(c.detector.configuredTimeout * liveness.MaxFactor).MaxReplica
+	return min(timeout<<min(c.schedule.abortCount, maxDoublingCount), limit)
 }
 
 // runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only

@@ -23,11 +23,12 @@ import (
 // TestScenarios runs the scripts in testdata. The flag -rewrite regenerates their expected output.
 // A job has one rank on each host of "hosts", its coordinator on the first, and an interval of 60 s.
 //
-//	new hosts=(a,b) [restored]                create a coordinator; the input is the restart's reason
+//	new hosts=(a,b) [restored] [cause=KIND]   create a coordinator; KIND ended the previous incarnation
 //	run hosts=(a,b) [restored]                the same, and complete its start without output
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
+//	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	report host=HOST unreachable=HOST
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
@@ -110,11 +111,14 @@ func (s *scenario) createCoordinator(t *testing.T, data *datadriven.TestData) {
 	job := &gangpb.Job{
 		Id: "job", Incarnation: 1, Coordinator: s.hosts[0], Checkpoint: &gangpb.Checkpoint{},
 		Spec:      &gangpb.JobSpec{CheckpointInterval: durationpb.New(time.Minute)},
-		Addresses: map[string]*gangpb.HostAddress{}, Reason: strings.TrimSpace(data.Input),
+		Addresses: map[string]*gangpb.HostAddress{},
 	}
 	for _, host := range s.hosts {
 		job.Ranks = append(job.Ranks, &gangpb.RankPlacement{Host: host})
 		job.Addresses[host] = &gangpb.HostAddress{Control: host}
+	}
+	if kind := getArgument[string](t, data, "cause"); kind != "" {
+		job.Cause = &gangpb.Cause{Kind: gangpb.CauseKind(gangpb.CauseKind_value["CAUSE_KIND_"+strings.ToUpper(kind)])}
 	}
 	if data.HasArg("restored") {
 		job.Incarnation, job.Checkpoint = 2, &gangpb.Checkpoint{Id: 7, Ranks: slices.Repeat([]*gangpb.SavedImage{{}}, len(s.hosts))}
@@ -148,7 +152,7 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 				s.apply(coordinator.HostReport{Host: host, Report: report})
 			}
 		}
-		s.apply(coordinator.Tick{})
+		s.apply(coordinator.Tick{FailureTimeout: time.Duration(getArgument[int](t, data, "timeout")) * time.Second})
 	}
 }
 

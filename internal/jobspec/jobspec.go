@@ -91,6 +91,9 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	}
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.Umask
+	if warning := job.WarningSignal; warning.Signal != 0 {
+		spec.WarningSignal = &gangpb.WarningSignal{Number: int32(warning.Signal), LeadTime: durationpb.New(time.Duration(warning.LeadTime))}
+	}
 	if job.TimeLimit > 0 {
 		spec.TimeLimit = durationpb.New(time.Duration(job.TimeLimit))
 	}

@@ -23,18 +23,27 @@ const (
 // Timeout is a host's failure timeout, which the leader sets. It is safe for concurrent use. A nil or
 // zero Timeout is DefaultTimeout.
 type Timeout struct {
-	nanoseconds atomic.Int64
+	configured, current atomic.Int64
 }
 
-// Set replaces the timeout. Zero selects DefaultTimeout.
-func (t *Timeout) Set(timeout time.Duration) {
-	t.nanoseconds.Store(int64(timeout))
+// Set replaces the managers' setting, and the timeout that is in force. Zero selects DefaultTimeout.
+func (t *Timeout) Set(configured, current time.Duration) {
+	t.configured.Store(int64(configured))
+	t.current.Store(int64(current))
 }
 
-// Get returns the timeout.
+// Get returns the timeout that is in force.
 func (t *Timeout) Get() time.Duration {
 	if t == nil {
 		return DefaultTimeout
 	}
-	return cmp.Or(time.Duration(t.nanoseconds.Load()), DefaultTimeout)
+	return cmp.Or(time.Duration(t.current.Load()), DefaultTimeout)
+}
+
+// GetConfigured returns the timeout without the leader's extension.
+func (t *Timeout) GetConfigured() time.Duration {
+	if t == nil {
+		return DefaultTimeout
+	}
+	return cmp.Or(time.Duration(t.configured.Load()), DefaultTimeout)
 }

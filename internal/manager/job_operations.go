@@ -130,13 +130,13 @@ func (s *clusterService) MigrateRank(ctx context.Context, message *gangpb.Migrat
 }
 
 func (s *clusterService) SignalJob(ctx context.Context, message *gangpb.SignalJobRequest) (*emptypb.Empty, error) {
-	const maxSignal = 64
-	if message.GetSignal() < 1 || message.GetSignal() > maxSignal {
-		return nil, status.Errorf(codes.InvalidArgument, "signal is %d, expected 1 to %d", message.GetSignal(), maxSignal)
-	}
 	_, err := s.operate(ctx, message.GetJob(), func(r *request, id string) error {
 		return r.delegate(id, delegation{
 			operation: leader.OperationSignal,
+			// Only a batch job's signal is left to send.
+			check: func(core *leader.Core) (bool, error) {
+				return core.SignalJob(r.caller, &gangpb.SignalJobRequest{Job: id, Signal: message.GetSignal(), RequestId: message.GetRequestId()})
+			},
 			send: func(ctx context.Context, agent gangpb.AgentClient, job *gangpb.JobIncarnation) (*emptypb.Empty, error) {
 				return agent.Signal(ctx, &gangpb.SignalRequest{Job: job, Signal: message.GetSignal()})
 			},

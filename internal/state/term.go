@@ -60,6 +60,11 @@ func (t *Term) transact(operations ...clientv3.Op) (*clientv3.TxnResponse, error
 	if t.ctx.Err() != nil {
 		return nil, ErrNotLeader
 	}
+	if len(operations) == 0 {
+		// etcd consults a quorum only for a transaction that writes or has a linearizable read. Without
+		// one, a deposed leader would compare its own stale copy of the key.
+		operations = []clientv3.Op{clientv3.OpGet(leaderKey)}
+	}
 	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
 	defer cancel()
 	response, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.revision)).Then(operations...).Commit()

@@ -52,7 +52,7 @@ func newManagerConn(address string, dial dialFunc, hasAlternative bool) (manager
 }
 
 func (m *managerConn) getProbeTimeout() time.Duration {
-	return m.getFailureTimeout() / 2
+	return liveness.ComputeTimeouts(m.getFailureTimeout()).Suspicion
 }
 
 func (m *managerConn) closeWhenSilent(ctx context.Context, conn *probedConn) {

@@ -40,6 +40,7 @@ func (j *job) freezeRanks(current *operation, step *workerpb.Freeze) error {
 		j.mu.Unlock()
 	}
 	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
+		m.capturedSignal = m.deliveredSignal
 		var writer sparse.Writer
 		if current.savesRank(m.index) {
 			writer = m.images
@@ -92,7 +93,7 @@ func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Res
 	for _, m := range j.listMembers() {
 		if !j.stopped {
 			saver.start(fmt.Sprintf("rank %d", m.index), m.images, step.Plan.RankReplicas[m.index], func(image *gangpb.SavedImage) {
-				result.Images = append(result.Images, &workerpb.RankImage{Rank: uint32(m.index), Image: image})
+				result.Images = append(result.Images, m.describeImage(image))
 			})
 		}
 	}
@@ -106,6 +107,12 @@ func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Res
 		}
 	}
 	return saver.tasks.Wait()
+}
+
+// describeImage completes the description of an image of the rank's latest freeze.
+func (m *member) describeImage(image *gangpb.SavedImage) *workerpb.RankImage {
+	image.SignalSequence = m.capturedSignal
+	return &workerpb.RankImage{Rank: uint32(m.index), Image: image}
 }
 
 // saver stores the images of one cut here and on their replica hosts.
@@ -149,7 +156,9 @@ func (s *saver) start(name string, images *chain, replica string, record func(*g
 // classifyStoreError restarts the job if this host has lost blocks that its next images inherit.
 func classifyStoreError(err error) error {
 	if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrWiped) {
-		return workerpb.NewFailure(workerpb.Broken, err)
+		failure := workerpb.NewFailure(workerpb.Broken, err)
+		failure.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost}
+		return failure
 	}
 	return err
 }

@@ -37,6 +37,7 @@ type rankState struct {
 	isStarted, isFrozen, isClosed bool
 	isAbandoned                   bool
 	resumeCount, discardCount     int
+	signalCount                   int
 	// failsNextFreeze makes one Freeze fail. blocksCapture makes BeginCapture wait for its context.
 	failsNextFreeze, blocksCapture, isCapturing bool
 }
@@ -122,7 +123,7 @@ func (r *fakeRank) Abandon()                        { r.update(func(s *rankState
 func (r *fakeRank) GetPID() int                     { return 1 }
 func (r *fakeRank) GetExit() *workerpb.RankExit     { return nil }
 func (r *fakeRank) Sample() *stragglerpb.RankSample { return nil }
-func (r *fakeRank) Signal(syscall.Signal)           {}
+func (r *fakeRank) Signal(syscall.Signal)           { r.update(func(s *rankState) { s.signalCount++ }) }
 
 type fakeSnapshot struct {
 	rank   *fakeRank

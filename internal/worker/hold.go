@@ -41,6 +41,7 @@ func (j *job) setPaused(ctx context.Context, paused bool) error {
 	wasPaused := j.paused
 	j.paused = paused
 	defer wake(j.clockChanged)
+	defer j.deliverSignalsLocked()
 	switch {
 	case paused:
 		return j.freezeLocked(ctx)

@@ -29,6 +29,9 @@ type member struct {
 	images *chain
 	// cancelAbandon keeps the job's end from abandoning the rank.
 	cancelAbandon func() bool
+	// deliveredSignal is the sequence of the newest signal that the rank has received. It changes with
+	// freezeMu held, or in a step while the job is paused. capturedSignal is its value at the latest freeze.
+	deliveredSignal, capturedSignal uint64
 }
 
 func (m *member) close() {
@@ -60,10 +63,11 @@ type job struct {
 	operation *operation
 	stopped   bool
 
-	// freezeMu is held while ranks are frozen or resumed. It guards paused.
+	// freezeMu is held while ranks are frozen or resumed. It guards paused and signals.
 	freezeMu sync.Mutex
 	// paused is set while an operation needs the ranks frozen.
-	paused bool
+	paused  bool
+	signals guard.Signals
 
 	// mu guards the rest. group, shared and members change only with stepMu held too.
 	mu    sync.Mutex
@@ -113,7 +117,7 @@ func (j *job) run() {
 func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error {
 	switch step := command.Step.(type) {
 	case *workerpb.Command_Signal:
-		j.signalRanks(syscall.Signal(step.Signal.Signal))
+		j.receiveSignals(step.Signal)
 		return nil
 	case *workerpb.Command_Throttle:
 		result.ThrottledWork = j.config.Zones.Throttle(step.Throttle.Duration.AsDuration())
@@ -217,6 +221,11 @@ func (j *job) recordFailure(err error) {
 	defer j.mu.Unlock()
 	if j.failure == nil && j.ctx.Err() == nil {
 		j.failure = workerpb.ClassifyError(err, workerpb.Broken)
+		// A broken connection may be the fault of either end, but an error of a local file is this host's.
+		isLocal := j.failure.Cause.GetKind() == gangpb.CauseDiskFull || errors.As(err, new(*os.PathError))
+		if isLocal && j.failure.Host == "" {
+			j.failure = j.config.describeFailure(j.failure)
+		}
 		j.logger.Warn("the incarnation cannot continue", "error", err)
 		wake(j.reportDue)
 	}

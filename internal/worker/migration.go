@@ -47,7 +47,7 @@ func exportImage(ctx context.Context, current *operation, m *member, result *wor
 	}
 	current.update(func() {
 		result.StoredBytes += storedBytes
-		result.Images = append(result.Images, &workerpb.RankImage{Rank: uint32(m.index), Image: m.images.describeBase()})
+		result.Images = append(result.Images, m.describeImage(m.images.describeBase()))
 	})
 	return nil
 }
@@ -120,6 +120,7 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 		}
 		current.update(func() { current.arriving[index] = m })
 	}
+	m.deliveredSignal = image.Image.SignalSequence
 	opened, err := j.config.Store.OpenImage(ctx, j.id, image.Image.Reference, []string{sourceAddress})
 	if err != nil {
 		return err

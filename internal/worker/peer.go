@@ -56,7 +56,7 @@ func (c *Config) probePeers(ctx context.Context, step *workerpb.Receive) error {
 			hosts[placement.Host] = true
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.FailureTimeout.Get()/2)
+	ctx, cancel := context.WithTimeout(ctx, liveness.ComputeTimeouts(c.FailureTimeout.Get()).Candidate)
 	defer cancel()
 	var probes errgroup.Group
 	for host := range hosts {

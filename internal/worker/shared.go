@@ -38,9 +38,13 @@ type sharedState struct {
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
 	shared.hostFiles = &archiver{job: j, images: j.newChain(), restored: description}
-	if err := errors.Join(j.openDirectory(current.ctx, shared, description), j.openLog(current.ctx, shared, description)); err != nil {
+	err := DescribeRestoreError(description, gangpb.ImageDirectory, j.openDirectory(current.ctx, shared, description))
+	if err == nil {
+		err = DescribeRestoreError(description, gangpb.ImageLogs, j.openLog(current.ctx, shared, description))
+	}
+	if err != nil {
 		shared.close()
-		return describeRestoreError(description, err)
+		return err
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -61,7 +65,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		Logger:           j.logger,
 		OnFailure: func(err error) {
 			if errors.Is(err, store.ErrLost) {
-				err = describeRestoreError(description, err)
+				err = DescribeRestoreError(description, gangpb.ImageDirectory, err)
 			}
 			j.recordFailure(err)
 		},

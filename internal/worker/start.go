@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
 
@@ -60,11 +60,12 @@ func (j *job) prepareRank(ctx context.Context, description *gangpb.Job, index in
 	if !isRestored {
 		return nil
 	}
+	m.deliveredSignal = description.Checkpoint.Ranks[index].SignalSequence
 	image, err := OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.Ranks[index])
 	if err == nil {
 		err = m.loadImage(ctx, image, true)
 	}
-	return describeRestoreError(description, err)
+	return DescribeRestoreError(description, gangpb.FormatRankImage(index), err)
 }
 
 // OpenSavedImage opens an image of job's checkpoint, with its holders as the sources.
@@ -81,21 +82,24 @@ func OpenSavedImage(ctx context.Context, blocks *store.Store, job *gangpb.Job, s
 	return blocks.OpenImageWithSuspects(ctx, job.Id, saved.GetReference(), sources, suspects)
 }
 
-// describeRestoreError makes the loss of every copy of an image fatal, once a restart has confirmed
-// it: a repair may have added a holder since the leader sent description.
-func describeRestoreError(description *gangpb.Job, err error) error {
+// DescribeRestoreError classifies an error in reading the image of description's checkpoint that has the
+// given name. The loss of every copy is fatal once a restart has confirmed it for the same image: a
+// repair may have added a holder since the leader sent description.
+func DescribeRestoreError(description *gangpb.Job, image string, err error) error {
 	if err == nil {
 		return nil
 	}
-	err = fmt.Errorf("restore checkpoint %d: %w", description.Checkpoint.GetId(), err)
-	switch {
-	case !errors.Is(err, store.ErrLost):
+	checkpointID := description.Checkpoint.GetId()
+	if err = fmt.Errorf("restore checkpoint %d: %w", checkpointID, err); !errors.Is(err, store.ErrLost) {
 		return err
-	case strings.Contains(description.Reason, store.ErrLost.Error()):
-		return workerpb.NewFailure(workerpb.Fatal, err)
-	default:
-		return workerpb.NewFailure(workerpb.Broken, err)
 	}
+	kind := workerpb.Broken
+	if slices.Contains(description.Cause.ListLostImages(checkpointID), image) {
+		kind = workerpb.Fatal
+	}
+	failure := workerpb.NewFailure(kind, err)
+	failure.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost, Image: image, CheckpointId: checkpointID}
+	return failure
 }
 
 // loadImage brings the rank to the state in image, and fetches image as the base of the next.

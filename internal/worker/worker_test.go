@@ -80,12 +80,16 @@ func TestLostImageIsFatalOnlyAfterARestart(t *testing.T) {
 	saved := h.runSteps(h.a, 2, newFreeze(), newCapture(), h.newSave()).Images[0].Image
 	h.check(h.a.store.RemoveJob(h.job.Id))
 	h.check(h.b.store.RemoveJob(h.job.Id))
+	// The loss of another image confirms nothing.
+	h.job.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost, Image: gangpb.FormatRankImage(1)}
 	for _, expected := range []workerpb.FailureKind{workerpb.Broken, workerpb.Fatal} {
 		h.job.Incarnation, h.job.Checkpoint = h.job.Incarnation+1, &gangpb.Checkpoint{Ranks: []*gangpb.SavedImage{saved, saved}}
 		h.a.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
 		result := h.execute(h.a, h.addFence(1, h.newPrepare()))
 		h.expectFailure(result, expected)
-		h.job.Reason = result.Failure.Message
+		if h.job.Cause = result.Failure.BuildCause(); h.job.Cause.Kind != gangpb.CauseImageLost || h.job.Cause.Image != "rank 0" {
+			t.Errorf("cause is %v, expected the loss of the image of rank 0", h.job.Cause)
+		}
 	}
 }
 

@@ -154,7 +154,7 @@ func (open *session) sendDirective(directive *gangpb.HostDirective) {
 }
 
 func (a *agent) applyDirective(directive *gangpb.HostDirective) {
-	a.failureTimeout.Set(directive.FailureTimeout.AsDuration())
+	a.failureTimeout.Set(directive.ConfiguredFailureTimeout.AsDuration(), directive.FailureTimeout.AsDuration())
 	a.drivers = slices.DeleteFunc(a.drivers, func(d *driver) bool {
 		if !slices.ContainsFunc(directive.Jobs, func(job *gangpb.Job) bool { return d.target.matches(job.Id, job.Incarnation) }) {
 			d.close()
@@ -172,6 +172,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) {
 		if d == nil {
 			d = a.startDriver(description)
 		}
+		d.apply(coordinator.SignalUpdate{Signals: description.Signals})
 		if description.StopRequest != nil {
 			d.apply(coordinator.StopRequest{Result: description.StopRequest})
 		}
@@ -286,7 +287,7 @@ func (a *agent) startDriver(description *gangpb.Job) *driver {
 	d.core, effects = coordinator.New(a.getTime(), description)
 	d.perform(effects)
 	a.repeat(a.process, tickPeriod, func() bool {
-		d.apply(coordinator.Tick{FailureTimeout: a.failureTimeout.Get()})
+		d.apply(coordinator.NewTick(&a.failureTimeout))
 		for _, name := range d.watched {
 			d.forwardReport(a.hostsByName[name])
 		}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -31,6 +32,8 @@ type rankState struct {
 	// workTime is how long the rank has run.
 	workTime time.Duration
 	exit     *workerpb.RankExit
+	// signals are the numbers of the signals that the rank has received. It is never modified.
+	signals []int32
 }
 
 // rankOutput is what a rank writes to the job directory.
@@ -81,6 +84,8 @@ type rank struct {
 	// countedTime is the time up to which state.workTime is counted.
 	countedTime time.Duration
 	hasSlot     bool
+
+	deliveredSignal, capturedSignal uint64
 }
 
 type capture struct {
@@ -99,6 +104,10 @@ func findRank(ranks []*rank, index int) *rank {
 func (w *worker) addRank(index int) *rank {
 	w.usedSlotCount++
 	return &rank{worker: w, index: index, hasSlot: true}
+}
+
+func (r *rank) load(restored *image, saved *gangpb.SavedImage) {
+	r.state, r.deliveredSignal = restored.rank, saved.SignalSequence
 }
 
 func (r *rank) getNeighbor(offset int) int {
@@ -223,6 +232,7 @@ func (r *rank) flushOutput() bool {
 
 func (r *rank) beginCapture(movingRanks []uint32) error {
 	isMoving := func(index int) bool { return len(movingRanks) == 0 || slices.Contains(movingRanks, uint32(index)) }
+	r.capturedSignal = r.deliveredSignal
 	r.capture = &capture{
 		state:     r.state,
 		hasInput:  isMoving(r.index) || isMoving(r.getNeighbor(-1)),

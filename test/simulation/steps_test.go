@@ -1,16 +1,17 @@
 package simulation
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/store"
+	hostworker "github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -80,11 +81,7 @@ func (t *step) restoreImages(description *gangpb.Job, saved []*gangpb.SavedImage
 		for _, entry := range saved {
 			restored, err := t.fetchImage(t.host, entry)
 			if errors.Is(err, store.ErrLost) {
-				kind := workerpb.Broken
-				if strings.Contains(description.Reason, err.Error()) {
-					kind = workerpb.Fatal
-				}
-				t.finish(workerpb.NewFailure(kind, err))
+				t.finish(hostworker.DescribeRestoreError(description, hex.EncodeToString(entry.Reference), err))
 				return
 			}
 			if err != nil {
@@ -145,7 +142,7 @@ func (t *step) prepareRanks(description *gangpb.Job) {
 		}
 		t.restoreImages(description, saved, func(images []*image) {
 			for position, restored := range images[:min(len(images), len(indexes))] {
-				findRank(t.members, indexes[position]).state = restored.rank
+				findRank(t.members, indexes[position]).load(restored, saved[position])
 			}
 			t.finish(nil)
 		})
@@ -217,7 +214,7 @@ func (t *step) takeImage(state rankState, output []rankOutput) *image {
 }
 
 func (t *step) exportImage(r *rank, state rankState) {
-	saved := &gangpb.SavedImage{Reference: t.takeImage(state, nil).reference}
+	saved := &gangpb.SavedImage{Reference: t.takeImage(state, nil).reference, SignalSequence: r.capturedSignal}
 	t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(r.index), Image: saved})
 }
 
@@ -245,6 +242,7 @@ func (t *step) saveImages(command *workerpb.Save) {
 			return
 		}
 		saved := save(t.takeImage(r.capture.state, nil), command.Plan.RankReplicas[r.index])
+		saved.SignalSequence = r.capturedSignal
 		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(r.index), Image: saved})
 	}
 	if output := t.current.output; output != nil {
@@ -315,7 +313,7 @@ func (t *step) receiveRanks(command *workerpb.Receive) {
 				return
 			}
 			for _, entry := range command.Images {
-				findRank(t.current.arriving, int(entry.Rank)).state = t.getImage(entry.Image).rank
+				findRank(t.current.arriving, int(entry.Rank)).load(t.getImage(entry.Image), entry.Image)
 			}
 			t.finish(nil)
 		})

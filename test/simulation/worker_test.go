@@ -26,8 +26,9 @@ type worker struct {
 	target   incarnation
 	isClosed bool
 
-	fence guard.Fence
-	clock *guard.HoldClock
+	fence   guard.Fence
+	signals guard.Signals
+	clock   *guard.HoldClock
 	// admitted is the newest operation that is not settled, and operation the one that last ran a step.
 	admitted, operation *operation
 	// running is the step that holds the step mutex, for which waiting wait.
@@ -141,6 +142,11 @@ func (a *agent) execute(target incarnation, command *workerpb.Command, deadline 
 	var err error
 	if w == nil {
 		err = workerpb.NewFailure(workerpb.Stale, fmt.Errorf("%v is not assigned to this host", target))
+	} else if signal := command.GetSignal(); signal != nil {
+		w.signals.Update(signal.Signals)
+		w.deliverSignals()
+		received.respond(nil)
+		return
 	} else {
 		received.current, err = w.admit(command)
 	}
@@ -237,6 +243,7 @@ func (w *worker) setPaused(paused bool) {
 	case paused || wasPaused:
 		w.freezeRanks()
 	}
+	w.deliverSignals()
 }
 
 // updateFreeze models worker.job.enforceHold.

@@ -102,6 +102,11 @@ func (d *Driver) RequestStop(result *gangpb.JobResult) {
 	d.post(coordinator.StopRequest{Result: result})
 }
 
+// UpdateSignals passes on the signals in the job's record.
+func (d *Driver) UpdateSignals(signals []*gangpb.JobSignal) {
+	d.post(coordinator.SignalUpdate{Signals: signals})
+}
+
 // RunTask returns the result of task. The task continues if ctx ends first.
 func (d *Driver) RunTask(ctx context.Context, task coordinator.Task) error {
 	task.ID = d.lastTaskID.Add(1)
@@ -140,7 +145,7 @@ func (d *Driver) run() {
 			effects = core.Apply(time.Now(), event)
 		case <-tickDue:
 			tickDue = cadence.After(coordinator.TickInterval)
-			effects = core.Apply(time.Now(), coordinator.Tick{FailureTimeout: d.config.FailureTimeout.Get()})
+			effects = core.Apply(time.Now(), coordinator.NewTick(d.config.FailureTimeout))
 		case inspect := <-d.inspections:
 			effects = coordinator.Effects{}
 			inspect(core)

@@ -52,8 +52,7 @@ func (d *Driver) execute(address string, command *workerpb.Command) (*workerpb.R
 		return nil, err
 	}
 	result, err := workerpb.NewWorkerClient(conn).Execute(d.ctx, command)
-	// Signals are not fenced.
-	if status.Code(err) != codes.Unavailable || command.GetSignal() != nil {
+	if status.Code(err) != codes.Unavailable {
 		return result, err
 	}
 	// A connection that predates a host's power loss fails at its first use, although the host is

@@ -34,9 +34,9 @@ func TestCommandOnStaleConnection(t *testing.T) {
 		failure  *workerpb.Failure
 		expected codes.Code
 	}{
-		"a lost step is repeated":     {prepare, nil, codes.OK},
-		"a lost result stays a fault": {prepare, &workerpb.Failure{Kind: workerpb.Stale}, codes.Unavailable},
-		"a signal is not repeated":    {signal, nil, codes.Unavailable},
+		"a lost step is repeated":                           {prepare, nil, codes.OK},
+		"a lost result stays a fault":                       {prepare, &workerpb.Failure{Kind: workerpb.Stale}, codes.Unavailable},
+		"a signal is repeated, since hosts deliver it once": {signal, nil, codes.OK},
 	} {
 		connection := &staleConnection{failure: test.failure}
 		d := &Driver{ctx: t.Context(), config: Config{Connect: func(string) (grpc.ClientConnInterface, error) { return connection, nil }}}

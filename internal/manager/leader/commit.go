@@ -156,8 +156,7 @@ func (c *Core) continueJob(j *job, request *gangpb.CommitCheckpointRequest) {
 	case continuation == gangpb.Continuation_CONTINUATION_SUSPEND:
 		c.suspendJob(j, events...)
 	default:
-		c.releaseJob(j, stateRecovering, "the job moves to other hosts with no work lost")
-		c.saveJob(j, events...)
+		c.restartJob(j, &gangpb.Cause{Kind: gangpb.CauseDrain}, "the job moves to other hosts with no work lost", events...)
 	}
 }
 

@@ -163,6 +163,7 @@ func (c *Core) Flush() Effects {
 // reconcile derives all pending work from the current state, so a new leader continues whatever
 // its predecessor left unfinished.
 func (c *Core) reconcile() {
+	c.sendWarnings()
 	c.enforceDeadlines()
 	c.scheduleJobs()
 	c.repairImages()

@@ -52,7 +52,6 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobEnded,
 		Message: joinClauses(": ", fmt.Sprintf("job %s %s", j.GetId(), j.GetState().FormatName()), j.GetReason()),
-		Cause:   j.GetCause(),
 		Numbers: map[string]float64{"exit_code": float64(j.GetExitCode())},
 		Labels:  map[string]string{"state": j.GetState().FormatName()},
 	})...)

@@ -24,6 +24,7 @@ var leaderEventTypes = []string{
 	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventCheckpointCommitted,
 	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostStopped, gangpb.EventHostDrained,
 	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,
+	gangpb.EventTimeLimitWarning,
 }
 
 // PublishEvents implements gangpb.ControlServer.PublishEvents for the agent on host caller. It skips

@@ -55,7 +55,8 @@ func (h *host) isLive() bool {
 
 func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
 func (h *host) isUnresponsive() bool { return h.isDown() || h.liveness.isSilent }
-func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() }
+func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
+func (h *host) isDiskFull() bool     { return h.isLive() && h.load.GetIsDiskFull() }
 
 func (h *host) listJobs() []*job {
 	return slices.SortedFunc(maps.Values(h.jobs), func(a, b *job) int {
@@ -110,9 +111,10 @@ func (c *Core) noteNewInstance(h *host) {
 // markHostDown stores the host's jobs first, so that no stored state has a job on a host that is down.
 func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
 	c.cancelCall(&h.liveness.ping)
+	c.explainRestarts(h, reason)
 	for _, j := range h.listJobs() {
 		if j.runsOn(h.name) {
-			c.interruptJob(j, reason, nil)
+			c.interruptJob(j, &gangpb.Cause{Kind: gangpb.CauseHostFailed, Host: h.name}, reason, nil)
 		} else {
 			j.Migration = nil
 			c.saveJob(j)

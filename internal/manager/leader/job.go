@@ -129,6 +129,8 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	j.record.RunTime = durationpb.New(c.getRunTime(j))
 	c.accountStateChange(j)
+	j.publishCause(events)
+	j.pruneSignals()
 	if getRetentionFloor(j.Job).Compare(getRetentionFloor(j.saved.GetJob())) != 0 {
 		c.markStoringHostsStale(j.GetId())
 	}

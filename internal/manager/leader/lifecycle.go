@@ -87,21 +87,27 @@ func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 }
 
 // interruptJob ends the placed incarnation after a failure.
-func (c *Core) interruptJob(j *job, reason string, suspectHosts []string) {
+func (c *Core) interruptJob(j *job, cause *gangpb.Cause, reason string, suspectHosts []string) {
 	switch {
 	case j.GetStopRequest() != nil:
 		c.endStoppedJob(j, reason)
 	case j.isBatch():
-		c.failJob(j, gangpb.CauseHostFailed, reason)
+		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: cause})
 	case j.record.GetFailureCount() >= MaxFailureCount:
 		c.failJob(j, gangpb.CauseRestartLimit, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
 	default:
 		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
 		j.record.FailureCount++
 		j.record.SuspectHosts = mergeNames(suspectHosts, j.record.GetSuspectHosts())
-		c.releaseJob(j, stateRecovering, reason)
-		c.saveJob(j)
+		c.restartJob(j, cause, reason)
 	}
+}
+
+// restartJob ends the placed incarnation, and lets the job wait for its next.
+func (c *Core) restartJob(j *job, cause *gangpb.Cause, reason string, events ...*gangpb.Event) {
+	c.releaseJob(j, stateRecovering, reason)
+	j.Cause = cause
+	c.saveJob(j, events...)
 }
 
 func computeRestartDelay(failureCount uint32) time.Duration {
@@ -147,7 +153,7 @@ func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartReque
 		recordBrokenLinks(j, reporter, slices.DeleteFunc(suspectHosts, func(name string) bool { return name == reporter }))
 		suspectHosts = nil
 	}
-	c.interruptJob(j, request.GetReason(), suspectHosts)
+	c.interruptJob(j, request.GetCause(), request.GetReason(), suspectHosts)
 	return nil
 }
 

@@ -108,7 +108,7 @@ func (c *Core) probeLink(j *job, link *statepb.Link) {
 	}
 	prober, target := c.hostsByName[link.GetHosts()[1]], c.hostsByName[link.GetHosts()[0]]
 	request := &gangpb.ProbeHostRequest{Address: target.getAddress()}
-	j.probeCall = c.startCall(prober, request, c.detector.timeouts.ping, func(result CallResult) {
+	j.probeCall = c.startCall(prober, request, c.detector.timeouts.Ping, func(result CallResult) {
 		j.probeCall, j.probeAt = 0, c.uptime+linkProbeInterval
 		if index := slices.Index(j.record.GetBrokenLinks(), link); result.Err == nil && index >= 0 && j.GetState() == stateRecovering {
 			j.record.BrokenLinks = slices.Delete(j.record.BrokenLinks, index, index+1)

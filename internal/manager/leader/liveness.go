@@ -24,34 +24,11 @@ const (
 	backoffFailureCount = 3
 )
 
-// timeouts all derive from the failure timeout, and count uptime. Agents report every 500 ms, so a
-// pause of 0.8 s makes a silence of at most 1.3 s. See journal/host-failure-detection.md.
-type timeouts struct {
-	// suspicion is the silence after which a host is pinged and gets no new work.
-	suspicion time.Duration
-	// failure is the time with neither a report nor a reply after which a host is down.
-	failure time.Duration
-	// session is the time without a report after which a host is down in any case.
-	session time.Duration
-	ping    time.Duration
-	// failoverGrace is the time that agents have to find a new leader.
-	failoverGrace time.Duration
-	// massSilenceGrace is the time that the remaining hosts have once most answer again.
-	massSilenceGrace time.Duration
-}
-
-func computeTimeouts(failure time.Duration) timeouts {
-	return timeouts{
-		suspicion: failure / 2, failure: failure, session: failure * 10 / 3, ping: failure / 3,
-		failoverGrace: failure * 4 / 3, massSilenceGrace: failure * 2 / 3,
-	}
-}
-
 // hostLiveness is the evidence about one host. Times are uptimes.
 type hostLiveness struct {
 	// isConfirmed is set once the host has reported in this term.
 	isConfirmed bool
-	// isSilent is set while the newest report is older than timeouts.suspicion.
+	// isSilent is set while the newest report is older than timeouts.Suspicion.
 	isSilent   bool
 	reportedAt time.Duration
 	// heardAt is the time of the newest report or reply to a ping.
@@ -64,23 +41,23 @@ type failureDetector struct {
 	// configuredTimeout is the operator's failure timeout. timeouts derive from it, extended by overload.
 	configuredTimeout time.Duration
 	overload          liveness.Overload
-	timeouts          timeouts
+	timeouts          liveness.Timeouts
 	checkAt           time.Duration
-	// graceUntil suspends timeouts.failure.
+	// graceUntil suspends timeouts.Failure.
 	graceUntil time.Duration
 	// hasSurvivor is set once an agent process from before this term has connected.
 	hasSurvivor bool
 }
 
 func newFailureDetector(failureTimeout time.Duration) failureDetector {
-	initial := computeTimeouts(cmp.Or(failureTimeout, liveness.DefaultTimeout))
-	return failureDetector{configuredTimeout: initial.failure, timeouts: initial, graceUntil: initial.failoverGrace}
+	initial := liveness.ComputeTimeouts(cmp.Or(failureTimeout, liveness.DefaultTimeout))
+	return failureDetector{configuredTimeout: initial.Failure, timeouts: initial, graceUntil: initial.FailoverGrace}
 }
 
 // isColdStart reports whether the whole cluster may be returning from a shutdown or a power loss,
 // in which case a missing host is more likely slow than lost.
 func (c *Core) isColdStart() bool {
-	return !c.detector.hasSurvivor && c.uptime < c.detector.timeouts.session
+	return !c.detector.hasSurvivor && c.uptime < c.detector.timeouts.Session
 }
 
 // IsSettling reports whether this leader is so new that agents are still on their way to it.
@@ -108,10 +85,10 @@ func (c *Core) noteReport(h *host) {
 // adaptTimeouts extends the timeouts during an overload, also those of the hosts that run jobs.
 func (c *Core) adaptTimeouts() {
 	failureTimeout := c.detector.configuredTimeout * c.detector.overload.GetFactor(c.uptime)
-	if failureTimeout == c.detector.timeouts.failure {
+	if failureTimeout == c.detector.timeouts.Failure {
 		return
 	}
-	c.detector.timeouts = computeTimeouts(failureTimeout)
+	c.detector.timeouts = liveness.ComputeTimeouts(failureTimeout)
 	for _, h := range c.hosts {
 		if len(h.jobs) > 0 {
 			c.staleHosts[h.name] = true
@@ -126,8 +103,8 @@ func (c *Core) getFailureTimeout(h *host) time.Duration {
 	for _, j := range h.jobs {
 		failureCount = max(failureCount, j.saved.GetLinkFailureCount())
 	}
-	factor := min(time.Duration(1)<<max(int(failureCount)+1-backoffFailureCount, 0), liveness.MaxFactor)
-	return max(c.detector.timeouts.failure, factor*c.detector.configuredTimeout)
+	factor := time.Duration(1) << min(max(int(failureCount)+1-backoffFailureCount, 0), liveness.MaxFactor)
+	return liveness.Extend(c.detector.configuredTimeout, c.detector.timeouts.Failure, factor)
 }
 
 func (c *Core) detectFailures() {
@@ -143,14 +120,14 @@ func (c *Core) detectFailures() {
 			continue
 		}
 		memberCount++
-		h.liveness.isSilent = c.uptime-h.liveness.reportedAt >= c.detector.timeouts.suspicion
+		h.liveness.isSilent = c.uptime-h.liveness.reportedAt >= c.detector.timeouts.Suspicion
 		if h.isSuspect() {
 			suspects = append(suspects, h)
 		}
 	}
 	// If many hosts are silent at once, the fault is more likely the leader's or the network's.
 	if len(suspects) > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
-		c.detector.graceUntil = max(c.detector.graceUntil, c.uptime+c.detector.timeouts.massSilenceGrace)
+		c.detector.graceUntil = max(c.detector.graceUntil, c.uptime+c.detector.timeouts.MassSilenceGrace)
 	}
 	for _, h := range suspects {
 		c.checkSuspect(h)
@@ -160,10 +137,10 @@ func (c *Core) detectFailures() {
 func (c *Core) checkSuspect(h *host) {
 	isExcused := c.uptime < c.detector.graceUntil || !h.liveness.isConfirmed && c.isColdStart()
 	switch limits := c.detector.timeouts; {
-	case c.uptime-h.liveness.heardAt >= limits.failure && !isExcused:
-		c.failHost(h, fmt.Sprintf("no answer for %v", limits.failure))
-	case c.uptime-h.liveness.reportedAt >= limits.session:
-		c.failHost(h, fmt.Sprintf("no report for %v", limits.session.Round(time.Second)))
+	case c.uptime-h.liveness.heardAt >= limits.Failure && !isExcused:
+		c.failHost(h, fmt.Sprintf("no answer for %v", limits.Failure))
+	case c.uptime-h.liveness.reportedAt >= limits.Session:
+		c.failHost(h, fmt.Sprintf("no report for %v", limits.Session.Round(time.Second)))
 	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= settlingPeriod):
 		c.pingHost(h)
 	}
@@ -171,7 +148,7 @@ func (c *Core) checkSuspect(h *host) {
 
 func (c *Core) pingHost(h *host) {
 	if h.liveness.ping == 0 {
-		h.liveness.ping = c.startCall(h, &emptypb.Empty{}, c.detector.timeouts.ping, func(result CallResult) { c.completePing(h, result) })
+		h.liveness.ping = c.startCall(h, &emptypb.Empty{}, c.detector.timeouts.Ping, func(result CallResult) { c.completePing(h, result) })
 	}
 }
 

@@ -122,8 +122,7 @@ func (c *Core) RestartJob(caller pki.Identity, reference string) error {
 	case j.GetStopRequest() != nil && j.isPlaced():
 		return status.Errorf(codes.FailedPrecondition, "cannot restart job %s: it is ending", j.GetId())
 	case j.isPlaced():
-		c.releaseJob(j, stateRecovering, caller.Name+" requested a restart")
-		c.saveJob(j)
+		c.restartJob(j, &gangpb.Cause{Kind: gangpb.CauseRequested}, caller.Name+" requested a restart")
 	case j.GetState() != stateRecovering:
 		return newStateError("restart", j)
 	}

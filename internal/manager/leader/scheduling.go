@@ -88,7 +88,7 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 			hosts, err = c.placeRestart(unheld, j, request)
 		}
 		if err != nil {
-			c.setWaitReason(j, err.Error())
+			c.setWaitReason(j, c.mentionFullDisks(err.Error()))
 			cluster.Reserve(listHeldSlots(j), request.Demand)
 			if _, err := cluster.CloneEmpty().Place(request); err == nil {
 				firstBlocked = cmp.Or(firstBlocked, j)
@@ -147,7 +147,7 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 		if admission.Hosts != nil {
 			c.startJob(j, admission.Hosts)
 		} else {
-			c.keepQueued(j, admission.Reason)
+			c.keepQueued(j, c.mentionFullDisks(admission.Reason))
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 			}
 		}
 		isFull[name] = true
-		c.keepQueued(j, explainBatchShortage(name))
+		c.keepQueued(j, c.mentionFullDisks(explainBatchShortage(name)))
 	}
 }
 
@@ -184,7 +184,7 @@ func explainBatchShortage(name string) string {
 // keepQueued records why the job cannot start now, or refuses it if it must not wait.
 func (c *Core) keepQueued(j *job, reason string) {
 	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsSettling() {
-		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeRefused, Reason: "the job cannot start now: " + reason})
+		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeRefused, Reason: "the job cannot start now: " + reason, Cause: &gangpb.Cause{Kind: gangpb.CauseRefused}})
 		return
 	}
 	c.setWaitReason(j, reason)
@@ -197,7 +197,18 @@ func (c *Core) findObstacle(cluster *scheduler.Cluster, j *job) string {
 			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name, j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
 		}
 	}
-	return checkHostCount(cluster)
+	return c.mentionFullDisks(checkHostCount(cluster))
+}
+
+// mentionFullDisks adds to a reason for waiting, unless it is empty, that a host is left out for its disk.
+func (c *Core) mentionFullDisks(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	if index := slices.IndexFunc(c.hosts, (*host).isDiskFull); index >= 0 {
+		return fmt.Sprintf("%s; the disk of host %s is full", reason, c.hosts[index].name)
+	}
+	return reason
 }
 
 func checkHostCount(cluster *scheduler.Cluster) string {
@@ -221,7 +232,8 @@ func (c *Core) isHostDown(name string) bool {
 func (c *Core) failIfLost(j *job) bool {
 	for name, image := range iterateImages(j.GetCheckpoint()) {
 		if len(image.GetHolders()) == 0 {
-			c.failJob(j, gangpb.CauseImageLost, fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId()))
+			reason := fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId())
+			c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: buildLossCause(j.GetCheckpoint(), name)})
 			return true
 		}
 	}

@@ -132,7 +132,7 @@ func (c *Core) emitDirectives() {
 
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 	directive := &gangpb.HostDirective{ClusterId: c.clusterID, Revocations: c.revocations, FailureTimeout: durationpb.New(c.getFailureTimeout(h))}
-	directive.EndedIncarnations = h.endedIncarnations
+	directive.EndedIncarnations, directive.ConfiguredFailureTimeout = h.endedIncarnations, durationpb.New(c.detector.configuredTimeout)
 	for _, j := range h.listJobs() {
 		directive.Incarnations = append(directive.Incarnations, j.buildFence())
 		if j.GetCoordinator() == h.name {

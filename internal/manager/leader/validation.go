@@ -61,7 +61,7 @@ func NormalizeSpec(spec *gangpb.JobSpec) (*gangpb.JobSpec, error) {
 			program.Arguments = []string{program.GetPath()}
 		}
 	}
-	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateAmounts(spec), validateGuestStrings(spec)); err != nil {
+	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateAmounts(spec), validateWarningSignal(spec), validateGuestStrings(spec)); err != nil {
 		return nil, err
 	}
 	return spec, nil

@@ -1,6 +1,6 @@
-// Package guard holds the two rules that a host enforces on its own, whatever a coordinator sends
-// or fails to send: stale commands are rejected, and ranks never run more than one interval past
-// the newest saved cut. It performs no I/O and reads no clock.
+// Package guard holds the rules that a host enforces on its own, whatever a coordinator sends or fails
+// to send: stale commands are rejected, ranks never run more than one interval past the newest
+// saved cut, and no rank gets a signal twice. It performs no I/O and reads no clock.
 package guard
 
 import (

@@ -932,9 +932,11 @@ func (x *Stop) GetGracePeriod() *durationpb.Duration {
 }
 
 type Signal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signal        int32                  `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
-	Signals       []*gangpb.JobSignal    `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, it is sent at once, also during a pause. It is for a job that is ending.
+	Signal int32 `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	// The job's signals that are due. A host delivers each once to each rank whose image lacks it.
+	Signals       []*gangpb.JobSignal `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

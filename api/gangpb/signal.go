@@ -1,0 +1,19 @@
+package gangpb
+
+import "time"
+
+// MaxSignal is the highest signal number.
+const MaxSignal = 64
+
+// GetLastSequence returns the sequence of the last of signals, or 0.
+func GetLastSequence(signals []*JobSignal) uint64 {
+	if len(signals) == 0 {
+		return 0
+	}
+	return signals[len(signals)-1].GetSequence()
+}
+
+// GetRunTime returns how long the ranks have run, which is the clock of JobSignal.RunTime.
+func (x *TimeAccount) GetRunTime() time.Duration {
+	return time.Duration((x.GetProductiveSeconds() + x.GetStragglerSeconds()) * float64(time.Second))
+}
