@@ -198,3 +198,40 @@ Reading the longest stalls showed what no check judges. In seeds 22025 and 23001
 returned. Another holder had been destroyed a second earlier. The log of 22025 shows the first cut after that restart waiting in the save on the
 coordinator's host, which reads the image of host files from the holders that it knew at the restart, without the repaired copy. The read gives up after
 30 s and saves the files again. It costs only time and takes two faults, so it was left; a shorter timeout for this read would end it.
+
+## Closing the checker's holes
+
+A review found histories that broke a promise and passed. Each is now a case of `TestCheck`. The changes were made independently of the product's code.
+
+| Hole | Rule now |
+|---|---|
+| The two-holder check was off for 5 s after any fault, and faults come every 4.5 s. It also skipped the input, and later statuses of a checkpoint | Each image has two holders in its first status, with no exception. Later it may lack a holder only if a fault wiped or corrupted that very host after the commit |
+| P2 counted nominal steps, so 12 steps of 3 s passed an interval of 10 s | The observer measures each step's running time. The nominal time remains as a second lower bound |
+| a7865ce: an incarnation that never ran could end for any host's fault | The host must hold one of its images, and the job must have run on it during the fault. The second condition is the rule before a7865ce, so neither version accepts less. A fault of all hosts hits even a placement that the client missed |
+| a7865ce: P1's bound dropped by the steps that the observer could have missed | Removed; the history "missed first step" fails again. The observer instead knows that a process which still has its program's name is at step 0 |
+
+The options for P2:
+
+| Option | Result |
+|---|---|
+| Wall time between the steps, as `bench/scale` has it | Not built. A hold of 4 s that ends with the commit of an earlier cut lies inside the lost steps, and is no work |
+| The product's own work at risk | Not built. It is the thing under test |
+| The process's state in `/proc/PID/stat`, every 10 ms | Chosen. The time between two samples counts if neither shows a stop or an uninterruptible wait, and no fault has paused the host. A gap counts for at most 50 ms, so a starved observer underestimates |
+
+**Review of 4951c38.** The exemption cannot hide lost work by itself: it drops one step of a process that takes no other, and the next process is still
+compared with the steps that the rank had reached. But it did not ask why the process was alive. One that a healthy host failed to kill passed, and so
+could one of the current incarnation while the client's status lagged. The process's host must now have a fault at the moment when its replacement began.
+
+Left as it is: the report's recovery times omit jobs whose reason says that they wait for slots or a holder. The API has no type for that, and
+a new wording would only add those jobs to the times.
+
+**Limited links** are a condition of whole rounds, not a kind of fault, because a new kind would change the sequence of every seed.
+
+## What CI did not prove
+
+Any skip passed, and two skips depended on the product: `internal/zone` skipped when it reported a mechanism as not in force, and the throttle test when
+no throttle happened. The first now asks the kernel, and the second measures an idle-priority process of its own before the cluster starts.
+
+`test/qemu` hung in 2 of 13 boots on a loaded machine. A backtrace showed one CPU looping in the breakpoint handler, just as the kernel patched a static
+key in the timer code. That fits a stale translation in QEMU 7.2's multi-threaded emulation. Guests now boot on one CPU and start the others afterward.
+Whether that cures it is not shown: 24 further boots of each kind all passed. So a boot that has not reached the check after 60 s is also repeated.

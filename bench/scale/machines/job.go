@@ -17,7 +17,7 @@ type jobRecords struct {
 }
 
 // measure prints the job's times and adds them to times. It also checks P2 in wall time. That is
-// stricter than the checker's count of steps, which assumes that communication takes no time.
+// stricter than the checker's running time, which omits holds and pauses.
 func (j *jobRecords) measure(faults []fault.Record, times samples) (violations []fault.Violation) {
 	if len(j.steps) < 2 || j.exit.Exit == nil {
 		return nil
