@@ -326,7 +326,7 @@ type HostDirective struct {
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The incarnations that have ranks, a migration destination or a coordinator on the host.
 	Incarnations []*JobIncarnation `protobuf:"bytes,3,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	// One entry for each job in the host's stored_jobs, and none while a restore is pending.
+	// One entry for each job in the host's stored_jobs.
 	Retention []*Retention `protobuf:"bytes,4,rep,name=retention,proto3" json:"retention,omitempty"`
 	// Random, fixed when the cluster is created. An agent ignores a cluster other than its own.
 	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -451,9 +451,14 @@ type Retention struct {
 	// Pins of generations below this are released.
 	Floor *Generation `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The job no longer exists.
-	Remove        bool `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remove bool `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	// If not 0, the host holds the directory of this checkpoint, which is an output that nobody has fetched.
+	// It keeps a copy of the job's record, for ReportOutput.
+	UnfetchedCheckpointId uint64 `protobuf:"varint,4,opt,name=unfetched_checkpoint_id,json=unfetchedCheckpointId,proto3" json:"unfetched_checkpoint_id,omitempty"`
+	// The host deletes nothing, and calls ReportOutput if it has a copy of the job's record.
+	IsRestorePending bool `protobuf:"varint,5,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
@@ -503,6 +508,20 @@ func (x *Retention) GetFloor() *Generation {
 func (x *Retention) GetRemove() bool {
 	if x != nil {
 		return x.Remove
+	}
+	return false
+}
+
+func (x *Retention) GetUnfetchedCheckpointId() uint64 {
+	if x != nil {
+		return x.UnfetchedCheckpointId
+	}
+	return 0
+}
+
+func (x *Retention) GetIsRestorePending() bool {
+	if x != nil {
+		return x.IsRestorePending
 	}
 	return false
 }
@@ -1522,11 +1541,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12F\n" +
 	"\x12ended_incarnations\x18\a \x03(\v2\x17.gang.v1.JobIncarnationR\x11endedIncarnations\x125\n" +
 	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12W\n" +
-	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\"e\n" +
+	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\"\xcb\x01\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"U\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x126\n" +
+	"\x17unfetched_checkpoint_id\x18\x04 \x01(\x04R\x15unfetchedCheckpointId\x12,\n" +
+	"\x12is_restore_pending\x18\x05 \x01(\bR\x10isRestorePending\"U\n" +
 	"\x14ReportStartedRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x12\n" +
 	"\x04pids\x18\x02 \x03(\x05R\x04pids\"\xfd\x01\n" +
@@ -1609,7 +1630,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +
 	"\x14CONTINUATION_RESTART\x10\x02\x12\x14\n" +
 	"\x10CONTINUATION_END\x10\x03\x12\x15\n" +
-	"\x11CONTINUATION_STOP\x10\x042\xdd\x05\n" +
+	"\x11CONTINUATION_STOP\x10\x042\x93\x06\n" +
 	"\aControl\x12:\n" +
 	"\aConnect\x12\x13.gang.v1.HostReport\x1a\x16.gang.v1.HostDirective(\x010\x01\x12F\n" +
 	"\rReportStarted\x12\x1d.gang.v1.ReportStartedRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
@@ -1619,7 +1640,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0fFinishMigration\x12\x1f.gang.v1.FinishMigrationRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\x0eRequestRestart\x12\x1e.gang.v1.RequestRestartRequest\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\x06EndJob\x12\x16.gang.v1.EndJobRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
-	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
+	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x124\n" +
+	"\fReportOutput\x12\f.gang.v1.Job\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xef\x02\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
@@ -1743,31 +1765,33 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	14, // 50: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
 	15, // 51: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
 	16, // 52: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	40, // 53: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	41, // 54: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 55: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 56: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 57: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 58: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 59: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 60: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	41, // 61: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 62: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	41, // 63: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 64: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	41, // 65: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	41, // 66: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	41, // 67: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	41, // 68: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	41, // 69: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 70: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	41, // 71: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	41, // 72: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	41, // 73: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	41, // 74: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	42, // 75: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	60, // [60:76] is the sub-list for method output_type
-	44, // [44:60] is the sub-list for method input_type
+	29, // 53: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
+	40, // 54: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	41, // 55: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 56: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 57: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 58: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 59: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 60: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	5,  // 61: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	41, // 62: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 63: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	41, // 64: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 65: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	41, // 66: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	41, // 67: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	41, // 68: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	41, // 69: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	41, // 70: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
+	41, // 71: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 72: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	41, // 73: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	41, // 74: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	41, // 75: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	41, // 76: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	42, // 77: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	61, // [61:78] is the sub-list for method output_type
+	44, // [44:61] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
 	44, // [44:44] is the sub-list for extension extendee
 	0,  // [0:44] is the sub-list for field type_name

@@ -29,6 +29,7 @@ const (
 	Control_RequestRestart_FullMethodName    = "/gang.v1.Control/RequestRestart"
 	Control_EndJob_FullMethodName            = "/gang.v1.Control/EndJob"
 	Control_ReportDamagedCopy_FullMethodName = "/gang.v1.Control/ReportDamagedCopy"
+	Control_ReportOutput_FullMethodName      = "/gang.v1.Control/ReportOutput"
 	Control_PublishEvents_FullMethodName     = "/gang.v1.Control/PublishEvents"
 )
 
@@ -62,6 +63,8 @@ type ControlClient interface {
 	EndJob(ctx context.Context, in *EndJobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(ctx context.Context, in *ReportDamagedCopyRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// ReportOutput returns the record of an ended job to managers that were restored from an older backup.
+	ReportOutput(ctx context.Context, in *Job, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	PublishEvents(ctx context.Context, in *EventBatch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
@@ -166,6 +169,16 @@ func (c *controlClient) ReportDamagedCopy(ctx context.Context, in *ReportDamaged
 	return out, nil
 }
 
+func (c *controlClient) ReportOutput(ctx context.Context, in *Job, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Control_ReportOutput_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) PublishEvents(ctx context.Context, in *EventBatch, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -206,6 +219,8 @@ type ControlServer interface {
 	EndJob(context.Context, *EndJobRequest) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(context.Context, *ReportDamagedCopyRequest) (*emptypb.Empty, error)
+	// ReportOutput returns the record of an ended job to managers that were restored from an older backup.
+	ReportOutput(context.Context, *Job) (*emptypb.Empty, error)
 	PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
@@ -243,6 +258,9 @@ func (UnimplementedControlServer) EndJob(context.Context, *EndJobRequest) (*empt
 }
 func (UnimplementedControlServer) ReportDamagedCopy(context.Context, *ReportDamagedCopyRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamagedCopy not implemented")
+}
+func (UnimplementedControlServer) ReportOutput(context.Context, *Job) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportOutput not implemented")
 }
 func (UnimplementedControlServer) PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PublishEvents not implemented")
@@ -419,6 +437,24 @@ func _Control_ReportDamagedCopy_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_ReportOutput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Job)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportOutput(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportOutput_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportOutput(ctx, req.(*Job))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_PublishEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EventBatch)
 	if err := dec(in); err != nil {
@@ -475,6 +511,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportDamagedCopy",
 			Handler:    _Control_ReportDamagedCopy_Handler,
+		},
+		{
+			MethodName: "ReportOutput",
+			Handler:    _Control_ReportOutput_Handler,
 		},
 		{
 			MethodName: "PublishEvents",

@@ -194,7 +194,8 @@ func (a *agent) openBatchRunner() error {
 		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
 	})
 	a.onClose(a.batch.Close)
-	a.retention = newRetentionQueue(a.store, a.batch, a.config.Logger)
+	outputs := &outputRecords{directory: a.getPath(outputRecordsDirectoryName), cluster: a.cluster, control: a.control, checkpointIDs: map[string]uint64{}}
+	a.retention = newRetentionQueue(a.store, a.batch, outputs, a.config.Logger)
 	return nil
 }
 

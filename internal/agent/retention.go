@@ -23,17 +23,18 @@ type inventory struct {
 // retentionQueue applies the leader's latest retention list in the background, and keeps the
 // inventory that the heartbeat reports.
 type retentionQueue struct {
-	store  *store.Store
-	batch  *batch.Runner
-	logger *slog.Logger
+	store   *store.Store
+	batch   *batch.Runner
+	outputs *outputRecords
+	logger  *slog.Logger
 
 	// latest holds at most one list. Only the session sends to it.
 	latest    chan []*gangpb.Retention
 	inventory atomic.Pointer[inventory]
 }
 
-func newRetentionQueue(blocks *store.Store, runner *batch.Runner, logger *slog.Logger) *retentionQueue {
-	q := &retentionQueue{store: blocks, batch: runner, logger: logger, latest: make(chan []*gangpb.Retention, 1)}
+func newRetentionQueue(blocks *store.Store, runner *batch.Runner, outputs *outputRecords, logger *slog.Logger) *retentionQueue {
+	q := &retentionQueue{store: blocks, batch: runner, outputs: outputs, logger: logger, latest: make(chan []*gangpb.Retention, 1)}
 	q.refreshInventory()
 	return q
 }
@@ -71,16 +72,23 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			q.refreshInventory()
 		}
 		pending = slices.DeleteFunc(pending, func(entry *gangpb.Retention) bool {
-			err := q.apply(entry)
+			err := q.apply(ctx, entry)
 			if err != nil {
-				q.logger.Warn("cannot release a job's storage", "job", entry.JobId, "error", err)
+				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
 			}
 			return err == nil
 		})
 	}
 }
 
-func (q *retentionQueue) apply(entry *gangpb.Retention) error {
+func (q *retentionQueue) apply(ctx context.Context, entry *gangpb.Retention) error {
+	if entry.IsRestorePending {
+		return q.outputs.report(ctx, entry.JobId)
+	}
+	return errors.Join(q.outputs.update(ctx, entry), q.releaseStorage(entry))
+}
+
+func (q *retentionQueue) releaseStorage(entry *gangpb.Retention) error {
 	switch {
 	case entry.Remove:
 		return errors.Join(q.store.RemoveJob(entry.JobId), q.batch.Remove(entry.JobId))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/gang-cluster/gang/internal/testcluster"
@@ -85,11 +86,29 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 	program.finish(ctx, t, c, "advanced")
 	program.finish(ctx, t, c, "new")
 
-	// Only the end of a restore deletes what the backup does not know.
+	// Hosts keep the records of the outputs that nobody has fetched.
+	program.submit(ctx, t, c, "unfetched")
+	program.finish(ctx, t, c, "unfetched")
+	testcluster.Must(c.Run(ctx, "wait", "new"))(t)
+	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "two hosts each keep the records of two jobs", func() (bool, error) {
+		paths, err := filepath.Glob(filepath.Join(c.Directory, "host-*", "outputs", "j*"))
+		return len(paths) == 4, err
+	}))
+
+	// Only the end of a restore deletes what the backup does not know, and it keeps those outputs.
 	restoreManagers(ctx, t, c, backupPath)
+	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "both outputs are recovered", func() (bool, error) {
+		jobs, err := c.ListJobs(ctx)
+		return len(slices.DeleteFunc(jobs, func(job testcluster.Status) bool { return job.State != "succeeded" })) == 2, err
+	}))
 	if count := countStoringHosts(t, c, newID); count < 2 {
 		t.Fatalf("job %s is stored on %d hosts, expected at least 2", newID, count)
 	}
 	testcluster.Must(c.Run(ctx, "restore", "--finish"))(t)
 	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "the unknown job is deleted", func() (bool, error) { return countStoringHosts(t, c, newID) == 0, nil }))
+	expectSubstring(t, testcluster.Must(c.Run(ctx, "events"))(t), "which includes the jobs "+newID)
+	for _, name := range []string{"advanced", "unfetched"} {
+		program.finish(ctx, t, c, name)
+		testcluster.Must(c.Run(ctx, "wait", name))(t)
+	}
 }

@@ -40,10 +40,10 @@ var brokenBuilds = []struct {
 		{File: guardDirectory + "fence.go", Old: "case command.Sequence <= f.sequence:", New: "case false:"},
 	}},
 	{"release pins before the commit", "P1: .* does not pin", []mutation.Substitution{
-		{File: leaderDirectory + "session.go", Old: "Floor: getRetentionFloor(j.saved.GetJob())", New: "Floor: &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
+		{File: leaderDirectory + "retention.go", Old: "Floor: getRetentionFloor(saved)", New: "Floor: &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
 	}},
 	{"never release pins", "liveness: .* superseded", []mutation.Substitution{
-		{File: leaderDirectory + "session.go", Old: ", Floor: getRetentionFloor(j.saved.GetJob())", New: ""},
+		{File: leaderDirectory + "retention.go", Old: ", Floor: getRetentionFloor(saved)", New: ""},
 	}},
 	{"never repair", "liveness: .* one copy", []mutation.Substitution{
 		{File: leaderDirectory + "core.go", Old: "c.repairImages()", New: ""},

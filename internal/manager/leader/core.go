@@ -65,8 +65,10 @@ func (e *Effects) IsEmpty() bool {
 type Core struct {
 	clusterID        string
 	isRestorePending bool
-	random           *rand.ChaCha8
-	now              time.Time
+	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
+	removedSinceRestore map[string]bool
+	random              *rand.ChaCha8
+	now                 time.Time
 	// uptime is the newest reading of clock.
 	clock  liveness.Clock
 	uptime time.Duration
@@ -107,19 +109,20 @@ type Config struct {
 // derive from it.
 func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) *Core {
 	c := &Core{
-		clusterID:        snapshot.GetClusterId(),
-		isRestorePending: snapshot.GetIsRestorePending(),
-		random:           rand.NewChaCha8(seed),
-		now:              now,
-		hostsByName:      map[string]*host{},
-		detector:         newFailureDetector(config.FailureTimeout),
-		clock:            liveness.NewClock(now),
-		staleHosts:       map[string]bool{},
-		jobsByID:         map[string]*job{},
-		events:           newEventLog(snapshot.GetEvents()),
-		joinTokens:       map[string]*statepb.JoinToken{},
-		revocations:      snapshot.GetRevocations(),
-		calls:            map[CallID]func(CallResult){},
+		clusterID:           snapshot.GetClusterId(),
+		isRestorePending:    snapshot.GetIsRestorePending(),
+		removedSinceRestore: map[string]bool{},
+		random:              rand.NewChaCha8(seed),
+		now:                 now,
+		hostsByName:         map[string]*host{},
+		detector:            newFailureDetector(config.FailureTimeout),
+		clock:               liveness.NewClock(now),
+		staleHosts:          map[string]bool{},
+		jobsByID:            map[string]*job{},
+		events:              newEventLog(snapshot.GetEvents()),
+		joinTokens:          map[string]*statepb.JoinToken{},
+		revocations:         snapshot.GetRevocations(),
+		calls:               map[CallID]func(CallResult){},
 	}
 	if c.clusterID == "" {
 		c.clusterID = hex.EncodeToString(c.generateBytes(16))

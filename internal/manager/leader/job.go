@@ -131,7 +131,7 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	c.accountStateChange(j)
 	j.publishCause(events)
 	j.pruneSignals()
-	if getRetentionFloor(j.Job).Compare(getRetentionFloor(j.saved.GetJob())) != 0 {
+	if saved := j.saved.GetJob(); getRetentionFloor(j.Job).Compare(getRetentionFloor(saved)) != 0 || j.GetHasUnfetchedOutput() || saved.GetHasUnfetchedOutput() {
 		c.markStoringHostsStale(j.GetId())
 	}
 	c.publishJob(j)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,7 +30,7 @@ func (c *Core) ExportRecords() *statepb.Snapshot {
 // cluster ID comes last, so storage that has one holds all of them, and a prefix may be repeated.
 //
 // The hosts may have moved on since the backup. Therefore:
-//   - Hosts release no pin and remove no job until FinishRestore.
+//   - Hosts release no pin and remove no job until FinishRestore, and report the output of jobs that have ended.
 //   - No job runs until its owner resumes it, since it may have ended or been canceled.
 //   - Each job's incarnation jumps to the Unix time, past any that was placed since the backup, so
 //     that fences and generations still order old and new.
@@ -85,9 +86,11 @@ func (c *Core) FinishRestore() {
 		return
 	}
 	c.isRestorePending = false
-	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{
-		Type: gangpb.EventRestoreFinished, Message: "the restore is finished; hosts delete what no job refers to",
-	})
+	message := "the restore is finished; hosts delete what no job refers to"
+	if ids := c.listUnknownJobs(); len(ids) > 0 {
+		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
+	}
+	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{Type: gangpb.EventRestoreFinished, Message: message})
 	for _, h := range c.hosts {
 		c.staleHosts[h.name] = true
 	}

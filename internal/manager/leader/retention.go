@@ -46,9 +46,29 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 func (c *Core) removeJob(j *job) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
+	if c.isRestorePending {
+		c.removedSinceRestore[j.GetId()] = true
+	}
 	c.markStoringHostsStale(j.GetId())
 	c.record(&statepb.Change{RemovedJob: j.GetId()})
 	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
+}
+
+// buildRetention returns what the host must do with its data of a stored job.
+func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
+	j := c.jobsByID[jobID]
+	switch {
+	case c.isRestorePending:
+		return &gangpb.Retention{JobId: jobID, IsRestorePending: true}
+	case j == nil:
+		return &gangpb.Retention{JobId: jobID, Remove: true}
+	}
+	saved := j.saved.GetJob()
+	retention := &gangpb.Retention{JobId: jobID, Floor: getRetentionFloor(saved)}
+	if saved.GetHasUnfetchedOutput() && slices.Contains(listHolderHosts(saved.GetCheckpoint().GetDirectory()), h.name) {
+		retention.UnfetchedCheckpointId = saved.GetCheckpoint().GetId()
+	}
+	return retention
 }
 
 func (c *Core) expireRecords() {

@@ -139,15 +139,8 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 			directive.Jobs = append(directive.Jobs, c.buildFullView(j))
 		}
 	}
-	if c.isRestorePending {
-		return directive
-	}
 	for _, id := range h.storedJobs {
-		retention := &gangpb.Retention{JobId: id, Remove: true}
-		if j := c.jobsByID[id]; j != nil {
-			retention = &gangpb.Retention{JobId: id, Floor: getRetentionFloor(j.saved.GetJob())}
-		}
-		directive.Retention = append(directive.Retention, retention)
+		directive.Retention = append(directive.Retention, c.buildRetention(h, id))
 	}
 	return directive
 }

@@ -61,10 +61,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if request.GetDryRun() {
 		return &gangpb.CreateJobResponse{Job: record.GetJob()}, nil
 	}
-	record.Job.Id = c.generateJobID()
-	if len(c.jobs) > 0 {
-		record.Sequence = c.jobs[len(c.jobs)-1].record.GetSequence() + 1
-	}
+	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)
 	c.saveJob(j)
 	return c.buildCreateResponse(caller, j), nil
@@ -85,6 +82,13 @@ func (c *Core) RenewUpload(caller pki.Identity, reference string) error {
 		j.waitingSince = c.uptime
 	}
 	return err
+}
+
+func (c *Core) getNextJobSequence() uint64 {
+	if len(c.jobs) == 0 {
+		return 0
+	}
+	return c.jobs[len(c.jobs)-1].record.GetSequence() + 1
 }
 
 // generateJobID returns a random ID. A counter would repeat IDs after the managers are restored
