@@ -30,6 +30,7 @@ func ListChecks() []Check {
 	checks := []Check{
 		{"FUSE", true, checkFUSE},
 		{"sandbox", true, func() error { return errors.Join(sandbox.CheckSupport()...) }},
+		{"memory access", true, memory.CheckForcedAccess},
 		{"dirty page tracking", false, memory.CheckDirtyTracking},
 		{"descriptor limit", false, checkDescriptorLimit},
 	}

@@ -18,11 +18,12 @@ import (
 
 // VmFlags that mmap or mlock reproduces.
 const (
-	flagGrowsDown   = "gd"
-	flagNoHugePages = "nh"
-	flagNoReserve   = "nr"
-	flagMayWrite    = "mw"
-	flagLocked      = "lo"
+	flagGrowsDown     = "gd"
+	flagNoHugePages   = "nh"
+	flagNoReserve     = "nr"
+	flagMayWrite      = "mw"
+	flagLocked        = "lo"
+	flagLockedOnFault = "lf"
 )
 
 // adviceByFlag holds the VmFlags that madvise reproduces.
@@ -42,6 +43,18 @@ func isKernelMapping(mapping procfs.Mapping) bool {
 	return mapping.Path == vdsoName || strings.HasPrefix(mapping.Path, "[vvar")
 }
 
+func isWorkArea(mapping procfs.Mapping) bool {
+	return mapping.Start == ptrace.WorkAreaStart && mapping.End == ptrace.WorkAreaEnd
+}
+
+// getAnonymousName returns the name that PR_SET_VMA_ANON_NAME has set, if any.
+func getAnonymousName(mapping procfs.Mapping) string {
+	if kind, name, _ := strings.Cut(mapping.Path, ":"); kind == "[anon" || kind == "[anon_shmem" {
+		return strings.TrimSuffix(name, "]")
+	}
+	return ""
+}
+
 // isAnonymous includes private mappings of /dev/zero, which have no file behind their pages.
 func isAnonymous(mapping procfs.Mapping) bool {
 	return mapping.Inode == 0 && !mapping.IsShared || mapping.Path == "/dev/zero"
@@ -57,10 +70,9 @@ func (p *capturedProcess) readAddressSpace(stat proctree.Stat) error {
 		return err
 	}
 	for _, mapping := range mappings {
-		isWorkArea := mapping.Start == ptrace.WorkAreaStart && mapping.End == ptrace.WorkAreaEnd
 		isOutOfOrder := len(p.mappings) > 0 && mapping.Start < p.mappings[len(p.mappings)-1].End // Only while it runs.
 		switch {
-		case isWorkArea || isOutOfOrder || mapping.Path == "[vsyscall]":
+		case isWorkArea(mapping) || isOutOfOrder || mapping.Path == "[vsyscall]":
 		case mapping.Start < reservedRangeEnd && mapping.End > ptrace.WorkAreaStart || mapping.End > addressSpaceEnd:
 			return newReservedRangeError(p.saved.Pid)
 		default:
@@ -78,17 +90,17 @@ func (p *capturedProcess) readAddressSpace(stat proctree.Stat) error {
 	return err
 }
 
-func listPrivateMappings(mappings []procfs.Mapping) []memory.Mapping {
-	var private []memory.Mapping
+func listTrackedMappings(mappings []procfs.Mapping) []memory.Mapping {
+	var tracked []memory.Mapping
 	for _, mapping := range mappings {
-		if !mapping.IsShared && !isKernelMapping(mapping) {
-			private = append(private, memory.Mapping{
-				Start: mapping.Start, End: mapping.End, FileBacked: !isAnonymous(mapping),
+		if !isKernelMapping(mapping) {
+			tracked = append(tracked, memory.Mapping{
+				Start: mapping.Start, End: mapping.End, FileBacked: !isAnonymous(mapping), IsShared: mapping.IsShared,
 				Readable: mapping.Protection&unix.PROT_READ != 0, Writable: mapping.Protection&unix.PROT_WRITE != 0,
 			})
 		}
 	}
-	return private
+	return tracked
 }
 
 // captureAddressSpace saves the executable and the mappings, without their flags.
@@ -97,7 +109,9 @@ func (c *capture) captureAddressSpace(ctx context.Context, p *capturedProcess) (
 		return err
 	}
 	for _, mapping := range p.mappings {
-		saved := &vmpb.Mapping{Start: mapping.Start, End: mapping.End, Protection: mapping.Protection, IsShared: mapping.IsShared}
+		saved := &vmpb.Mapping{
+			Start: mapping.Start, End: mapping.End, Protection: mapping.Protection, IsShared: mapping.IsShared, AnonymousName: getAnonymousName(mapping),
+		}
 		switch {
 		case isKernelMapping(mapping):
 			saved.KernelName = mapping.Path
@@ -113,11 +127,17 @@ func (c *capture) captureAddressSpace(ctx context.Context, p *capturedProcess) (
 		}
 		p.saved.Mappings = append(p.saved.Mappings, saved)
 	}
-	return nil
+	if c.snapshot.state.IsPrecopy {
+		return nil
+	}
+	return p.captureMemoryPolicies()
 }
 
 // addMappingFlags copies the flags from a separate reading of the mappings.
 func (p *capturedProcess) addMappingFlags(flagged []procfs.Mapping) error {
+	if index := slices.IndexFunc(flagged, isWorkArea); index >= 0 {
+		p.saved.FutureLockFlags = getFutureLockFlags(flagged[index].Flags)
+	}
 	for _, saved := range p.saved.Mappings {
 		index, _ := slices.BinarySearchFunc(flagged, saved.Start, func(mapping procfs.Mapping, address uint64) int {
 			return cmp.Compare(mapping.End-1, address)
@@ -136,7 +156,7 @@ func (p *capturedProcess) addMappingFlags(flagged []procfs.Mapping) error {
 				return newUnsupportedError("the mapping at %#x of process %d, which has %s", saved.Start, p.saved.Pid, feature)
 			}
 			_, isAdvice := adviceByFlag[flag]
-			if isAdvice || flag == flagGrowsDown || flag == flagNoReserve || flag == flagLocked || flag == flagMayWrite && saved.IsShared {
+			if isAdvice || flag == flagGrowsDown || flag == flagNoReserve || flag == flagLocked || flag == flagLockedOnFault || flag == flagMayWrite && saved.IsShared {
 				saved.Flags = append(saved.Flags, flag)
 			}
 		}

@@ -3,6 +3,7 @@ package vm
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
@@ -60,6 +61,18 @@ func uniteExtents(lists ...[]sparse.Extent) []sparse.Extent {
 	return result
 }
 
+func overlapsExtents(set []sparse.Extent, extent sparse.Extent) bool {
+	index := sort.Search(len(set), func(index int) bool { return set[index].End() > extent.Offset })
+	return index < len(set) && set[index].Offset < extent.End()
+}
+
+func countExtentBytes(set []sparse.Extent) (total uint64) {
+	for _, extent := range set {
+		total += extent.Length
+	}
+	return total
+}
+
 // convertToAddresses returns the parts of extents that lie in a region, relative to its start.
 func convertToAddresses(extents []sparse.Extent, region int32) []sparse.Extent {
 	bounds := sparse.GetRegion(int(region))
@@ -82,6 +95,22 @@ func decodeExtents(encoded []*vmpb.Extent) []sparse.Extent {
 	extents := make([]sparse.Extent, len(encoded))
 	for index, extent := range encoded {
 		extents[index] = sparse.Extent{Offset: extent.Offset, Length: extent.Length}
+	}
+	return uniteExtents(extents)
+}
+
+// seekMappings drops the mappings that end at or before address.
+func seekMappings(mappings []*vmpb.Mapping, address uint64) []*vmpb.Mapping {
+	return mappings[sort.Search(len(mappings), func(index int) bool { return mappings[index].End > address }):]
+}
+
+// listMappedExtents returns the set that the selected mappings cover.
+func listMappedExtents(mappings []*vmpb.Mapping, isSelected func(*vmpb.Mapping) bool) []sparse.Extent {
+	var extents []sparse.Extent
+	for _, mapping := range mappings {
+		if isSelected(mapping) {
+			extents = append(extents, getMappingExtent(mapping))
+		}
 	}
 	return uniteExtents(extents)
 }

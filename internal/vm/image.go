@@ -2,6 +2,7 @@ package vm
 
 import (
 	"context"
+	"errors"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -10,7 +11,9 @@ import (
 
 // The layout of a VM's image. Region 0 belongs to the caller.
 const (
-	formatVersion = 2
+	formatVersion = 3
+	// oldestFormatVersion lacks only fields of the state, such as Process.borrowed_pages.
+	oldestFormatVersion = 2
 
 	stateRegion = 1
 	// In the regions [firstProcessRegion, firstFileRegion), an offset is a virtual address.
@@ -44,7 +47,11 @@ func getSlotExtent(slot uint32) sparse.Extent {
 
 func readState(ctx context.Context, image sparse.Reader) (*vmpb.State, error) {
 	state := &vmpb.State{}
-	return state, sparse.ReadMessage(ctx, image, sparse.GetRegion(stateRegion), formatVersion, state)
+	err := sparse.ReadMessage(ctx, image, sparse.GetRegion(stateRegion), formatVersion, state)
+	if errors.Is(err, sparse.ErrInvalidMessage) && sparse.ReadMessage(ctx, image, sparse.GetRegion(stateRegion), oldestFormatVersion, state) == nil {
+		return state, nil
+	}
+	return state, err
 }
 
 func writeState(ctx context.Context, writer sparse.Writer, state *vmpb.State) error {

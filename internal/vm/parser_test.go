@@ -59,7 +59,7 @@ func FuzzValidateState(f *testing.F) {
 			return
 		}
 		main := state.Processes[0]
-		for index, kept := range findKeptExtents(main, main) {
+		for index, kept := range findLoadedExtents(main, main) {
 			if kept.Length > 0 && kept != getMappingExtent(main.Mappings[index]) {
 				t.Errorf("an unchanged load keeps %+v of mapping %v", kept, main.Mappings[index])
 			}

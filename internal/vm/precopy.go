@@ -51,9 +51,13 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 		return nil, err
 	}
 	c.closeUnusedTrackers()
+	if err := c.findSharing(ctx); err != nil {
+		return nil, err
+	}
 	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
 	for _, p := range c.processes {
-		pages, err := p.tracker.Capture(ctx, listPrivateMappings(p.mappings), options)
+		options.Sharing = p.sharing
+		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
 		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
 			// The process has exited or called execve. Only a new tracker replaces its whole region.
 			vm.closeTrackers(func(pid int32) bool { return pid == p.saved.Pid })

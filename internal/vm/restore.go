@@ -55,11 +55,8 @@ type Restoration struct {
 type restorer struct {
 	*process
 	saved *vmpb.Process
-	// loaded is what the address space holds, or nil if it holds nothing of use.
-	loaded         *vmpb.Process
+	addressSpace
 	kernelMappings map[string]sparse.Extent
-	// hugeExtents holds the mappings that a load has advised to use huge pages.
-	hugeExtents []sparse.Extent
 	// receiveEnd is the descriptor number of the socket pair's receiving end. The sending end follows it.
 	receiveEnd int
 }
@@ -200,9 +197,6 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 			return err
 		}
 		r.state = state
-		if err := r.updateProcessTree(); err != nil {
-			return err
-		}
 		barrier, err := newForkBarrier()
 		if err != nil {
 			return err
@@ -219,6 +213,9 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 		return err
 	}
 	if err := r.resolveJobFiles(); err != nil {
+		return err
+	}
+	if err := r.updateProcessTree(ctx, image, changed); err != nil {
 		return err
 	}
 	for _, p := range r.listLiveRestorers() {

@@ -36,10 +36,7 @@ func selectHugeMappings(mappings []*vmpb.Mapping, advised, pages []sparse.Extent
 		if mapping.File != nil || extent[0].Length < minHugeMappingSize || slices.Contains(mapping.Flags, flagNoHugePages) {
 			continue
 		}
-		holeBytes := totalHoleBytes
-		for _, hole := range subtractExtents(extent, pages) {
-			holeBytes += hole.Length
-		}
+		holeBytes := totalHoleBytes + countExtentBytes(subtractExtents(extent, pages))
 		if holeBytes <= maxHugeHoleBytes {
 			selected, totalHoleBytes = append(selected, extent...), holeBytes
 		}

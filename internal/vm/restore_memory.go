@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,44 +19,137 @@ import (
 // merges adjacent mappings, and may refuse the sum although it granted each part.
 const maxReservedMappingSize = 4 << 30
 
+// minDiscardedSize is the size from which a changed range is searched for holes, to free their memory.
+const minDiscardedSize = 1 << 20
+
+// addressSpace describes what the memory of a restorer holds. The zero value means nothing of use.
+type addressSpace struct {
+	// At most one of loaded and templates is set.
+	loaded    *vmpb.Process
+	templates []*vmpb.Mapping // of a sharingPlan
+	// held is where the pages come from, in the image from which they were loaded.
+	held pageSources
+	// hugeExtents holds the mappings that a load has advised to use huge pages.
+	hugeExtents []sparse.Extent
+}
+
+func isPrivateMapping(mapping *vmpb.Mapping) bool {
+	return !mapping.IsShared && mapping.KernelName == ""
+}
+
+func isAnonymousMapping(mapping *vmpb.Mapping) bool {
+	return mapping.File == nil && mapping.KernelName == ""
+}
+
+func hasFile(mapping *vmpb.Mapping) bool { return mapping.File != nil }
+
 // loadAddressSpace makes the mappings and pages of p those of p.saved.
 func (r *Restoration) loadAddressSpace(ctx context.Context, p *restorer, image sparse.Reader, changed []sparse.Extent) error {
-	kept := findKeptExtents(p.loaded, p.saved)
+	kept := p.findKeptExtents()
 	keptSet := uniteExtents(kept)
 	j := r.newInjector(p)
-	if err := p.addUnmapping(j, keptSet); err != nil {
+	if err := r.addMappingChanges(j, p, kept); err != nil {
+		return err
+	}
+	omitted := decodeExtents(p.saved.OmittedPages)
+	stale := subtractExtents(listMappedExtents(p.saved.Mappings, isPrivateMapping), uniteExtents(p.listValidPages(keptSet, changed), omitted))
+	pages, err := p.listPagesToLoad(ctx, image, stale, keptSet)
+	if err != nil {
+		return err
+	}
+	addresses := pages.listAddresses()
+	addDiscards(j, subtractExtents(intersectExtents(stale, keptSet), addresses))
+	p.addHugePageAdvice(j, keptSet, uniteExtents(addresses, omitted))
+	addJobFileReads(j, p.saved.Mappings, addresses)
+	if err := j.flush(); err != nil {
+		return err
+	}
+	allocated := intersectExtents(decodeExtents(p.loaded.GetOmittedPages()), keptSet)
+	p.loaded, p.templates, p.held = p.saved, nil, listPageSources(p.saved).removeAddresses(omitted)
+	if r.state.IsPrecopy {
+		// Loading the omitted pages, holes too, allocates them before the blackout.
+		return p.loadPrecopiedPages(ctx, image, pages.unite(pageSources{p.saved.Region: subtractExtents(omitted, allocated)}))
+	}
+	if err := p.loadPages(ctx, image, pages); err != nil {
+		return err
+	}
+	if err := p.loadOmittedPages(ctx, image, omitted); err != nil {
+		return err
+	}
+	return r.restoreMappingState(p)
+}
+
+// addMappingChanges makes the mappings of p those of p.saved, and keeps the result of findKeptExtents.
+func (r *Restoration) addMappingChanges(j *injector, p *restorer, kept []sparse.Extent) error {
+	if p.loaded != nil {
+		j.Add("unlock memory", unix.SYS_MUNLOCKALL)
+	}
+	if err := p.addUnmapping(j, uniteExtents(kept), p.saved.Mappings); err != nil {
 		return err
 	}
 	if err := r.addMemoryLayout(j, p); err != nil {
 		return err
 	}
-	if err := r.addMappings(j, p.saved.Mappings, kept); err != nil {
-		return err
+	for index, mapping := range p.saved.Mappings {
+		if extent := kept[index]; p.templates != nil && extent.Length > 0 {
+			j.Add("protect memory", unix.SYS_MPROTECT, extent.Offset, extent.Length, uint64(mapping.Protection))
+			addMappingAttributes(j, mapping, extent)
+		}
 	}
-	extents, err := listPagesToLoad(ctx, p.saved, image, keptSet, convertToAddresses(changed, p.saved.Region))
-	if err != nil {
-		return err
+	return r.addMappings(j, p.saved.Mappings, kept)
+}
+
+// listValidPages returns the addresses in kept at which p already has the contents of p.saved.
+func (p *restorer) listValidPages(kept, changed []sparse.Extent) []sparse.Extent {
+	valid := listPageSources(p.saved).intersect(p.held).keepAddresses(kept)
+	if p.templates != nil {
+		// In a precopy, a process may have dropped a page of a file mapping after it was found to be shared.
+		unmodified := subtractExtents(listMappedExtents(p.saved.Mappings, hasFile), decodeExtents(p.saved.PrivatePages))
+		return valid.removeAddresses(unmodified).listAddresses()
 	}
-	region, omitted := int(p.saved.Region), decodeExtents(p.saved.OmittedPages)
-	p.addHugePageAdvice(j, keptSet, uniteExtents(extents, omitted))
-	addJobFileReads(j, p.saved.Mappings, extents)
-	if err := j.flush(); err != nil {
-		return err
+	return valid.transform(func(region int32, addresses []sparse.Extent) []sparse.Extent {
+		return subtractExtents(addresses, convertToAddresses(changed, region))
+	}).listAddresses()
+}
+
+// listPagesToLoad returns the stale pages that differ from a new mapping, and the holes among small changes.
+func (p *restorer) listPagesToLoad(ctx context.Context, image sparse.Reader, stale, kept []sparse.Extent) (pageSources, error) {
+	sources := listPageSources(p.saved).keepAddresses(stale)
+	anonymous := intersectExtents(stale, listMappedExtents(p.saved.Mappings, isAnonymousMapping))
+	var small []sparse.Extent
+	if p.loaded != nil {
+		small = slices.DeleteFunc(intersectExtents(anonymous, kept), func(extent sparse.Extent) bool { return extent.Length >= minDiscardedSize })
 	}
-	previouslyOmitted := decodeExtents(p.loaded.GetOmittedPages())
-	p.loaded = p.saved
-	if r.state.IsPrecopy {
-		// Loading the omitted pages, holes too, allocates them before the blackout.
-		return p.loadPrecopiedPages(ctx, image, uniteExtents(extents, subtractExtents(omitted, previouslyOmitted)))
+	private := intersectExtents(decodeExtents(p.saved.PrivatePages), listMappedExtents(p.saved.Mappings, hasFile))
+	data, err := sources.keepAddresses(subtractExtents(anonymous, small)).removeHoles(ctx, image)
+	return data.unite(sources.keepAddresses(uniteExtents(small, private))), err
+}
+
+// addDiscards makes pages of private mappings read as zeros, or as their file.
+func addDiscards(j *injector, pages []sparse.Extent) {
+	for _, extent := range pages {
+		j.Add("discard pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_DONTNEED)
 	}
-	if err := memory.Load(ctx, p.pid, region, image, subtractExtents(extents, omitted)); err != nil || len(omitted) == 0 {
-		return err
+}
+
+func (p *restorer) loadPages(ctx context.Context, image sparse.Reader, pages pageSources) error {
+	for region, addresses := range pages {
+		if err := memory.Load(ctx, p.pid, int(region), image, addresses); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *restorer) loadOmittedPages(ctx context.Context, image sparse.Reader, omitted []sparse.Extent) error {
+	if len(omitted) == 0 {
+		return nil
 	}
 	overlay, hasOverlay := image.(sparse.Overlay)
 	if !hasOverlay {
 		return fmt.Errorf("the image omits %d extents and has no overlay: %w", len(omitted), sparse.ErrInvalidMessage)
 	}
-	return memory.LoadOverlay(ctx, p.pid, region, overlay, omitted)
+	return memory.LoadOverlay(ctx, p.pid, int(p.saved.Region), overlay, omitted)
 }
 
 // addJobFileReads makes the guest fault in the pages of job files that the load will overwrite. The
@@ -75,12 +167,12 @@ func addJobFileReads(j *injector, mappings []*vmpb.Mapping, pages []sparse.Exten
 
 // loadPrecopiedPages tolerates pages that do not fit their file mapping. A precopy reads the layout
 // before the pages, so a page may be from anonymous memory that has replaced the part beyond a file's end.
-func (p *restorer) loadPrecopiedPages(ctx context.Context, image sparse.Reader, pages []sparse.Extent) error {
-	region, private := int(p.saved.Region), decodeExtents(p.saved.PrivatePages)
-	if err := memory.Load(ctx, p.pid, region, image, subtractExtents(pages, private)); err != nil {
+func (p *restorer) loadPrecopiedPages(ctx context.Context, image sparse.Reader, pages pageSources) error {
+	private := decodeExtents(p.saved.PrivatePages)
+	if err := p.loadPages(ctx, image, pages.removeAddresses(private)); err != nil {
 		return err
 	}
-	if memory.Load(ctx, p.pid, region, image, intersectExtents(pages, private)) != nil {
+	if p.loadPages(ctx, image, pages.keepAddresses(private)) != nil {
 		// The next load then keeps no file mapping, and reports any other cause.
 		p.loaded.Executable = nil
 	}
@@ -92,11 +184,25 @@ func isFileReusable(previous, next *vmpb.File) bool {
 	return proto.Equal(previous, next) && next.GetKind() != vmpb.File_KIND_SAVED
 }
 
-// findKeptExtents returns, for each mapping of next, the part that previous has already mapped.
+// findKeptExtents returns, for each mapping of p.saved, the part that p has already mapped.
+func (p *restorer) findKeptExtents() []sparse.Extent {
+	if p.templates == nil {
+		return findLoadedExtents(p.loaded, p.saved)
+	}
+	kept, inherited := make([]sparse.Extent, len(p.saved.Mappings)), listPageSources(p.saved).intersect(p.held).listAddresses()
+	for index, mapping := range p.saved.Mappings {
+		if extent := getMappingExtent(mapping); overlapsExtents(inherited, extent) && hasTemplate(p.templates, mapping) {
+			kept[index] = extent
+		}
+	}
+	return kept
+}
+
+// findLoadedExtents returns, for each mapping of next, the part that previous has already mapped.
 // It keeps at most one part, since parts with separate histories would not merge into one mapping.
-func findKeptExtents(previous, next *vmpb.Process) []sparse.Extent {
+func findLoadedExtents(previous, next *vmpb.Process) []sparse.Extent {
 	kept := make([]sparse.Extent, len(next.Mappings))
-	if previous.GetRegion() != next.Region {
+	if previous == nil || previous.Region != next.Region {
 		return kept
 	}
 	// The kernel replaces the executable only while the old one is unmapped.
@@ -104,15 +210,13 @@ func findKeptExtents(previous, next *vmpb.Process) []sparse.Extent {
 	previousPrivate, nextPrivate := decodeExtents(previous.PrivatePages), decodeExtents(next.PrivatePages)
 	// The image does not show whether a page of zeros differs from its file, so such a change maps the file again.
 	unstable := uniteExtents(subtractExtents(previousPrivate, nextPrivate), subtractExtents(nextPrivate, previousPrivate))
+	guards := decodeExtents(previous.GuardRegions)
 	for index, mapping := range next.Mappings {
 		extent := getMappingExtent(mapping)
-		if mapping.KernelName != "" || mapping.File != nil && (!canKeepFiles || len(intersectExtents(unstable, []sparse.Extent{extent})) > 0) {
+		if mapping.KernelName != "" || mapping.File != nil && (!canKeepFiles || overlapsExtents(unstable, extent)) || overlapsExtents(guards, extent) {
 			continue
 		}
-		first, _ := slices.BinarySearchFunc(previous.Mappings, mapping.Start, func(candidate *vmpb.Mapping, start uint64) int {
-			return cmp.Compare(candidate.End-1, start)
-		})
-		for _, candidate := range previous.Mappings[first:] {
+		for _, candidate := range seekMappings(previous.Mappings, mapping.Start) {
 			overlap := computeOverlap(extent, getMappingExtent(candidate))
 			if overlap.Length == 0 {
 				break
@@ -127,18 +231,23 @@ func findKeptExtents(previous, next *vmpb.Process) []sparse.Extent {
 
 func haveSameAttributes(a, b *vmpb.Mapping) bool {
 	return a.Protection == b.Protection && a.IsShared == b.IsShared && a.KernelName == b.KernelName && slices.Equal(a.Flags, b.Flags) &&
-		isFileReusable(a.File, b.File) && (a.File == nil || a.Start-a.FileOffset == b.Start-b.FileOffset)
+		a.AnonymousName == b.AnonymousName && isFileReusable(a.File, b.File) && haveSameFilePosition(a, b)
 }
 
-// addUnmapping removes all mappings but kept, and moves the kernel's mappings to their saved addresses.
-func (p *restorer) addUnmapping(j *injector, kept []sparse.Extent) error {
+// haveSameFilePosition reports whether two mappings of one file have each offset at the same address.
+func haveSameFilePosition(a, b *vmpb.Mapping) bool {
+	return a.File == nil || a.Start-a.FileOffset == b.Start-b.FileOffset
+}
+
+// addUnmapping removes all mappings but kept, and moves the kernel's mappings to their addresses in mappings.
+func (p *restorer) addUnmapping(j *injector, kept []sparse.Extent, mappings []*vmpb.Mapping) error {
 	move := func(name string, address uint64) {
 		extent := p.kernelMappings[name]
 		j.Add("move "+name, unix.SYS_MREMAP, extent.Offset, extent.Length, extent.Length, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, address)
 		p.kernelMappings[name] = sparse.Extent{Offset: address, Length: extent.Length}
 	}
 	targets := map[string]sparse.Extent{}
-	for _, mapping := range p.saved.Mappings {
+	for _, mapping := range mappings {
 		if name := mapping.KernelName; name != "" {
 			if targets[name] = getMappingExtent(mapping); targets[name].Length != p.kernelMappings[name].Length {
 				return fmt.Errorf("%s has %d bytes, expected %d: %w", name, p.kernelMappings[name].Length, targets[name].Length, ErrIncompatibleHost)
@@ -185,9 +294,14 @@ func (r *Restoration) addMemoryLayout(j *injector, p *restorer) error {
 		executable = scratchDescriptor
 		defer j.addClose(scratchDescriptor)
 	}
+	addLayout(j, saved, executable)
+	return nil
+}
+
+// addLayout takes the descriptor of the new executable, or -1.
+func addLayout(j *injector, saved *vmpb.Process, executable int32) {
 	layout := append(slices.Clone(saved.MemoryLayout), j.PutBytes(saved.AuxiliaryVector), packWord(int32(len(saved.AuxiliaryVector)), executable))
 	j.Add("set the memory layout", unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, j.PutWords(layout...), uint64(8*len(layout)))
-	return nil
 }
 
 // addMappings creates what is not kept of each mapping.
@@ -243,37 +357,21 @@ func addMapping(j *injector, mapping *vmpb.Mapping, extent sparse.Extent) {
 		flags |= unix.MAP_NORESERVE
 	}
 	j.Add("map memory", unix.SYS_MMAP, extent.Offset, extent.Length, uint64(mapping.Protection), flags, descriptor, offset)
+	addMappingAttributes(j, mapping, extent)
+}
+
+// addMappingAttributes sets the advice and the name of a part of mapping.
+func addMappingAttributes(j *injector, mapping *vmpb.Mapping, extent sparse.Extent) {
 	for _, flag := range mapping.Flags {
 		if advice, found := adviceByFlag[flag]; found {
 			call := j.Add("advise on memory", unix.SYS_MADVISE, extent.Offset, extent.Length, advice)
 			if advice != unix.MADV_DONTFORK && advice != unix.MADV_WIPEONFORK {
 				call.AllowFailure() // The others affect only speed, and this kernel may lack them.
 			}
-		} else if flag == flagLocked {
-			j.Add("lock memory", unix.SYS_MLOCK, extent.Offset, extent.Length).AllowFailure()
 		}
 	}
-}
-
-// listPagesToLoad returns the saved pages of new mappings, and the changed pages of kept ones.
-func listPagesToLoad(ctx context.Context, saved *vmpb.Process, image sparse.Reader, kept, changed []sparse.Extent) ([]sparse.Extent, error) {
-	var anonymous, fileBacked []sparse.Extent
-	for _, mapping := range saved.Mappings {
-		if mapping.File != nil {
-			fileBacked = append(fileBacked, getMappingExtent(mapping))
-		} else if mapping.KernelName == "" {
-			anonymous = append(anonymous, getMappingExtent(mapping))
-		}
+	if mapping.AnonymousName != "" {
+		// A kernel without CONFIG_ANON_VMA_NAME has no names.
+		j.Add("name memory", unix.SYS_PRCTL, unix.PR_SET_VMA, unix.PR_SET_VMA_ANON_NAME, extent.Offset, extent.Length, j.PutBytes([]byte(mapping.AnonymousName))).AllowFailure()
 	}
-	private := intersectExtents(decodeExtents(saved.PrivatePages), fileBacked)
-	pages := slices.Concat(subtractExtents(private, kept), intersectExtents(intersectExtents(changed, kept), uniteExtents(anonymous, private)))
-	for _, extent := range subtractExtents(uniteExtents(anonymous), kept) {
-		extent.Offset += sparse.GetRegion(int(saved.Region)).Offset
-		data, err := image.ListExtents(ctx, extent)
-		if err != nil {
-			return nil, err
-		}
-		pages = append(pages, convertToAddresses(data, saved.Region)...)
-	}
-	return uniteExtents(pages), nil
 }

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
@@ -47,6 +49,9 @@ func (r *Restoration) fork(creator *restorer, saved *vmpb.Process) (*restorer, e
 		},
 		saved: saved, kernelMappings: maps.Clone(creator.kernelMappings), receiveEnd: creator.receiveEnd,
 	}
+	if creator.templates != nil {
+		child.templates, child.held = creator.templates, creator.held
+	}
 	if saved.SessionId != saved.Pid {
 		return child, nil
 	}
@@ -65,45 +70,104 @@ func (p *restorer) remove(parent *restorer) error {
 	return parent.run(&batch)
 }
 
-// updateProcessTree makes r.restorers match r.state. It keeps each restorer, and so its memory,
-// whose position in the tree is unchanged. Zombies are restorers too, until Finish.
-func (r *Restoration) updateProcessTree() error {
-	byPID, err := r.removeObsoleteRestorers()
-	if err != nil {
-		return err
+// creationTree holds the processes that each restorer forks, by its guest PID.
+type creationTree map[int32][]*vmpb.Process
+
+// newCreationTree assigns each orphan to a sibling in its session, or to the main process if it is the first there.
+func newCreationTree(processes []*vmpb.Process) creationTree {
+	tree, firstBySession := creationTree{}, map[int32]int32{}
+	for _, saved := range processes {
+		if _, found := firstBySession[saved.SessionId]; saved.ParentPid == guestInitPID && (!found || saved.SessionId == saved.Pid) {
+			firstBySession[saved.SessionId] = saved.Pid
+		}
 	}
-	main := r.restorers[0]
-	// An orphan is cloned from a sibling in its session, so the orphans that lead one come first.
-	for _, saved := range r.state.Processes {
-		if byPID[saved.Pid] == nil && saved.ParentPid == guestInitPID && saved.SessionId == saved.Pid {
-			if byPID[saved.Pid], err = r.fork(main, saved); err != nil {
-				return err
+	for _, saved := range processes[1:] {
+		creator := saved.ParentPid
+		if creator == guestInitPID {
+			if creator = firstBySession[saved.SessionId]; creator == saved.Pid {
+				creator = processes[0].Pid
 			}
 		}
+		tree[creator] = append(tree[creator], saved)
 	}
-	r.restorers = r.restorers[:1]
-	for _, saved := range r.state.Processes[1:] {
-		switch {
-		case byPID[saved.Pid] != nil:
-		case saved.ParentPid == guestInitPID:
-			byPID[saved.Pid], err = r.createOrphan(byPID, saved)
-		default:
-			byPID[saved.Pid], err = r.fork(byPID[saved.ParentPid], saved)
+	return tree
+}
+
+// treeBuilder forks the missing restorers.
+type treeBuilder struct {
+	*Restoration
+	image sparse.Reader
+	tree  creationTree
+	byPID map[int32]*restorer
+	plan  *sharingPlan // nil if no page is to be inherited
+}
+
+// updateProcessTree makes r.restorers match r.state. It keeps each restorer, and so its memory, whose
+// position in the tree is unchanged, unless they would then lose shared pages. Zombies are restorers
+// too, until Finish.
+func (r *Restoration) updateProcessTree(ctx context.Context, image sparse.Reader, changed []sparse.Extent) error {
+	main := r.restorers[0]
+	builder := treeBuilder{Restoration: r, image: image, tree: newCreationTree(r.state.Processes), byPID: r.updateReusableRestorers()}
+	if r.countDuplicatedBytes(builder.byPID, changed) > maxDuplicatedBytes {
+		builder.byPID, builder.plan = map[int32]*restorer{main.saved.Pid: main}, newSharingPlan(r.state.Processes)
+	}
+	if err := r.removeRestorersExcept(builder.byPID); err != nil {
+		return err
+	}
+	if builder.plan != nil {
+		if err := r.mapTemplates(main, builder.plan.templates); err != nil {
+			return fmt.Errorf("map the shared pages: %w", err)
 		}
-		if err != nil {
-			return err
-		}
-		r.restorers = append(r.restorers, byPID[saved.Pid])
+	}
+	if err := builder.createDescendants(ctx, main); err != nil {
+		return err
+	}
+	r.restorers = r.restorers[:0]
+	for _, saved := range r.state.Processes {
+		r.restorers = append(r.restorers, builder.byPID[saved.Pid])
 	}
 	return nil
 }
 
-// removeObsoleteRestorers returns the restorers that remain, by guest PID.
-func (r *Restoration) removeObsoleteRestorers() (map[int32]*restorer, error) {
-	previous, kept := map[int32]*restorer{}, map[int32]*restorer{}
-	for _, p := range r.restorers {
-		previous[p.saved.Pid] = p
+func (b *treeBuilder) createDescendants(ctx context.Context, creator *restorer) error {
+	inherited := b.plan.planForks(b.tree, creator.saved.Pid)
+	for index, saved := range b.tree[creator.saved.Pid] {
+		if b.byPID[saved.Pid] == nil {
+			if err := b.loadSharedPages(ctx, creator, b.image, inherited[index]); err != nil {
+				return fmt.Errorf("load the shared pages of process %d: %w", saved.Pid, err)
+			}
+			if err := b.createRestorer(creator, saved); err != nil {
+				return err
+			}
+		}
+		if err := b.createDescendants(ctx, b.byPID[saved.Pid]); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (b *treeBuilder) createRestorer(creator *restorer, saved *vmpb.Process) (err error) {
+	var p *restorer
+	if saved.ParentPid == guestInitPID && saved.SessionId != saved.Pid && saved.SessionId != creator.saved.SessionId {
+		p, err = b.createOrphan(b.byPID, saved)
+	} else {
+		p, err = b.fork(creator, saved)
+	}
+	if b.byPID[saved.Pid] = p; err != nil || b.plan != nil || b.restorers[0].loaded == nil {
+		return err
+	}
+	// The copy of an earlier load would keep each page that the creator replaces.
+	j := b.newInjector(p)
+	if err := p.addUnmapping(j, nil, nil); err != nil {
+		return err
+	}
+	return j.flush()
+}
+
+// updateReusableRestorers assigns r.state to the restorers that fit it, and returns them by guest PID.
+func (r *Restoration) updateReusableRestorers() map[int32]*restorer {
+	previous, kept := indexRestorers(r.restorers), map[int32]*restorer{}
 	for index, saved := range r.state.Processes {
 		p := previous[saved.Pid]
 		if index == 0 || p != nil && p.saved.ParentPid == saved.ParentPid && p.saved.SessionId == saved.SessionId &&
@@ -111,17 +175,30 @@ func (r *Restoration) removeObsoleteRestorers() (map[int32]*restorer, error) {
 			p.saved, kept[saved.Pid] = saved, p
 		}
 	}
+	return kept
+}
+
+func indexRestorers(restorers []*restorer) map[int32]*restorer {
+	byPID := map[int32]*restorer{}
+	for _, p := range restorers {
+		byPID[p.saved.Pid] = p
+	}
+	return byPID
+}
+
+func (r *Restoration) removeRestorersExcept(kept map[int32]*restorer) error {
+	previous := indexRestorers(r.restorers)
 	for _, p := range slices.Backward(r.restorers) {
 		if kept[p.saved.Pid] == nil {
 			if err := p.remove(previous[p.saved.ParentPid]); err != nil {
-				return nil, err
+				return err
 			}
 			if p.saved.ParentPid == guestInitPID {
 				waitUntilReaped(p.pid)
 			}
 		}
 	}
-	return kept, nil
+	return nil
 }
 
 // waitUntilReaped waits for the init to free the PID of a zombie, which it does at once.

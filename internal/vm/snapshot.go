@@ -74,9 +74,7 @@ func (s *Snapshot) GetChangedBytes() uint64 {
 // GetOverlayBytes returns the size of the changed pages that the snapshot omitted.
 func (s *Snapshot) GetOverlayBytes() (total uint64) {
 	for _, pages := range s.pages {
-		for _, extent := range pages.ListOmittedPages() {
-			total += extent.Length
-		}
+		total += countExtentBytes(pages.ListOmittedPages())
 	}
 	return total
 }
@@ -112,6 +110,7 @@ type capturedProcess struct {
 	mappings  []procfs.Mapping
 	tracker   *memory.Tracker
 	flagCache *flagCache
+	sharing   *memory.Sharing // nil if it has no relative
 }
 
 // capture builds one snapshot.
@@ -153,6 +152,7 @@ func (f *Frozen) SnapshotForMigration(ctx context.Context, writer sparse.Writer)
 }
 
 func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*Snapshot, error) {
+	options.RunOnTracer = f.tracer.Do
 	f.vm.captureMu.Lock()
 	defer f.vm.captureMu.Unlock()
 	c, err := f.vm.startCapture(options.Overflow, false)
@@ -242,8 +242,12 @@ func (c *capture) addProcess(p *process) error {
 }
 
 func (c *capture) capturePages(ctx context.Context, options memory.Options) error {
+	if err := c.findSharing(ctx); err != nil {
+		return err
+	}
 	for _, p := range c.processes {
-		pages, err := p.tracker.Capture(ctx, listPrivateMappings(p.mappings), options)
+		options.Sharing = p.sharing
+		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
 		if err != nil {
 			return fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
 		}
@@ -256,6 +260,9 @@ func (c *capture) addPages(p *capturedProcess, pages *memory.Snapshot) {
 	c.snapshot.pages = append(c.snapshot.pages, pages)
 	p.saved.PrivatePages, p.saved.OmittedPages = encodeExtents(pages.ListPrivatePages()), encodeExtents(pages.ListOmittedPages())
 	p.saved.StablePages = encodeExtents(pages.ListStablePages())
+	if !c.snapshot.state.IsPrecopy {
+		p.saved.GuardRegions = encodeExtents(pages.ListGuardRegions())
+	}
 }
 
 // captureKernelState captures everything but the pages and the flags of mappings.

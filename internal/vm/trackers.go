@@ -114,7 +114,8 @@ func (r *Restoration) startTracking(p *restorer) error {
 			anonymous = append(anonymous, memory.Mapping{Start: mapping.Start, End: mapping.End})
 		}
 	}
-	return tracked.tracker.AdoptBase(anonymous, decodeExtents(p.saved.StablePages), decodeExtents(p.saved.OmittedPages))
+	absent := uniteExtents(decodeExtents(p.saved.OmittedPages), listBorrowedPages(p.saved).listAddresses())
+	return tracked.tracker.AdoptBase(anonymous, decodeExtents(p.saved.StablePages), absent)
 }
 
 // replaceTracker takes ownership of userfaultfd, which may be nil.

@@ -55,6 +55,10 @@ func validateState(state *vmpb.State) error {
 		}
 		check(p.Region >= firstProcessRegion && p.Region < firstFileRegion, "region %d is out of range", int64(p.Region))
 		check(state.IsPrecopy || isProcessComplete(p), "process %d is incomplete", int64(p.Pid))
+		for _, borrowed := range p.BorrowedPages {
+			check(borrowed.Region >= firstProcessRegion && borrowed.Region < firstFileRegion && borrowed.Region != p.Region,
+				"region %d of borrowed pages is invalid", int64(borrowed.Region))
+		}
 		checkFile(p.Executable)
 		checkFile(p.WorkingDirectory)
 		previousEnd, previousNumber := uint64(0), int32(-1)

@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -53,8 +52,8 @@ func CollapseHugePages(ctx context.Context, pid int) error {
 	}
 	failureCount := 0
 	for _, chunk := range chunks {
-		if !space.isExclusive(chunk) {
-			continue
+		if !space.isExclusive(pageSet{chunk}) {
+			continue // A collapse would duplicate the pages that the process shares after a fork.
 		}
 		startTime := time.Now()
 		switch err := collapseChunk(process, chunk); {
@@ -88,21 +87,6 @@ func (s *addressSpace) listSmallPageChunks() (chunks []sparse.Extent, err error)
 		}
 	}
 	return chunks, err
-}
-
-// isExclusive reports whether the process has all pages of chunk to itself. A collapse would duplicate
-// pages that it shares after a fork.
-func (s *addressSpace) isExclusive(chunk sparse.Extent) bool {
-	var entries [chunkSize / pageSize * pagemapEntrySize]byte
-	if _, err := s.pagemap.ReadAt(entries[:], int64(chunk.Offset/pageSize*pagemapEntrySize)); err != nil {
-		return false
-	}
-	for offset := 0; offset < len(entries); offset += pagemapEntrySize {
-		if binary.NativeEndian.Uint64(entries[offset:])&entryIsExclusive == 0 {
-			return false
-		}
-	}
-	return true
 }
 
 func collapseChunk(pidfd int, chunk sparse.Extent) error {

@@ -2,10 +2,13 @@ package memory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -17,7 +20,7 @@ var loadBuffers = sync.Pool{New: func() any { return new([loadBatchSize]byte) }}
 
 // Load copies the pages at the addresses in extents from a region of image into the private
 // mappings of a stopped process, whatever their protection. Holes are written as zeros. extents are
-// page-aligned and disjoint.
+// page-aligned and disjoint. With proc_mem.force_override=ptrace, the calling thread must trace the process.
 func Load(ctx context.Context, pid int, region int, image sparse.Reader, extents []sparse.Extent) error {
 	return loadPages(ctx, pid, extents, func(ctx context.Context, pages pageSet, buffer []byte) error {
 		for extent, contents := range pages.layOut(buffer) {
@@ -47,7 +50,7 @@ func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Co
 	}
 	defer space.close()
 	batches := pages.splitIntoBatches(loadBatchSize)
-	err = runInParallel(ctx, sparse.ParallelReadCount, len(batches), func(ctx context.Context, index int) error {
+	loadBatch := func(ctx context.Context, index int) error {
 		data := loadBuffers.Get().(*[loadBatchSize]byte)
 		defer loadBuffers.Put(data)
 		buffer := data[:batches[index].countBytes()]
@@ -55,7 +58,20 @@ func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Co
 			return err
 		}
 		return space.writePages(batches[index], buffer)
+	}
+	isDenied := make([]bool, len(batches))
+	err = runInParallel(ctx, sparse.ParallelReadCount, len(batches), func(ctx context.Context, index int) error {
+		err := loadBatch(ctx, index)
+		if isDenied[index] = errors.Is(err, unix.EIO); isDenied[index] {
+			return nil
+		}
+		return err
 	})
+	for index := 0; index < len(batches) && err == nil; index++ {
+		if isDenied[index] {
+			err = loadBatch(ctx, index) // Only the tracer's thread may be allowed to write read-only pages.
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}

@@ -25,7 +25,7 @@ func (s *Snapshot) ReadOverlay(_ context.Context, extents []sparse.Extent, buffe
 			return fmt.Errorf("read overlay: the image range %#x-%#x is not omitted", extent.Offset, extent.End())
 		}
 	}
-	if err := readPages(s.tracker.pid, pages, buffer); err != nil {
+	if err := readPages(s.tracker.pid, s.access, pages, buffer); err != nil {
 		return fmt.Errorf("read omitted pages of PID %d: %w", s.tracker.pid, err)
 	}
 	return nil

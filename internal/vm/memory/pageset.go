@@ -107,6 +107,20 @@ func (s pageSet) split(alignment uint64) iter.Seq[sparse.Extent] {
 	}
 }
 
+// getBounds returns the smallest extent that covers the set, which must not be empty.
+func (s pageSet) getBounds() sparse.Extent { return newExtent(s[0].Offset, s[len(s)-1].End()) }
+
+// splitIntoChunks returns the subset in each chunk that has pages.
+func (s pageSet) splitIntoChunks() (chunks []pageSet) {
+	for piece := range s.split(chunkSize) {
+		if len(chunks) == 0 || chunks[len(chunks)-1][0].Offset/chunkSize != piece.Offset/chunkSize {
+			chunks = append(chunks, nil)
+		}
+		chunks[len(chunks)-1].add(piece)
+	}
+	return chunks
+}
+
 // batchAlignment is where batches may cut an extent. It keeps the blocks of a store whole.
 const batchAlignment = 64 << 10
 

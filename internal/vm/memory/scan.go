@@ -76,9 +76,14 @@ type pageStates struct {
 	registered pageSet // Populated anonymous pages whose mapping has asynchronous write protection.
 	protected  pageSet // Registered pages that were not written since they were protected.
 	huge       pageSet // Populated pages that are mapped as huge pages.
+	guards     pageSet // Guard regions, which are not populated.
 }
 
 func (p *pageStates) add(extent sparse.Extent, mapping Mapping, categories uint64) {
+	if categories&pageIsGuard != 0 {
+		p.guards.add(extent)
+		return
+	}
 	p.populated.add(extent)
 	if categories&pageIsHuge != 0 {
 		p.huge.add(extent)
@@ -100,11 +105,16 @@ func (s *addressSpace) scanMappings(mappings []Mapping, features scanFeatures) (
 	var pages pageStates
 	for _, mapping := range mappings {
 		query := scanQuery{
-			excluded: pageIsZero | features.guardCategory, anyOf: pageIsPresent | pageIsSwapped,
-			returned: pageIsRegistered | pageIsWritten | pageIsHuge,
+			excluded: pageIsZero, anyOf: pageIsPresent | pageIsSwapped,
+			returned: pageIsRegistered | pageIsWritten | pageIsHuge | features.guardCategory,
 		}
-		if mapping.FileBacked {
-			query.excluded = pageIsFile | features.guardCategory
+		switch {
+		case mapping.IsShared && features.guardCategory == 0:
+			continue
+		case mapping.IsShared:
+			query = scanQuery{required: pageIsGuard, returned: pageIsGuard}
+		case mapping.FileBacked:
+			query.excluded = pageIsFile
 		}
 		err := s.scan(mapping.getExtent(), query, func(extent sparse.Extent, categories uint64) {
 			pages.add(extent, mapping, categories)
@@ -120,7 +130,7 @@ func (s *addressSpace) scanMappings(mappings []Mapping, features scanFeatures) (
 // page. It skips unpopulated pages, whose protection would allocate page tables.
 func (s *addressSpace) protectWrittenPages(ranges pageSet) (written pageSet, err error) {
 	query := scanQuery{
-		flags: scanProtectMatching, required: pageIsWritten, excluded: pageIsZero,
+		flags: scanProtectMatching, required: pageIsWritten, excluded: pageIsZero | probeScanFeatures().guardCategory,
 		anyOf: pageIsPresent | pageIsSwapped, returned: pageIsWritten,
 	}
 	for _, extent := range ranges {

@@ -15,7 +15,9 @@ import (
 type Snapshot struct {
 	tracker      *Tracker
 	pool         *Pool
-	populated    pageSet
+	access       readAccess
+	populated    pageSet // Without the borrowed pages.
+	guards       pageSet
 	private      pageSet
 	removed      pageSet // Pages of the base image that are no longer populated, or not worth sending.
 	omitted      pageSet
@@ -136,6 +138,9 @@ func (s *Snapshot) GetChangedBytes() uint64 { return s.changedBytes }
 
 // ListStablePages returns the addresses of memory that changed little between checkpoints.
 func (s *Snapshot) ListStablePages() []sparse.Extent { return slices.Clone(s.stable) }
+
+// ListGuardRegions returns the addresses of MADV_GUARD_INSTALL, which Linux reports since 6.15.
+func (s *Snapshot) ListGuardRegions() []sparse.Extent { return slices.Clone(s.guards) }
 
 // ListPrivatePages returns the addresses of the saved pages of FileBacked mappings. It includes
 // pages of zeros, which are holes in the image.

@@ -11,10 +11,23 @@ import (
 
 // addressSpace accesses the memory of another process.
 type addressSpace struct {
-	pid     int
-	memory  *os.File // Slower than process_vm_readv, but it ignores page protections.
+	pid int
+	// memory is slower than process_vm_readv, but it ignores page protections and pins no page.
+	memory  *os.File
 	pagemap *os.File
 	regions [512]scanRegion // The output buffer of scan.
+
+	access readAccess
+}
+
+// readAccess holds what readPages must know about a process.
+type readAccess struct {
+	// mayShare says that another process may map its anonymous pages.
+	mayShare bool
+	// shared holds the pages that it is known to share. Some kernels report all of a huge page as
+	// exclusive if its first small page is.
+	shared      pageSet
+	runOnTracer func(func() error) error // See Options.RunOnTracer.
 }
 
 // openAddressSpace takes os.O_RDONLY or os.O_RDWR.
@@ -51,21 +64,52 @@ type (
 	forcedTransfer   func(data []byte, address int64) (int, error)
 )
 
-// readPages fills buffer with a batch of pages.
+// readPages fills buffer with a batch of pages. process_vm_readv pins them, and the kernel gives a
+// process its own copy of a copy-on-write page before it pins it. So it gets only exclusive pages.
 func (s *addressSpace) readPages(pages pageSet, buffer []byte) error {
-	return transferPages(s.pid, pages, buffer, unix.ProcessVMReadv, s.memory.ReadAt)
+	if !s.access.mayShare {
+		return transferPages(s.pid, pages, buffer, unix.ProcessVMReadv, s.readForced)
+	}
+	for _, chunk := range pages.splitIntoChunks() {
+		var vectored vectoredTransfer = unix.ProcessVMReadv
+		if s.access.shared.overlaps(chunk.getBounds()) || !s.isExclusive(chunk) {
+			vectored = skipTransfer
+		}
+		if err := transferPages(s.pid, chunk, buffer, vectored, s.readForced); err != nil {
+			return err
+		}
+		buffer = buffer[chunk.countBytes():]
+	}
+	return nil
+}
+
+func skipTransfer(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error) { return 0, nil }
+
+// readForced reads pages whatever their protection.
+func (s *addressSpace) readForced(data []byte, address int64) (count int, err error) {
+	read := func() (err error) {
+		count, err = s.memory.ReadAt(data, address)
+		return err
+	}
+	if err = read(); errors.Is(err, unix.EIO) && s.access.runOnTracer != nil {
+		err = s.access.runOnTracer(read)
+	}
+	return count, err
 }
 
 // readPages is addressSpace.readPages for a caller that has none open.
-func readPages(pid int, pages pageSet, buffer []byte) error {
-	return transferPages(pid, pages, buffer, unix.ProcessVMReadv, func(data []byte, address int64) (int, error) {
-		space, err := openAddressSpace(pid, os.O_RDONLY)
-		if err != nil {
-			return 0, err
-		}
-		defer space.close()
-		return space.memory.ReadAt(data, address)
-	})
+func readPages(pid int, access readAccess, pages pageSet, buffer []byte) error {
+	refuse := func([]byte, int64) (int, error) { return 0, unix.EFAULT }
+	if !access.mayShare && transferPages(pid, pages, buffer, unix.ProcessVMReadv, refuse) == nil {
+		return nil
+	}
+	space, err := openAddressSpace(pid, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer space.close()
+	space.access = access
+	return space.readPages(pages, buffer)
 }
 
 // writePages stores buffer in a batch of pages.

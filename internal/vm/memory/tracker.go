@@ -11,6 +11,7 @@
 //     no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
+//   - A capture leaves copy-on-write pages shared.
 //
 // Lock order: Tracker.mu, then Pool.mu.
 package memory
@@ -28,11 +29,13 @@ import (
 
 const pageSize = sparse.PageSize
 
-// Mapping is the private mapping of the addresses [Start, End).
+// Mapping is the mapping of the addresses [Start, End).
 type Mapping struct {
 	Start, End uint64
 	// FileBacked selects only the pages that differ from the file.
-	FileBacked         bool
+	FileBacked bool
+	// IsShared selects no pages, only the guard regions.
+	IsShared           bool
 	Readable, Writable bool
 }
 
@@ -57,6 +60,11 @@ type Options struct {
 	// copying, because direct I/O that has pinned a page writes it without a fault. If it is nil, a
 	// Live capture protects nothing, and the next capture copies the same pages again.
 	Quiesce func(context.Context) error
+	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
+	Sharing *Sharing
+	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
+	// proc_mem.force_override=ptrace, no other thread can read pages that the process cannot.
+	RunOnTracer func(func() error) error
 }
 
 // Tracker captures one process repeatedly. It is safe for concurrent use.
@@ -154,17 +162,19 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 		return nil, err
 	}
 	defer space.close()
+	// A running process may fork at any time.
+	space.access = readAccess{mayShare: options.Live || options.Sharing != nil, shared: options.Sharing.listPages(), runOnTracer: options.RunOnTracer}
 	pages, err := t.selectPagesLocked(ctx, space, mappings, options)
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{
-		tracker: t, pool: options.Pool, populated: pages.populated, private: pages.private,
+		tracker: t, pool: options.Pool, access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
 		removed: t.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
 	}
 	changed := pages.populated.subtract(t.clean)
 	if options.OmitsPages {
-		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private)
+		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
 	}
 	if options.OmitsPages && options.Live {
 		now := time.Now()
@@ -198,6 +208,11 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if err != nil {
 		return pageStates{}, err
 	}
+	var borrowed pageSet
+	if options.Sharing != nil {
+		borrowed = options.Sharing.borrowed
+		pages.populated = pages.populated.subtract(borrowed)
+	}
 	if t.userfaultfd == nil || !t.features.hasScan {
 		t.clean = nil
 		return pages, nil
@@ -211,7 +226,7 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	if err != nil || !options.Live {
 		return pages, err
 	}
-	pages.populated = pages.populated.union(written)
+	pages.populated = pages.populated.union(written.subtract(borrowed))
 	return pages, options.Quiesce(ctx)
 }
 
@@ -240,7 +255,7 @@ func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
 	for _, mapping := range mappings {
 		extent := mapping.getExtent()
 		switch {
-		case mapping.FileBacked:
+		case mapping.FileBacked || mapping.IsShared:
 		case !unregistered.overlaps(extent):
 			kept.add(extent)
 		case extent.Length >= minTrackedBytes && t.userfaultfd.register(extent) == nil:
