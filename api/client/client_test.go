@@ -58,6 +58,22 @@ func TestFollowLogsPrintsEachLineOnce(t *testing.T) {
 	}
 }
 
+func TestFollowLogsEndsWithAShorterReplay(t *testing.T) {
+	f := startFakeCluster(t)
+	var output bytes.Buffer
+	f.addHost("first", newLogAgent("step\nstep\nstep\n", func(logStream) error { return nil }))
+	f.addHost("holder", newLogAgent("step\n42", func(logStream) error { return nil }))
+	f.startIncarnation("first")
+	_, err := f.client.FollowLogs(newTestContext(t), "7", LogOptions{OnOutput: func(_ int, _ bool, data []byte) error {
+		output.Write(data)
+		f.finishJob("holder")
+		return nil
+	}})
+	if expected := "step\nstep\nstep\n42"; err != nil || output.String() != expected {
+		t.Errorf("output %q and error %v, expected %q", output.String(), err, expected)
+	}
+}
+
 func TestFollowLogsReturnsAWriteError(t *testing.T) {
 	f := startFakeCluster(t)
 	f.addHost("first", newLogAgent("a\n", func(logStream) error { return nil }))

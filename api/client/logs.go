@@ -24,7 +24,7 @@ type LogOptions struct {
 	// Label prefixes each line with its rank.
 	Label bool
 	// OnDivergence, if set, is called when output that a rank replays after a restart differs from
-	// what was printed.
+	// what was printed. The replay is then printed from the first line that differs.
 	OnDivergence func(rank int)
 }
 
@@ -51,7 +51,11 @@ func (c *Client) FollowLogs(ctx context.Context, idOrName string, options LogOpt
 	if err != nil {
 		return nil, err
 	}
-	return job, c.readLogs(ctx, job.GetId(), printer)
+	// The saved log of a job without a final state lacks the last lines, which is no divergence.
+	if err := c.readLogs(ctx, job.GetId(), printer); err != nil || !hasFinalState(job) {
+		return job, err
+	}
+	return job, printer.Finish()
 }
 
 // hasFinalState reports whether the job's checkpoint was taken after its ranks ended.
@@ -113,6 +117,7 @@ func (c *Client) printLog(ctx context.Context, address *gangpb.HostAddress, requ
 	if err != nil {
 		return err
 	}
+	printer.Rewind()
 	return receiveAll(stream, func(batch *gangpb.LogBatch) error {
 		for _, record := range batch.GetRecords() {
 			if err := printer.Print(record); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,14 +22,14 @@ type OutputSummary struct {
 	WrittenFileCount int
 	WrittenBytes     uint64
 	RemovedCount     int
-	// Warnings name the changes that were not applied.
+	// Warnings name the changes that were not applied, and the backups that were made.
 	Warnings []string
 }
 
 // DownloadOutput applies to directory what the job changed in its job directory, as of its newest
 // saved checkpoint. Each file is replaced atomically, and the call may be repeated. onProgress,
-// if it is not nil, receives the number of bytes received so far. A finished job can expire only
-// after a call without warnings.
+// if it is not nil, receives the number of bytes received so far. The files are durable when it
+// returns. A finished job can expire only after a call that applied every change.
 func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string, onProgress func(byteCount int64)) (OutputSummary, error) {
 	var summary jobfs.Summary
 	err := repeatTransfer(ctx, func() error {
@@ -37,10 +38,14 @@ func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string,
 			return err
 		}
 		err = c.readFromAnyHolder(job, job.GetCheckpoint().GetDirectory(), func(address *gangpb.HostAddress) (err error) {
+			// A repeated transfer does not report the backups of a failed one again.
+			earlierWarnings := summary.Warnings
 			summary, err = c.downloadOutput(ctx, job.GetId(), address, directory, onProgress)
+			newWarnings := slices.DeleteFunc(summary.Warnings, func(warning string) bool { return slices.Contains(earlierWarnings, warning) })
+			summary.Warnings = append(earlierWarnings, newWarnings...)
 			return err
 		})
-		if err == nil && job.GetHasUnfetchedOutput() && len(summary.Warnings) == 0 {
+		if err == nil && job.GetHasUnfetchedOutput() && !summary.IsPartial {
 			c.confirmOutput(ctx, job)
 		}
 		return err

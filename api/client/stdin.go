@@ -11,11 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
 )
 
 const (
 	// MaxStdinBytes limits a job's standard input, all of which is kept and checkpointed.
-	MaxStdinBytes   = 1 << 30
+	MaxStdinBytes   = jobfs.MaxStdinBytes
 	stdinChunkBytes = 256 << 10
 )
 

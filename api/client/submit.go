@@ -31,6 +31,9 @@ const (
 type SubmitOptions struct {
 	// InputDirectory is uploaded as the job directory. The default is spec.WorkingDirectory.
 	InputDirectory string
+	// Stdin, if set, is uploaded as the whole standard input of rank 0, so that the job does not need
+	// this client. The spec must have ForwardStdin.
+	Stdin *io.SectionReader
 	// OnProgress receives the number of input bytes read so far.
 	OnProgress func(byteCount int64)
 	// DryRun validates the job and tests admission without recording it.
@@ -44,7 +47,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if options.InputDirectory == "" {
 		options.InputDirectory = spec.GetWorkingDirectory()
 	}
-	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), OnProgress: options.OnProgress}
+	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), Stdin: options.Stdin, OnProgress: options.OnProgress}
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
 	}

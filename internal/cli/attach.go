@@ -10,73 +10,85 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// cancelTimeout limits the wait for a job's cancellation after its client has failed.
-const cancelTimeout = 30 * time.Second
-
 // attachToJob stands in for mpirun until the job ends. When commandCtx ends it cancels the job,
-// but stays to print the last output and to write the output directory.
-func (a *application) attachToJob(commandCtx context.Context, cluster *client.Client, job *gangpb.Job, label bool) error {
-	ctx, stop := context.WithCancelCause(context.WithoutCancel(commandCtx))
+// but stays to print the last output and to write the output directory. Nothing else cancels the job.
+func (a *application) attachToJob(commandCtx context.Context, cluster *client.Client, job *gangpb.Job, options launchOptions) error {
+	ctx, stop := context.WithCancel(context.WithoutCancel(commandCtx))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	defer stop(nil)
+	defer stop()
 
 	signals := make(chan os.Signal, 8)
-	// With a handler for SIGPIPE, a closed standard output is an error, which cancels the job below.
+	// With a handler for SIGPIPE, a closed standard output is an error, which is explained below.
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGPIPE)
 	defer signal.Stop(signals)
 	tasks.Go(func() { a.forwardSignals(ctx, commandCtx.Done(), signals, cluster, job.GetId()) })
-	tasks.Go(func() { _, _ = cluster.FollowJob(ctx, job.GetId(), a.newStateReporter()) })
-	if job.GetSpec().GetForwardStdin() {
+	jobEnded := make(chan struct{})
+	tasks.Go(func() {
+		defer close(jobEnded)
+		_, _ = cluster.FollowJob(ctx, job.GetId(), a.newStateReporter())
+	})
+	if job.GetSpec().GetForwardStdin() && options.completeInput == nil {
 		tasks.Go(func() {
-			if err := cluster.ForwardStdin(ctx, job.GetId(), newForegroundReader(a.stdin)); err != nil {
-				stop(err)
+			// An end of file in place of the missing input could give a wrong result.
+			if err := cluster.ForwardStdin(ctx, job.GetId(), newForegroundReader(a.stdin)); err != nil && ctx.Err() == nil {
+				a.printMessage("job %s: %s; the job runs on, and waits if it reads more", job.GetId(), formatError(err))
 			}
 		})
 	}
 
-	ended, streamErr := cluster.FollowLogs(ctx, job.GetId(), a.getLogOptions(label))
+	stdout := &jobOutputWriter{name: "standard output", writer: a.stdout, jobEnded: jobEnded, printMessage: a.printMessage}
+	stderr := &jobOutputWriter{name: "standard error", writer: a.stderr, jobEnded: jobEnded, printMessage: a.printMessage}
+	logOptions := a.getLogOptions(options.label)
+	logOptions.Stdout, logOptions.Stderr = stdout, stderr
+	ended, streamErr := cluster.FollowLogs(ctx, job.GetId(), logOptions)
 	if streamErr != nil {
-		streamErr = cmp.Or(context.Cause(ctx), streamErr)
 		a.printMessage("job %s: %s", job.GetId(), formatError(streamErr))
 	}
+	isPipeClosed := errors.Is(streamErr, syscall.EPIPE)
 	if ended == nil {
-		cancelCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
-		defer cancel()
 		var err error
-		if ended, err = cancelJob(cancelCtx, cluster, job.GetId()); err != nil {
-			return fmt.Errorf("cancel job %s: %w", job.GetId(), err)
+		if isPipeClosed && commandCtx.Err() == nil {
+			ended, err = cluster.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()})
+		} else {
+			ended, err = cluster.FollowJob(ctx, job.GetId(), nil)
+		}
+		if err != nil {
+			return fmt.Errorf("follow job %s: %w", job.GetId(), err)
 		}
 	}
-	result := a.finishJob(context.WithoutCancel(ctx), cluster, ended)
+	if !ended.GetState().IsFinal() {
+		a.printMessage("job %s runs on; `gang wait %[1]s` writes its output, and `gang cancel %[1]s` ends it", job.GetId())
+		return exitCode(exitSignalBase + syscall.SIGPIPE)
+	}
+	result := a.finishJob(ctx, cluster, ended)
 	var interrupted interruption
 	switch {
 	case ended.GetState() == gangpb.JobState_JOB_STATE_CANCELED && errors.As(context.Cause(commandCtx), &interrupted):
 		return exitCode(exitSignalBase + interrupted.signal)
-	case errors.Is(streamErr, syscall.EPIPE):
+	case isPipeClosed:
 		return exitCode(exitSignalBase + syscall.SIGPIPE)
-	case result == 0 && streamErr != nil:
+	case result == 0 && cmp.Or(streamErr, stdout.err, stderr.err) != nil:
 		return exitCode(exitError)
 	}
 	return result
 }
 
-// cancelJob returns the job once it has ended, by this cancellation or just before it.
-func cancelJob(ctx context.Context, cluster *client.Client, jobID string) (*gangpb.Job, error) {
+// cancelJob returns once the job has ended, by this cancellation or just before it.
+func cancelJob(ctx context.Context, cluster *client.Client, jobID string) error {
 	request := &gangpb.JobRequest{Job: jobID}
-	job, err := cluster.CancelJob(ctx, request)
+	_, err := cluster.CancelJob(ctx, request)
 	if err != nil {
 		if current, getErr := cluster.GetJob(ctx, request); getErr == nil && current.GetState().IsFinal() {
-			return current, nil
+			return nil
 		}
 	}
-	return job, err
+	return err
 }
 
 func (a *application) forwardSignals(ctx context.Context, interrupted <-chan struct{}, signals <-chan os.Signal, cluster *client.Client, jobID string) {
@@ -88,7 +100,7 @@ func (a *application) forwardSignals(ctx context.Context, interrupted <-chan str
 		case <-interrupted:
 			interrupted = nil
 			a.printMessage("canceling job %s; interrupt again to stop waiting", jobID)
-			_, err = cancelJob(ctx, cluster, jobID)
+			err = cancelJob(ctx, cluster, jobID)
 		case received := <-signals:
 			if received != syscall.SIGPIPE {
 				_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: jobID, Signal: int32(received.(syscall.Signal)), RequestId: rand.Text()})
@@ -102,7 +114,7 @@ func (a *application) forwardSignals(ctx context.Context, interrupted <-chan str
 
 func (a *application) getLogOptions(label bool) client.LogOptions {
 	return client.LogOptions{Stdout: a.stdout, Stderr: a.stderr, Label: label, OnDivergence: func(rank int) {
-		a.printMessage("the output that rank %d replayed after a restart differs from what was printed; `gang logs` has the saved version", rank)
+		a.printMessage("the output that rank %d replayed after a restart differs from what was printed, and follows from the first difference; `gang logs` has only the saved version", rank)
 	}}
 }
 

@@ -29,7 +29,7 @@ var flagAdvice = []struct {
 		"gang chooses the hosts; give the total number of ranks with -n"},
 	{[]string{"bind-to", "cpu-bind", "exclusive"}, "each rank is bound to its own CPUs; set their number with -c"},
 	{[]string{"mem", "mem-per-cpu"}, "use --memory-per-rank"},
-	{[]string{"genv", "genvlist", "genvall", "export"}, "use -x VAR or -x VAR=VALUE for each variable"},
+	{[]string{"genv", "genvlist", "genvall", "export"}, "the environment is passed by default; use -x VAR=VALUE to set a variable"},
 	{[]string{"mca"}, "use -x OMPI_MCA_NAME=VALUE"},
 	{[]string{"wdir", "wd", "chdir", "D"}, "use --input DIRECTORY and --output DIRECTORY"},
 	{[]string{"o", "e", "error"}, "redirect the output in the shell, or read it later with `gang logs`"},

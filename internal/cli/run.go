@@ -15,9 +15,11 @@ import (
 	"github.com/gang-cluster/gang/internal/jobspec"
 )
 
-// launchOptions are the flags of `gang run` and `gang batch` that are not part of the job.
+// launchOptions are the settings of `gang run` and `gang batch` that are not part of the job.
 type launchOptions struct {
 	detach, dryRun, label bool
+	// completeInput is the standard input if it is uploaded with the job, and otherwise nil.
+	completeInput *io.SectionReader
 }
 
 func (o *launchOptions) addFlags(flags *pflag.FlagSet) {
@@ -55,9 +57,12 @@ func (a *application) newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			spec.ForwardStdin = !options.detach && !isNullDevice(a.stdin)
-			if options.detach && isFileWithData(a.stdin) {
-				a.printMessage("warning: a detached job has no standard input; use sh -c 'exec PROGRAM < FILE' with a file in the input directory")
+			if options.completeInput, err = openCompleteInput(a.stdin, !options.detach && !options.dryRun); err != nil {
+				return err
+			}
+			spec.ForwardStdin = options.completeInput != nil || !options.detach && !isNullDevice(a.stdin)
+			if options.detach && isPipeWithData(a.stdin) {
+				a.printMessage("warning: a detached job does not read a pipe; redirect its standard input from a file")
 			}
 			return a.launchJob(ctx, cluster, spec, options)
 		}),
@@ -138,7 +143,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 }
 
 func (a *application) launchJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) error {
-	job, err := a.submitJob(ctx, cluster, spec, options.dryRun)
+	job, err := a.submitJob(ctx, cluster, spec, options)
 	switch {
 	case err != nil:
 		return err
@@ -147,13 +152,13 @@ func (a *application) launchJob(ctx context.Context, cluster *client.Client, spe
 	case options.detach:
 		return a.printJobID(job)
 	}
-	return a.attachToJob(ctx, cluster, job, options.label)
+	return a.attachToJob(ctx, cluster, job, options)
 }
 
-func (a *application) submitJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, dryRun bool) (*gangpb.Job, error) {
+func (a *application) submitJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) (*gangpb.Job, error) {
 	progress := a.startProgress("uploading " + spec.GetWorkingDirectory())
 	defer progress.stop()
-	return cluster.SubmitJob(ctx, spec, client.SubmitOptions{OnProgress: progress.setByteCount, DryRun: dryRun})
+	return cluster.SubmitJob(ctx, spec, client.SubmitOptions{OnProgress: progress.setByteCount, DryRun: options.dryRun, Stdin: options.completeInput})
 }
 
 // printJobID reports a submitted job. One that was refused after its upload is an error.

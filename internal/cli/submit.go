@@ -77,7 +77,7 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 			return nil, fmt.Errorf("%s: line %d: %w", path, job.Line, err)
 		}
 		if jobCounts[spec.GetOutputDirectory()]++; jobCounts[spec.GetOutputDirectory()] == 2 {
-			a.printMessage("warning: several jobs have the output directory %s, where files of the same name overwrite each other", spec.GetOutputDirectory())
+			a.printMessage("warning: several jobs have the output directory %s, where a later job's file moves an earlier one of the same name to NAME.replaced", spec.GetOutputDirectory())
 		}
 		specs[index] = spec
 	}
@@ -87,7 +87,7 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 func (a *application) submitJobs(ctx context.Context, cluster *client.Client, specs []*gangpb.JobSpec) ([]string, error) {
 	var ids []string
 	for _, spec := range specs {
-		job, err := a.submitJob(ctx, cluster, spec, false)
+		job, err := a.submitJob(ctx, cluster, spec, launchOptions{})
 		if err == nil {
 			err = a.printJobID(job)
 		}

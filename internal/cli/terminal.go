@@ -35,9 +35,13 @@ func isNullDevice(file *os.File) bool {
 	return errors.Join(actualErr, nullErr) == nil && os.SameFile(actual, null)
 }
 
-func isFileWithData(file *os.File) bool {
+func isPipeWithData(file *os.File) bool {
 	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular() && info.Size() > 0
+	if err != nil || info.Mode().Type() != os.ModeNamedPipe {
+		return false
+	}
+	byteCount, err := unix.IoctlGetInt(int(file.Fd()), unix.TIOCINQ)
+	return err == nil && byteCount > 0
 }
 
 // foregroundReader reads a terminal only while the process is in its foreground.

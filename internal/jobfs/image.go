@@ -27,8 +27,8 @@ const (
 	maxPathLength = unix.PathMax - 1
 )
 
-// An image holds the tree in region 0, the input manifest in region 1, and from region 2 on one
-// slot of MaxFileSize bytes for each regular file.
+// An image holds the tree in region 0, the input manifest and the uploaded standard input in the
+// halves of region 1, and from region 2 on one slot of MaxFileSize bytes for each regular file.
 const (
 	formatVersion = 1
 	slotCount     = (sparse.RegionCount - 2) * (sparse.RegionSize / MaxFileSize)
@@ -38,14 +38,15 @@ const (
 
 var (
 	treeExtent     = sparse.GetRegion(0)
-	manifestExtent = sparse.GetRegion(1)
+	manifestExtent = sparse.Extent{Offset: treeExtent.End(), Length: sparse.RegionSize / 2}
+	stdinExtent    = sparse.Extent{Offset: manifestExtent.End(), Length: sparse.RegionSize / 2}
 
 	// ErrInvalidImage reports a directory image whose metadata is inconsistent.
 	ErrInvalidImage = errors.New("invalid job directory image")
 )
 
 func getSlotExtent(slot uint32) sparse.Extent {
-	return sparse.Extent{Offset: manifestExtent.End() + uint64(slot)*MaxFileSize, Length: MaxFileSize}
+	return sparse.Extent{Offset: stdinExtent.End() + uint64(slot)*MaxFileSize, Length: MaxFileSize}
 }
 
 // GetReopenPath returns a path, relative to a mount, that opens the inode with the given number,

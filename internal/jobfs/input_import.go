@@ -32,26 +32,39 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	if err != nil {
 		return err
 	}
+	digests := map[string][]byte{}
 	for _, entry := range input.entries {
 		if !hasContents(entry) {
-			continue
+			entry.ContentDigest = digests[string(entry.HardLinkTarget)]
+		} else if err := importContents(ctx, stream, entry, w, nodes[string(entry.Path)].contents.Extent.Offset); err != nil {
+			return err
 		}
-		extent := nodes[string(entry.Path)].contents.Extent
-		err := stream.readContents(entry, func(data []byte, offset uint64) error {
-			return w.WriteAt(ctx, sparse.PadToPage(data), extent.Offset+offset)
-		})
-		if err != nil {
-			return fmt.Errorf("store %q: %w", entry.Path, err)
+		digests[string(entry.Path)] = entry.ContentDigest
+	}
+	if input.stdin != nil {
+		if err := importStdin(ctx, stream, input.stdin, w); err != nil {
+			return err
 		}
 	}
 	if err := stream.readEnd(); err != nil {
 		return err
 	}
-	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now, PackTime: input.packTime}
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now}
 	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
 		return err
 	}
 	return writeTree(ctx, w, imported.encode())
+}
+
+// importContents stores the stream's next file at start.
+func importContents(ctx context.Context, stream *streamReader, entry *jobfspb.Entry, w sparse.Writer, start uint64) error {
+	err := stream.readContents(entry, func(data []byte, offset uint64) error {
+		return w.WriteAt(ctx, sparse.PadToPage(data), start+offset)
+	})
+	if err != nil {
+		return fmt.Errorf("store %q: %w", entry.Path, err)
+	}
+	return nil
 }
 
 // buildInputTree returns the tree of checked entries, and its inodes by path.

@@ -10,8 +10,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -33,6 +33,8 @@ type PackOptions struct {
 	// Mounts lists the host paths that ranks see. A link to an executable file in one stays a link,
 	// so that the program finds its libraries relative to its own path.
 	Mounts []string
+	// Stdin, if set, is stored beside the directory, for ReadStdin.
+	Stdin *io.SectionReader
 	// OnProgress, if set, receives the total number of bytes read so far.
 	OnProgress func(bytes int64)
 }
@@ -44,20 +46,38 @@ type PackOptions struct {
 // Links into directory, dangling links and links to devices stay symbolic links. Sockets, FIFOs and
 // devices are left out.
 func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
-	packTime := time.Now().UnixNano()
 	scanner, err := scanInput(ctx, directory, options)
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
+	contents := &listing{entries: scanner.entries}
+	if options.Stdin != nil {
+		if contents.stdin, err = newStdinEntry(uint64(options.Stdin.Size())); err != nil {
+			return err
+		}
+	}
 	buffer := make([]byte, wire.MaxPayloadSize)
 	var totalBytes int64
-	err = writeStream(ctx, w, &listing{entries: scanner.entries, packTime: packTime}, func(entry *jobfspb.Entry, handler dataHandler) error {
-		return readInputFile(scanner.sourcePaths[entry], entry.Size, buffer, func(data []byte, offset uint64) error {
+	err = writeStream(ctx, w, contents, func(entry *jobfspb.Entry, handler dataHandler) error {
+		digest := newContentDigest()
+		sendData := func(data []byte, offset uint64) error {
 			if totalBytes += int64(len(data)); options.OnProgress != nil {
 				options.OnProgress(totalBytes)
 			}
+			digest.addData(data, offset)
 			return handler(data, offset)
-		})
+		}
+		if entry == contents.stdin {
+			return readSparseFile(options.Stdin, entry.Size, buffer, sendData)
+		}
+		file, err := os.Open(scanner.sourcePaths[entry])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		err = readSparseFile(file, entry.Size, buffer, sendData)
+		entry.ContentDigest = digest.getSum()
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
@@ -65,13 +85,13 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 	return nil
 }
 
-// readInputFile reads the first size bytes of a file, without its holes.
-func readInputFile(sourcePath string, size uint64, buffer []byte, handler dataHandler) error {
-	file, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+type sparseFile interface {
+	io.ReaderAt
+	io.Seeker
+}
+
+// readSparseFile reads the first size bytes of a file, without its holes.
+func readSparseFile(file sparseFile, size uint64, buffer []byte, handler dataHandler) error {
 	for offset := uint64(0); offset < size; {
 		// An error means a final hole or no support for SEEK_DATA. Reading on is correct for both.
 		if dataOffset, err := file.Seek(int64(offset), unix.SEEK_DATA); err == nil {
@@ -179,7 +199,7 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
 		info, err := child.Info()
 		entry := &jobfspb.Entry{Path: []byte(path.Join(jobPath, child.Name()))}
 		switch {
-		case s.isExcluded(childSource) || errors.Is(err, fs.ErrNotExist):
+		case s.isExcluded(childSource) || strings.HasPrefix(child.Name(), temporaryPrefix) || errors.Is(err, fs.ErrNotExist):
 			continue
 		case err != nil:
 		case info.Mode().Type() == fs.ModeSymlink:

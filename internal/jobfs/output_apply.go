@@ -2,16 +2,16 @@ package jobfs
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
@@ -20,8 +20,6 @@ const (
 	// divertedSuffix is appended to a path that cannot be written without destroying or following
 	// something that the job did not create.
 	divertedSuffix = ".job-output"
-	// keptSuffix is appended to a file that changed while the job ran, before the job's replaces it.
-	keptSuffix = ".replaced"
 	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs.
 	maxOutputRecordCount = maxMetadataBytes/linkCostBytes + 2*MaxInputEntryCount
 	maxWarningCount      = 100
@@ -35,10 +33,16 @@ type Summary struct {
 	RemovedCount     int
 	// Warnings name the paths at which the result differs from the job's directory, and say why.
 	Warnings []string
+	// IsPartial means that some change of the job is missing from its path. A backup alone does not set it.
+	IsPartial bool
 }
 
 // ApplyChanges applies the stream of ExportChanges to outputDirectory, which it creates if necessary.
-// Each file is replaced atomically, and a transfer can be repeated or followed by a later one.
+// Each file is replaced atomically, and a transfer can be repeated or followed by a later one. After
+// a nil error, all changes are durable.
+//
+// It overwrites only the job's input, its earlier output, and files with the new contents. Any other
+// version of a file is kept with the suffix ".replaced".
 //
 // It follows only links to directories that were part of the job's input and are unchanged, and
 // removes no input below them. A link to a file that the job wrote is replaced by that file. If the
@@ -49,7 +53,9 @@ func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Sum
 	a := &applier{
 		stream:     newStreamReader(ctx, r),
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, finalModes: map[string]fs.FileMode{},
+		unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
 	}
+	a.syncs.SetLimit(maxConcurrentSyncCount)
 	if err := a.applyStream(outputDirectory); err != nil {
 		return a.summary, fmt.Errorf("write output directory %s: %w", outputDirectory, err)
 	}
@@ -69,6 +75,10 @@ type applier struct {
 	isWritten map[string]bool
 	// finalModes holds the permissions that local directories get at the end. Until then they are writable.
 	finalModes map[string]fs.FileMode
+	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
+	unsyncedPaths map[string]bool
+	syncs         errgroup.Group
+	buffer        []byte
 }
 
 func (a *applier) applyStream(outputDirectory string) (err error) {
@@ -78,13 +88,13 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	for _, warning := range a.changes.warnings {
 		a.addWarning(warning)
 	}
-	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
+	if err := createDirectoryDurably(outputDirectory); err != nil {
 		return err
 	}
 	if a.root, err = openOutputRoot(outputDirectory); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, a.setFinalModes(), a.root.Close()) }()
+	defer func() { err = errors.Join(err, a.syncChanges(a.finalModes), a.root.Close()) }()
 	// This precedes all writes, so the stream cannot create a link and then write through it.
 	for _, entry := range a.changes.entries {
 		if isDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
@@ -92,8 +102,9 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 		}
 	}
 
-	// Other removals wait until the stream is complete, so that a failed transfer of a renamed file
+	// Other removals wait until all files are durable, so that a failed transfer of a renamed file
 	// leaves its old name.
+	a.removeTemporaryFiles(".")
 	obstacles, otherRemovals := a.planRemovals()
 	if err := a.applyRemovals(obstacles); err != nil {
 		return err
@@ -107,13 +118,22 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	if err := a.stream.readEnd(); err != nil {
 		return err
 	}
+	if err := a.syncChanges(nil); err != nil {
+		return err
+	}
 	if err := a.applyRemovals(otherRemovals); err != nil {
 		return err
 	}
 	return a.applyUpdates()
 }
 
+// addWarning reports a change of the job that was not applied at its path.
 func (a *applier) addWarning(warning string) {
+	a.summary.IsPartial = true
+	a.appendWarning(warning)
+}
+
+func (a *applier) appendWarning(warning string) {
 	switch count := len(a.summary.Warnings); {
 	case count < maxWarningCount:
 		a.summary.Warnings = append(a.summary.Warnings, warning)
@@ -133,7 +153,7 @@ func (a *applier) selectLocalPath(entry *jobfspb.Entry) (string, fs.FileInfo, er
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", nil, err
 		}
-		if existing != nil && existing.IsDir() != isDirectory(entry.Mode) {
+		if a.isWritten[localPath] || existing != nil && existing.IsDir() != isDirectory(entry.Mode) {
 			continue
 		}
 		if localPath != preferredPath {
@@ -149,61 +169,46 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		return err
 	}
 	a.localPaths[string(entry.Path)], a.isWritten[localPath] = localPath, true
+	a.unsyncedPaths[path.Dir(localPath)] = true
 	if isDirectory(entry.Mode) {
 		return a.writeDirectory(entry, localPath, existing)
 	}
-	temporaryPath := path.Join(path.Dir(localPath), ".gang-"+rand.Text())
-	// Besides failures, renaming a hard link onto the same inode leaves the temporary name.
+	kind := originCreated
+	if entry.ReplacedInput != nil && existing != nil && a.readOrigin(localPath, existing) != originCreated {
+		kind = originReplacedInput
+	}
+	temporaryPath := a.newTemporaryPath(path.Dir(localPath))
+	// The name also remains after an exchange, and after a rename onto a hard link of the same inode.
 	defer func() { _ = a.root.Remove(temporaryPath) }()
 	switch {
 	case isSymlink(entry.Mode):
 		err = a.root.Symlink(string(entry.SymlinkTarget), temporaryPath)
 	case hasContents(entry):
-		err = a.writeFile(entry, temporaryPath, localPath)
+		var file *os.File
+		if file, err = a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return err
+		}
+		defer a.startSync(file)
+		// The lock tells removeTemporaryFiles of a concurrent transfer that the file is in use.
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err = a.writeFile(entry, file, temporaryPath, localPath, kind); err == nil && existing != nil {
+			// A power loss must leave the old or the new version.
+			err = file.Sync()
+		}
 	default:
 		err = a.root.Link(a.localPaths[string(entry.HardLinkTarget)], temporaryPath)
 	}
 	if err != nil {
 		return err
 	}
-	if existing != nil && existing.Mode().Type() == fs.ModeSymlink && isRegular(entry.Mode) {
-		a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
-	}
-	if err := a.keepConcurrentVersion(entry, localPath); err != nil {
-		return err
-	}
-	if err := a.root.Rename(temporaryPath, localPath); err != nil {
+	if err := a.installEntry(entry, temporaryPath, localPath); err != nil {
 		return err
 	}
 	if len(entry.HardLinkTarget) > 0 {
-		a.markPath(localPath, originCreated)
+		a.markPath(localPath, kind)
 	}
 	a.summary.WrittenFileCount++
 	return nil
-}
-
-// keepConcurrentVersion renames a file that somebody else changed while the job ran.
-// The job never saw those changes, so its version cannot include them even if it only appended.
-func (a *applier) keepConcurrentVersion(entry *jobfspb.Entry, localPath string) error {
-	existing, _ := a.root.Lstat(localPath)
-	if existing == nil || !existing.Mode().IsRegular() {
-		return nil
-	}
-	changeTime := existing.ModTime().UnixNano()
-	isConcurrent := changeTime > a.changes.packTime && changeTime <= time.Now().UnixNano()
-	isOwn := changeTime == entry.ModificationTime || a.readOrigin(localPath, existing) != originUnknown
-	if !isConcurrent || isOwn {
-		return nil
-	}
-	keptPath := localPath + keptSuffix
-	for index := 2; ; index++ {
-		if taken, _ := a.root.Lstat(keptPath); taken == nil {
-			break
-		}
-		keptPath = fmt.Sprint(localPath, keptSuffix, "-", index)
-	}
-	a.addWarning(fmt.Sprintf("%q changed while the job ran; that version is now %q", localPath, keptPath))
-	return a.root.Rename(localPath, keptPath)
 }
 
 func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) error {
@@ -220,6 +225,9 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 	if origin == originCreated {
 		a.finalModes[localPath] = getPermissions(entry.Mode)
 	}
+	if existing != nil {
+		a.removeTemporaryFiles(localPath)
+	}
 	a.markPath(localPath, origin)
 	return nil
 }
@@ -233,13 +241,8 @@ func (a *applier) makeWritable(localPath string, info fs.FileInfo) error {
 	return a.root.Chmod(localPath, info.Mode()|ownerPermissions)
 }
 
-func (a *applier) writeFile(entry *jobfspb.Entry, temporaryPath, localPath string) (err error) {
-	file, err := a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	err = a.stream.readContents(entry, func(data []byte, offset uint64) error {
+func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath, localPath string, kind origin) error {
+	err := a.stream.readContents(entry, func(data []byte, offset uint64) error {
 		_, err := file.WriteAt(data, int64(offset))
 		return err
 	})
@@ -252,7 +255,7 @@ func (a *applier) writeFile(entry *jobfspb.Entry, temporaryPath, localPath strin
 	if err := a.root.Chtimes(temporaryPath, time.Time{}, time.Unix(0, entry.ModificationTime)); err != nil {
 		return err
 	}
-	a.writeOrigin(file, localPath, originCreated)
+	a.writeOrigin(file, localPath, kind)
 	a.summary.WrittenBytes += entry.Size
 	return file.Chmod(getPermissions(entry.Mode))
 }
@@ -261,13 +264,14 @@ func (a *applier) applyUpdates() error {
 	for _, update := range a.changes.updates {
 		localPath := string(update.Input.Path)
 		info := a.statWithoutLinks(localPath)
-		if info == nil || info.Mode().Type() == fs.ModeSymlink || !a.isUnchangedInput(update.Input, info) {
+		if info == nil || info.Mode().Type() == fs.ModeSymlink || !a.isUnchangedInput(update.Input, localPath, info) {
 			continue
 		}
 		if info.IsDir() {
 			a.finalModes[localPath] = getPermissions(update.Mode)
 			continue
 		}
+		a.unsyncedPaths[localPath] = true
 		if err := a.root.Chtimes(localPath, time.Time{}, time.Unix(0, update.ModificationTime)); err != nil {
 			return err
 		}
@@ -279,14 +283,4 @@ func (a *applier) applyUpdates() error {
 		}
 	}
 	return nil
-}
-
-func (a *applier) setFinalModes() error {
-	// A directory must stay searchable until everything below it is done.
-	localPaths := slices.SortedFunc(maps.Keys(a.finalModes), func(first, second string) int { return len(second) - len(first) })
-	var errs []error
-	for _, localPath := range localPaths {
-		errs = append(errs, a.root.Chmod(localPath, a.finalModes[localPath]))
-	}
-	return errors.Join(errs...)
 }

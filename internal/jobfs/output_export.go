@@ -70,7 +70,7 @@ type changeFinder struct {
 func findChanges(current *tree, manifest *jobfspb.InputManifest) *changeFinder {
 	f := &changeFinder{
 		importTime: manifest.ImportTime,
-		changes:    listing{inputID: manifest.Id, packTime: manifest.PackTime},
+		changes:    listing{inputID: manifest.Id},
 		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 	}
 	for _, input := range manifest.Entries {
@@ -95,6 +95,9 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		delete(f.removedInputs, name)
 	}
 	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
+	if node.children == nil {
+		entry.ReplacedInput = input
+	}
 	switch {
 	case len(name) > maxPathLength:
 		f.changes.warnings = append(f.changes.warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, maxPathLength))

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -34,13 +35,19 @@ const (
 	// originExisting marks a directory of the user that a transfer of this job wrote into, or an
 	// input file whose modification time it changed.
 	originExisting origin = 'e'
+	// originReplacedInput is originCreated for a file that took the place of an input. It is the only
+	// version of that input here, so it stays unless the job removed the input.
+	originReplacedInput origin = 'r'
 )
+
+func (o origin) isOutput() bool { return o == originCreated || o == originReplacedInput }
 
 // removal is a local path that the job no longer has.
 type removal struct {
 	localPath string
 	// input is nil for the output of an earlier transfer.
-	input *jobfspb.Entry
+	input            *jobfspb.Entry
+	hasReplacedInput bool
 }
 
 func (a *applier) formatOrigin(info fs.FileInfo) string {
@@ -81,19 +88,6 @@ func (a *applier) readOrigin(localPath string, info fs.FileInfo) origin {
 	return origin(actual[0])
 }
 
-// isUnchangedInput reports whether info describes the input as it was packed.
-func (a *applier) isUnchangedInput(input *jobfspb.Entry, info fs.FileInfo) bool {
-	switch {
-	case len(input.SourceSymlinkTarget) > 0:
-		target, err := a.root.Readlink(string(input.Path))
-		return err == nil && target == string(input.SourceSymlinkTarget)
-	case isDirectory(input.Mode):
-		return info.IsDir()
-	}
-	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size &&
-		(info.ModTime().UnixNano() == input.ModificationTime || a.readOrigin(string(input.Path), info) == originExisting)
-}
-
 // statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.
 func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
 	if parent := path.Dir(localPath); parent != "." {
@@ -112,9 +106,20 @@ func (a *applier) planRemovals() (obstacles, others []removal) {
 	for _, entry := range a.changes.entries {
 		modes[string(entry.Path)] = entry.Mode
 	}
-	removals := a.findObsoleteOutput(nil, ".", modes)
+	isRemoved := make(map[string]bool, len(a.changes.removals))
 	for _, input := range a.changes.removals {
-		removals = append(removals, removal{string(input.Path), input})
+		isRemoved[string(input.Path)] = true
+	}
+	removals := slices.DeleteFunc(a.findObsoleteOutput(nil, ".", modes), func(obsolete removal) bool {
+		// A job that resumed from an earlier checkpoint need not change the input again.
+		mustStay := obsolete.hasReplacedInput && !isRemoved[obsolete.localPath]
+		if mustStay {
+			a.addWarning(fmt.Sprintf("%q is still the output of the job's earlier run, although the resumed job did not change that input", obsolete.localPath))
+		}
+		return mustStay
+	})
+	for _, input := range a.changes.removals {
+		removals = append(removals, removal{localPath: string(input.Path), input: input})
 	}
 	for _, candidate := range removals {
 		// The root is always listed, so this ends.
@@ -140,14 +145,15 @@ func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes
 	}
 	kind := a.readOrigin(localPath, info)
 	if info.IsDir() && kind != originUnknown {
+		a.removeTemporaryFiles(localPath)
 		for _, name := range a.listNames(localPath) {
 			removals = a.findObsoleteOutput(removals, path.Join(localPath, name), modes)
 		}
 	}
-	if mode, isListed := modes[localPath]; kind != originCreated || isListed && info.IsDir() == isDirectory(mode) {
+	if mode, isListed := modes[localPath]; !kind.isOutput() || isListed && info.IsDir() == isDirectory(mode) {
 		return removals
 	}
-	return append(removals, removal{localPath: localPath})
+	return append(removals, removal{localPath: localPath, hasReplacedInput: kind == originReplacedInput})
 }
 
 // listNames returns the names that can be read from a directory.
@@ -182,10 +188,10 @@ func (a *applier) applyRemoval(candidate removal) error {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it is below a symbolic link", localPath))
 		}
 		return nil
-	case candidate.input == nil && a.readOrigin(localPath, info) != originCreated:
+	case candidate.input == nil && !a.readOrigin(localPath, info).isOutput():
 		return nil
-	case candidate.input != nil && !a.isUnchangedInput(candidate.input, info):
-		if a.readOrigin(localPath, info) != originCreated && !info.IsDir() {
+	case candidate.input != nil && !a.isUnchangedInput(candidate.input, localPath, info):
+		if !a.readOrigin(localPath, info).isOutput() && !info.IsDir() {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it differs from the job's input", localPath))
 		}
 		return nil
@@ -199,6 +205,8 @@ func (a *applier) applyRemoval(candidate removal) error {
 	}
 	if err == nil {
 		a.summary.RemovedCount++
+		a.unsyncedPaths[path.Dir(localPath)] = true
+		delete(a.unsyncedPaths, localPath)
 	}
 	return err
 }

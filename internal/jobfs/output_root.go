@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -113,6 +114,32 @@ func (o *outputRoot) Rename(oldPath, newPath string) error {
 	return root.Rename(oldName, path.Join(path.Dir(oldName), path.Base(newPath)))
 }
 
+// renameWithFlags is Rename with the flags of renameat2. It returns errors.ErrUnsupported on a file
+// system without them, such as NFS.
+func (o *outputRoot) renameWithFlags(oldPath, newPath string, flags uint) error {
+	directory, err := o.OpenFile(path.Dir(oldPath), unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	err = unix.Renameat2(int(directory.Fd()), path.Base(oldPath), int(directory.Fd()), path.Base(newPath), flags)
+	if errors.Is(err, unix.EINVAL) {
+		return errors.ErrUnsupported
+	}
+	return err
+}
+
+// renameExclusively is Rename, but returns fs.ErrExist if newPath exists.
+func (o *outputRoot) renameExclusively(oldPath, newPath string) error {
+	if err := o.renameWithFlags(oldPath, newPath, unix.RENAME_NOREPLACE); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if _, err := o.Lstat(newPath); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return o.Rename(oldPath, newPath)
+}
+
 // Link makes a copy if the paths are in different roots, which may be different file systems.
 func (o *outputRoot) Link(oldPath, newPath string) error {
 	oldRoot, oldName := o.resolve(oldPath)
@@ -134,5 +161,5 @@ func (o *outputRoot) Link(oldPath, newPath string) error {
 		return err
 	}
 	_, err = io.Copy(destination, source)
-	return errors.Join(err, destination.Close())
+	return errors.Join(err, destination.Sync(), destination.Close())
 }

@@ -2,10 +2,12 @@ package jobfs
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
@@ -36,13 +38,23 @@ func hasContents(entry *jobfspb.Entry) bool {
 
 // listing is the part of a stream that precedes the file contents.
 type listing struct {
-	inputID  string
-	packTime int64
+	inputID string
+	// stdin describes the standard input that an input stream carries, or is nil.
+	stdin *jobfspb.Entry
 	// A directory precedes its contents in entries, and follows them in removals.
 	entries  []*jobfspb.Entry
 	removals []*jobfspb.Entry
 	updates  []*jobfspb.Record_Update
 	warnings []string
+}
+
+// listFiles returns the entries whose contents follow the listing, in order.
+func (l *listing) listFiles() []*jobfspb.Entry {
+	files := slices.DeleteFunc(slices.Clone(l.entries), func(entry *jobfspb.Entry) bool { return !hasContents(entry) })
+	if l.stdin != nil {
+		files = append(files, l.stdin)
+	}
+	return files
 }
 
 // dataHandler receives a part of a file. offset is page-aligned.
@@ -62,14 +74,11 @@ func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile f
 		}
 		return frames.WriteFrame(&jobfspb.Record{Kind: &jobfspb.Record_DataOffset{DataOffset: offset}}, data)
 	}
-	for _, entry := range contents.entries {
-		if !hasContents(entry) {
-			continue
-		}
+	for _, entry := range contents.listFiles() {
 		if err := readFile(entry, writeData); err != nil {
 			return fmt.Errorf("send %q: %w", entry.Path, err)
 		}
-		if err := frames.WriteFrame(&jobfspb.Record{Kind: &jobfspb.Record_EndOfFile{EndOfFile: true}}, nil); err != nil {
+		if err := frames.WriteFrame(&jobfspb.Record{Kind: &jobfspb.Record_EndOfFile{EndOfFile: true}, ContentDigest: entry.ContentDigest}, nil); err != nil {
 			return err
 		}
 	}
@@ -80,7 +89,11 @@ func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile f
 }
 
 func (l *listing) encode() []*jobfspb.Record {
-	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: &jobfspb.Record_Header{FormatVersion: formatVersion, InputId: l.inputID, PackTime: l.packTime}}}}
+	header := &jobfspb.Record_Header{FormatVersion: formatVersion, InputId: l.inputID}
+	if l.stdin != nil {
+		header.StdinSize = &l.stdin.Size
+	}
+	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: header}}}
 	for _, entry := range l.entries {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Entry{Entry: entry}})
 	}
@@ -135,7 +148,12 @@ func (r *streamReader) readListing(maxRecordCount int) (*listing, error) {
 	if version := record.GetHeader().GetFormatVersion(); version != formatVersion {
 		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidStream, version, formatVersion)
 	}
-	result := &listing{inputID: record.GetHeader().InputId, packTime: record.GetHeader().PackTime}
+	result := &listing{inputID: record.GetHeader().InputId}
+	if size := record.GetHeader().StdinSize; size != nil {
+		if result.stdin, err = newStdinEntry(*size); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidStream, err)
+		}
+	}
 	sizeBytes := 0
 	for recordCount := 0; recordCount <= maxRecordCount && sizeBytes <= maxListingBytes; recordCount++ {
 		if record, err = r.readRecord(); err != nil {
@@ -188,12 +206,17 @@ func checkEntries(entries []*jobfspb.Entry) error {
 	return nil
 }
 
-// readContents passes the data of the next file to handler, in increasing order of offset.
+// readContents passes the data of the next file to handler, in increasing order of offset, and sets
+// entry.ContentDigest.
 func (r *streamReader) readContents(entry *jobfspb.Entry, handler dataHandler) error {
 	for previousEnd := uint64(0); ; {
 		record, err := r.readRecord()
-		if err != nil || record.GetEndOfFile() {
+		if err != nil {
 			return err
+		}
+		if record.GetEndOfFile() && len(record.ContentDigest) <= sha256.Size {
+			entry.ContentDigest = record.ContentDigest
+			return nil
 		}
 		offset, length := record.GetDataOffset(), uint64(len(r.payload.Bytes()))
 		if length == 0 || offset%sparse.PageSize != 0 || offset < previousEnd || offset > entry.Size || length > entry.Size-offset {

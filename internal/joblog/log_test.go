@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -76,23 +74,6 @@ func TestOutputSurvivesRollbacks(t *testing.T) {
 			t.Fatalf("live output has %d bytes and saved output %d, expected the %d written bytes", live.Len(), saved.Len(), len(expected))
 		}
 	})
-}
-
-func TestPrinterSkipsDifferentReplayByLines(t *testing.T) {
-	var output strings.Builder
-	var diverged []int
-	printer := NewPrinter(PrinterConfig{Stdout: &output, Label: true, OnDivergence: func(rank int) { diverged = append(diverged, rank) }})
-	for _, data := range []string{"step 1 took 9 ms\n", "step 1 took 1000 ms\nstep 2\n", "step 1 took 1000 ms\nstep 2\n"} {
-		if err := printer.Print(&gangpb.LogRecord{Rank: 3, Data: []byte(data)}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if expected := "[3] step 1 took 9 ms\n[3] step 2\n"; output.String() != expected {
-		t.Errorf("output %q, expected %q", output.String(), expected)
-	}
-	if !slices.Equal(diverged, []int{3}) {
-		t.Errorf("divergences %v, expected one of rank 3", diverged)
-	}
 }
 
 func openEmptyLog(t *testing.T) *Log {

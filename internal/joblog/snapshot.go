@@ -1,7 +1,6 @@
 package joblog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -39,7 +38,7 @@ func (l *Log) Snapshot() *Snapshot {
 		state.Tails = append(state.Tails, &gangpb.LogRecord{Rank: key.rank, Stream: key.stream, Offset: tail.offset, Data: tail.data})
 	}
 	slices.SortFunc(state.Tails, func(a, b *gangpb.LogRecord) int {
-		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Stream, b.Stream))
+		return compareStreamKeys(streamKey{a.Rank, a.Stream}, streamKey{b.Rank, b.Stream})
 	})
 	return &Snapshot{log: l, state: state, savedRecordsSize: l.records.savedSize, savedStdinSize: l.stdin.savedSize}
 }

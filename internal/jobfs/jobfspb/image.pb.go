@@ -555,8 +555,12 @@ type Entry struct {
 	// For an input, or an output directory that is still the input: the target of the symbolic link at
 	// this path on the user's machine, if there is one.
 	SourceSymlinkTarget []byte `protobuf:"bytes,7,opt,name=source_symlink_target,json=sourceSymlinkTarget,proto3" json:"source_symlink_target,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For an input file: the digest of the contents that were uploaded. Empty in older images.
+	ContentDigest []byte `protobuf:"bytes,8,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
+	// For an output that is not a directory: the input that had this path, if any.
+	ReplacedInput *Entry `protobuf:"bytes,9,opt,name=replaced_input,json=replacedInput,proto3" json:"replaced_input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -638,6 +642,20 @@ func (x *Entry) GetSourceSymlinkTarget() []byte {
 	return nil
 }
 
+func (x *Entry) GetContentDigest() []byte {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return nil
+}
+
+func (x *Entry) GetReplacedInput() *Entry {
+	if x != nil {
+		return x.ReplacedInput
+	}
+	return nil
+}
+
 // InputManifest describes the input directory. It never changes after the import.
 type InputManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -646,9 +664,7 @@ type InputManifest struct {
 	// A directory precedes its contents.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The change time that the import gave to every inode.
-	ImportTime int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
-	// When the client began to read the input, on the client's clock.
-	PackTime      int64 `protobuf:"varint,4,opt,name=pack_time,json=packTime,proto3" json:"pack_time,omitempty"`
+	ImportTime    int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,13 +716,6 @@ func (x *InputManifest) GetEntries() []*Entry {
 func (x *InputManifest) GetImportTime() int64 {
 	if x != nil {
 		return x.ImportTime
-	}
-	return 0
-}
-
-func (x *InputManifest) GetPackTime() int64 {
-	if x != nil {
-		return x.PackTime
 	}
 	return 0
 }
@@ -765,7 +774,7 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xf5\x01\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xd6\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -773,13 +782,14 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11modification_time\x18\x04 \x01(\x03R\x10modificationTime\x12%\n" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\x12(\n" +
 	"\x10hard_link_target\x18\x06 \x01(\fR\x0ehardLinkTarget\x122\n" +
-	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\"\x8a\x01\n" +
+	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\x12%\n" +
+	"\x0econtent_digest\x18\b \x01(\fR\rcontentDigest\x128\n" +
+	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\"s\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
 	"\vimport_time\x18\x03 \x01(\x03R\n" +
-	"importTime\x12\x1b\n" +
-	"\tpack_time\x18\x04 \x01(\x03R\bpackTimeB5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
+	"importTimeJ\x04\b\x04\x10\x05B5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_jobfs_jobfspb_image_proto_rawDescOnce sync.Once
@@ -813,12 +823,13 @@ var file_internal_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	4, // 3: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
 	3, // 4: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
 	5, // 5: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	7, // 6: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	7, // 7: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_jobfs_jobfspb_image_proto_init() }

@@ -37,7 +37,9 @@ type Record struct {
 	//	*Record_DataOffset
 	//	*Record_EndOfFile
 	//	*Record_EndOfStream
-	Kind          isRecord_Kind `protobuf_oneof:"kind"`
+	Kind isRecord_Kind `protobuf_oneof:"kind"`
+	// With end_of_file, in an input stream: Entry.content_digest.
+	ContentDigest []byte `protobuf:"bytes,10,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Record) GetEndOfStream() bool {
 	return false
 }
 
+func (x *Record) GetContentDigest() []byte {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -226,8 +235,8 @@ type Record_Header struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Output only: InputManifest.id.
 	InputId string `protobuf:"bytes,2,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
-	// InputManifest.pack_time.
-	PackTime      int64 `protobuf:"varint,3,opt,name=pack_time,json=packTime,proto3" json:"pack_time,omitempty"`
+	// Input only: the size of the job's standard input, whose contents follow the last file's.
+	StdinSize     *uint64 `protobuf:"varint,4,opt,name=stdin_size,json=stdinSize,proto3,oneof" json:"stdin_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,9 +285,9 @@ func (x *Record_Header) GetInputId() string {
 	return ""
 }
 
-func (x *Record_Header) GetPackTime() int64 {
-	if x != nil {
-		return x.PackTime
+func (x *Record_Header) GetStdinSize() uint64 {
+	if x != nil && x.StdinSize != nil {
+		return *x.StdinSize
 	}
 	return 0
 }
@@ -349,7 +358,7 @@ var File_internal_jobfs_jobfspb_transfer_proto protoreflect.FileDescriptor
 const file_internal_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"%internal/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xe0\x04\n" +
+	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xa4\x05\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -360,11 +369,15 @@ const file_internal_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\vdata_offset\x18\a \x01(\x04H\x00R\n" +
 	"dataOffset\x12 \n" +
 	"\vend_of_file\x18\b \x01(\bH\x00R\tendOfFile\x12$\n" +
-	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x1ag\n" +
+	"\rend_of_stream\x18\t \x01(\bH\x00R\vendOfStream\x12%\n" +
+	"\x0econtent_digest\x18\n" +
+	" \x01(\fR\rcontentDigest\x1a\x83\x01\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
-	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\x1b\n" +
-	"\tpack_time\x18\x03 \x01(\x03R\bpackTime\x1ar\n" +
+	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\"\n" +
+	"\n" +
+	"stdin_size\x18\x04 \x01(\x04H\x00R\tstdinSize\x88\x01\x01B\r\n" +
+	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1ar\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12+\n" +
@@ -420,6 +433,7 @@ func file_internal_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_EndOfFile)(nil),
 		(*Record_EndOfStream)(nil),
 	}
+	file_internal_jobfs_jobfspb_transfer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,34 @@
+package jobfs
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/sparse"
+)
+
+// contentDigest is the SHA-256 of a file's pages that are not all zeros, each after its offset. With
+// the file's size it identifies the contents, wherever the file system keeps holes.
+type contentDigest struct{ hash hash.Hash }
+
+var zeroPage [sparse.PageSize]byte
+
+func newContentDigest() contentDigest { return contentDigest{sha256.New()} }
+
+// addData takes the parts of a file in order. offset is page-aligned.
+func (d contentDigest) addData(data []byte, offset uint64) {
+	header := make([]byte, 8)
+	for page := range slices.Chunk(data, sparse.PageSize) {
+		if !bytes.Equal(page, zeroPage[:len(page)]) {
+			binary.LittleEndian.PutUint64(header, offset)
+			d.hash.Write(header)
+			d.hash.Write(page)
+		}
+		offset += sparse.PageSize
+	}
+}
+
+func (d contentDigest) getSum() []byte { return d.hash.Sum(nil) }

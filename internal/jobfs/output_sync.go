@@ -1,0 +1,76 @@
+package jobfs
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxConcurrentSyncCount lets many files share one commit of the file system's journal.
+const maxConcurrentSyncCount = 64
+
+// syncAndClose tolerates a file system that cannot sync directories.
+func syncAndClose(file *os.File) error {
+	err := file.Sync()
+	if errors.Is(err, unix.EINVAL) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
+// createDirectoryDurably is os.MkdirAll, and syncs the parent of each directory that it creates.
+func createDirectoryDurably(directory string) error {
+	var parents []string
+	for missing := filepath.Clean(directory); missing != filepath.Dir(missing); missing = filepath.Dir(missing) {
+		if _, err := os.Stat(missing); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		parents = append(parents, filepath.Dir(missing))
+	}
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return err
+	}
+	for _, parent := range parents {
+		file, err := os.Open(parent)
+		if err == nil {
+			err = syncAndClose(file)
+		}
+		if err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}
+
+// startSync syncs and closes file in the background. syncChanges reports the result.
+func (a *applier) startSync(file *os.File) {
+	a.syncs.Go(func() error { return syncAndClose(file) })
+}
+
+// syncChanges sets modes, by local path, and returns once all changes so far are durable.
+func (a *applier) syncChanges(modes map[string]fs.FileMode) error {
+	for localPath := range modes {
+		a.unsyncedPaths[localPath] = true
+	}
+	// A directory must stay searchable until everything below it is done.
+	localPaths := slices.SortedFunc(maps.Keys(a.unsyncedPaths), func(first, second string) int { return len(second) - len(first) })
+	clear(a.unsyncedPaths)
+	var errs []error
+	for _, localPath := range localPaths {
+		file, err := a.root.Open(localPath)
+		if mode, isSet := modes[localPath]; isSet {
+			errs = append(errs, a.root.Chmod(localPath, mode))
+		}
+		if err == nil {
+			a.startSync(file)
+		} else if !errors.Is(err, fs.ErrPermission) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(append(errs, a.syncs.Wait())...)
+}

@@ -1,0 +1,82 @@
+package joblog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// printReadings prints readings of one stream, of which the last is final. A divergence appears as "!".
+func printReadings(t rapid.TB, label bool, readings ...string) string {
+	var output strings.Builder
+	printer := NewPrinter(PrinterConfig{Stdout: &output, Label: label, OnDivergence: func(int) { output.WriteString("!") }})
+	for _, reading := range readings {
+		printer.Rewind()
+		offset := 0
+		for line := range strings.Lines(reading) {
+			if err := printer.Print(&gangpb.LogRecord{Rank: 3, Offset: uint64(offset), Data: []byte(line)}); err != nil {
+				t.Fatal(err)
+			}
+			offset += len(line)
+		}
+	}
+	if err := printer.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	return output.String()
+}
+
+func TestPrinterPrintsAReplayFromItsFirstDifference(t *testing.T) {
+	for _, test := range []struct{ name, first, replay, expected string }{
+		{"equal", "a\nb\n", "a\nb\nresult\n", "a\nb\nresult\n"},
+		{"fewer lines", "a\nb\nb\nb\n", "a\nb\nresult\n", "a\nb\nb\nb\n!result\n"},
+		{"result within the printed lines", "a\nb\nb\n", "a\nresult\nc\nd\n", "a\nb\nb\n!result\nc\nd\n"},
+		{"same length", "a\nx=1\n", "a\nx=2\n", "a\nx=1\n!x=2\n"},
+		{"prefix", "x=1\nx=2\nx=3\n", "x=1\nx=2\n", "x=1\nx=2\nx=3\n!x=2\n"},
+		{"no final newline", "a\nprogress\n", "a\n42", "a\nprogress\n!42"},
+		{"after an incomplete line", "a\n41", "a\n42\n", "a\n41!\n42\n"},
+		{"empty", "error\n", "", "error\n!"},
+	} {
+		if actual := printReadings(t, false, test.first, test.replay, test.replay); actual != test.expected {
+			t.Errorf("%s: output %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+	expected := "[3] took 9 ms\n![3] took 1000 ms\n[3] step 2\n"
+	if actual := printReadings(t, true, "took 9 ms\n", "took 1000 ms\nstep 2\n"); actual != expected {
+		t.Errorf("labeled output %q, expected %q", actual, expected)
+	}
+}
+
+func TestPrinterEndsWithTheLastReading(t *testing.T) {
+	line := rapid.SampledFrom([]string{"\n", "a\n", "b\n", "ab\n"})
+	rapid.Check(t, func(t *rapid.T) {
+		var readings []string
+		for _, lines := range rapid.SliceOfN(rapid.SliceOfN(line, 1, 6), 1, 4).Draw(t, "readings") {
+			readings = append(readings, strings.Join(lines, ""))
+		}
+		output, final := printReadings(t, false, readings...), readings[len(readings)-1]
+		if tail := output[strings.LastIndex(output, "!")+1:]; tail == "" || !strings.HasSuffix("\n"+final, "\n"+tail) {
+			t.Fatalf("output %q does not end with the last lines of %q", output, final)
+		}
+	})
+}
+
+func TestPrinterFindsADifferenceBeforeTheRecentLines(t *testing.T) {
+	var builder strings.Builder
+	for index := range 5 * recentLineCount {
+		fmt.Fprintln(&builder, "step", index)
+	}
+	first := builder.String()
+	if printReadings(t, false, first, first) != first {
+		t.Error("an equal replay changed the output")
+	}
+	common := first[:strings.Index(first, "step 9000\n")]
+	_, repeated, _ := strings.Cut(printReadings(t, false, first, common+"result\n"), "!")
+	if !strings.HasSuffix(common+"result\n", "\n"+repeated) || repeated == "" || len(repeated) > 2*markSpacingBytes {
+		t.Errorf("printed %d bytes of the replay, expected its last lines and at most %d bytes", len(repeated), 2*markSpacingBytes)
+	}
+}
