@@ -44,7 +44,8 @@ func ReadClient(path string) (*Client, error) {
 	flags.StringVar(&client.Authority, "authority", "", "")
 	flags.StringVar(&client.Certificate, "certificate", "", "")
 	flags.StringVar(&client.Key, "key", "", "")
-	if err := ApplyFile(path, flags); err != nil {
+	// A program writes this file, so a $ in a path is not a variable.
+	if err := visitEntries(path, func(e entry) error { return e.apply(flags) }); err != nil {
 		return nil, fmt.Errorf("read client configuration: %w", err)
 	}
 	return client, nil

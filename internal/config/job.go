@@ -58,7 +58,7 @@ func NewJob() *Job {
 // AddCommonFlags declares the settings that MPI jobs and batch jobs share.
 func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVarP(&j.Name, "name", "J", j.Name, "name of the job (default: the program's name)")
-	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "pass `VAR` from this environment, or set VAR=VALUE (repeatable)")
+	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "set `VAR`=VALUE, or pass a VAR that is left out by default (repeatable)")
 	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
 	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")

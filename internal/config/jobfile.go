@@ -3,10 +3,9 @@ package config
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
-	"strings"
 
-	"github.com/kballard/go-shellquote"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 )
@@ -99,8 +98,19 @@ func parseJob(defaults []entry, node *yaml.Node) (*Job, error) {
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(resolveKeyAlias(name))
 	})
+	// The other keys can refer to the job's variables, wherever those are set.
+	variables := newExpander(os.LookupEnv)
+	for _, entry := range slices.Concat(defaults, entries) {
+		if resolveKeyAlias(entry.getFlagName()) == "env" {
+			texts, err := variables.expandVariables(entry)
+			if err != nil {
+				return nil, err
+			}
+			job.Environment = append(job.Environment, texts...)
+		}
+	}
 	for _, layer := range [][]entry{defaults, entries} {
-		if err := job.applyEntries(layer, flags); err != nil {
+		if err := job.applyEntries(layer, flags, variables); err != nil {
 			return nil, err
 		}
 	}
@@ -117,18 +127,19 @@ func resolveKeyAlias(name string) string {
 	return name
 }
 
-func (j *Job) applyEntries(entries []entry, flags *pflag.FlagSet) (err error) {
+func (j *Job) applyEntries(entries []entry, flags *pflag.FlagSet, variables *expander) (err error) {
 	earlier := map[string]entry{}
 	for _, entry := range entries {
 		setting := resolveKeyAlias(entry.getFlagName())
 		switch setting {
+		case "env":
 		case "command":
 			setting, j.Programs = "programs", make([]Program, 1)
-			j.Programs[0].Command, err = parseCommand(entry)
+			j.Programs[0].Command, err = variables.parseCommand(entry)
 		case "programs":
-			j.Programs, err = parsePrograms(entry)
+			j.Programs, err = parsePrograms(entry, variables)
 		default:
-			err = entry.apply(flags)
+			err = entry.expandAndApply(flags, variables)
 		}
 		if err != nil {
 			return err
@@ -141,20 +152,20 @@ func (j *Job) applyEntries(entries []entry, flags *pflag.FlagSet) (err error) {
 	return nil
 }
 
-func parsePrograms(list entry) ([]Program, error) {
+func parsePrograms(list entry, variables *expander) ([]Program, error) {
 	if list.value.Kind != yaml.SequenceNode || len(list.value.Content) > maxProgramCount {
 		return nil, list.wrapError(fmt.Errorf("expected a list of up to %d programs", maxProgramCount))
 	}
 	programs := make([]Program, len(list.value.Content))
 	for index, node := range list.value.Content {
-		if err := programs[index].parse(node); err != nil {
+		if err := programs[index].parse(node, variables); err != nil {
 			return nil, err
 		}
 	}
 	return programs, nil
 }
 
-func (p *Program) parse(node *yaml.Node) error {
+func (p *Program) parse(node *yaml.Node, variables *expander) error {
 	entries, err := listEntries(node)
 	if err != nil {
 		return err
@@ -163,9 +174,9 @@ func (p *Program) parse(node *yaml.Node) error {
 	flags.Var(&p.RankCount, "ranks", "")
 	for _, entry := range entries {
 		if entry.key == "command" {
-			p.Command, err = parseCommand(entry)
+			p.Command, err = variables.parseCommand(entry)
 		} else {
-			err = entry.apply(flags)
+			err = entry.expandAndApply(flags, variables)
 		}
 		if err != nil {
 			return err
@@ -175,34 +186,4 @@ func (p *Program) parse(node *yaml.Node) error {
 		return fmt.Errorf("line %d: the program has no command", node.Line)
 	}
 	return nil
-}
-
-// parseCommand reads a list of words, or splits one string with a shell's quoting rules.
-func parseCommand(command entry) ([]string, error) {
-	if command.value.Kind == yaml.MappingNode {
-		return nil, command.wrapError(errors.New("expected a string or a list"))
-	}
-	words, err := listTexts(command.value)
-	if err == nil && command.value.Kind == yaml.ScalarNode {
-		words, err = splitCommand(words[0])
-	}
-	if err == nil && len(words) == 0 {
-		err = errors.New("the value is empty")
-	}
-	return words, command.wrapError(err)
-}
-
-// splitCommand refuses shell syntax, which would otherwise reach the program as plain arguments.
-func splitCommand(text string) ([]string, error) {
-	words, err := shellquote.Split(text)
-	if err != nil {
-		return nil, err
-	}
-	for _, word := range words {
-		isUnquoted := slices.Contains(strings.Fields(text), word)
-		if isUnquoted && (word == ":" || strings.ContainsAny(word, "|&;<>$`*")) {
-			return nil, fmt.Errorf("%q is shell or mpirun syntax, and no shell runs; use `sh -c '...'`, a list of arguments, or the key programs", word)
-		}
-	}
-	return words, nil
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -22,13 +24,14 @@ const MaxFileBytes = 4 << 20
 const maxValueCount = 4096
 
 // ApplyFile sets the flags that the YAML file at path names, except those already set on the
-// command line.
+// command line. It expands ~ and variables.
 func ApplyFile(path string, flags *pflag.FlagSet) error {
+	variables := newExpander(os.LookupEnv)
 	return visitEntries(path, func(e entry) error {
 		if flags.Changed(e.getFlagName()) {
 			return nil
 		}
-		return e.apply(flags)
+		return e.expandAndApply(flags, variables)
 	})
 }
 
@@ -103,6 +106,15 @@ func parseDocument(contents []byte) (*yaml.Node, error) {
 
 // explainSyntaxError names the invisible characters that the YAML parser's messages do not.
 func explainSyntaxError(err error, contents []byte) error {
+	isUTF16 := bytes.HasPrefix(contents, []byte{0xff, 0xfe}) || bytes.HasPrefix(contents, []byte{0xfe, 0xff})
+	for offset := 0; offset < len(contents) && !isUTF16; {
+		character, size := utf8.DecodeRune(contents[offset:])
+		if character == utf8.RuneError && size == 1 || unicode.IsControl(character) && !unicode.IsSpace(character) {
+			line := 1 + bytes.Count(contents[:offset], []byte{'\n'})
+			return fmt.Errorf("line %d: byte %#02x is not UTF-8 text; save the file with the encoding UTF-8", line, contents[offset])
+		}
+		offset += size
+	}
 	switch {
 	case bytes.Contains(contents, []byte("\n\t")):
 		return fmt.Errorf("%w (a line is indented with a tab; YAML needs spaces)", err)
@@ -145,7 +157,9 @@ func listEntries(node *yaml.Node) ([]entry, error) {
 	for key, value := range values {
 		entries = append(entries, entry{key: key, line: cmp.Or(keyLines[key], value.Line), value: resolveAlias(&value)})
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(a.line-b.line, strings.Compare(a.key, b.key)) })
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(a.line-b.line, a.value.Column-b.value.Column, strings.Compare(a.key, b.key))
+	})
 	return entries, nil
 }
 
@@ -158,6 +172,14 @@ func (e entry) wrapError(err error) error {
 		return nil
 	}
 	return fmt.Errorf("line %d: %s: %w", e.line, e.key, err)
+}
+
+func (e entry) expandAndApply(flags *pflag.FlagSet, variables *expander) error {
+	expanded, err := variables.expandEntry(e)
+	if err != nil {
+		return err
+	}
+	return expanded.apply(flags)
 }
 
 // apply sets the entry's flag. A list or a mapping sets a repeatable flag once for each element.
@@ -185,7 +207,7 @@ func (e entry) listTexts(flags *pflag.FlagSet) ([]string, error) {
 	if flag == nil {
 		return nil, fmt.Errorf("line %d: unknown key %q", e.line, e.key)
 	}
-	texts, err := listTexts(e.value)
+	texts, _, err := listValues(e.value)
 	if err == nil && e.value.Kind != yaml.ScalarNode && !isRepeatable(flag) {
 		err = errors.New("expected a single value")
 	}
@@ -200,32 +222,31 @@ func isRepeatable(flag *pflag.Flag) bool {
 	return false
 }
 
-// listTexts returns a scalar, the elements of a list, or the entries of a mapping as KEY=VALUE,
-// all exactly as written.
-func listTexts(node *yaml.Node) ([]string, error) {
-	var texts []string
+// listValues returns a scalar, the elements of a list, or the entries of a mapping as KEY=VALUE,
+// all exactly as written, and the scalar node of each.
+func listValues(node *yaml.Node) (texts []string, scalars []*yaml.Node, err error) {
 	switch {
 	case isNull(node):
-		return nil, errors.New("the value is missing")
+		return nil, nil, errors.New("the value is missing")
 	case node.Kind == yaml.ScalarNode:
-		return []string{node.Value}, nil
+		return []string{node.Value}, []*yaml.Node{node}, nil
 	case len(node.Content) > maxValueCount:
-		return nil, fmt.Errorf("more than %d elements", maxValueCount)
+		return nil, nil, fmt.Errorf("more than %d elements", maxValueCount)
 	case node.Kind == yaml.SequenceNode:
 		for _, element := range node.Content {
 			if element = resolveAlias(element); element.Kind != yaml.ScalarNode {
-				return nil, fmt.Errorf("the element on line %d is not a single value; quote it if it contains ': '", element.Line)
+				return nil, nil, fmt.Errorf("the element on line %d is not a single value; quote it if it contains ': '", element.Line)
 			}
-			texts = append(texts, element.Value)
+			texts, scalars = append(texts, element.Value), append(scalars, element)
 		}
-		return texts, nil
+		return texts, scalars, nil
 	}
 	entries, err := listEntries(node)
 	for _, entry := range entries {
 		if entry.value.Kind != yaml.ScalarNode {
-			return nil, fmt.Errorf("%s on line %d is not a single value", entry.key, entry.line)
+			return nil, nil, fmt.Errorf("%s on line %d is not a single value", entry.key, entry.line)
 		}
-		texts = append(texts, entry.key+"="+entry.value.Value)
+		texts, scalars = append(texts, entry.key+"="+entry.value.Value), append(scalars, entry.value)
 	}
-	return texts, err
+	return texts, scalars, err
 }

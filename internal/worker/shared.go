@@ -93,7 +93,23 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 	}
 	shared.exchange = pmi.NewExchange(len(description.Ranks), exchangeState)
 	shared.log, err = joblog.Open(ctx, filepath.Join(j.directory, "log"), image)
-	return err
+	if err != nil || image != nil || !description.Spec.GetForwardStdin() {
+		return err
+	}
+	return j.loadUploadedStdin(ctx, shared.log, description)
+}
+
+// loadUploadedStdin fills a new log with the standard input that came with the job's input, if any.
+func (j *job) loadUploadedStdin(ctx context.Context, log *joblog.Log, description *gangpb.Job) error {
+	input, err := OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.GetDirectory())
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	return jobfs.ReadStdin(ctx, input, func(data []byte, offset uint64, isLast bool) error {
+		_, err := log.WriteStdin(&gangpb.WriteStdinRequest{Offset: offset, Data: data, EndOfFile: isLast})
+		return err
+	})
 }
 
 // takeSnapshots captures the shared state. All ranks are frozen or have exited.

@@ -83,7 +83,7 @@ var defects = []defect{
 	}, restartAfterMoreSteps, PromiseOutput},
 
 	{"replayed output printed twice", []mutation.Substitution{
-		{File: "internal/joblog/printer.go", Old: "stream.replaying = stream.printed != position{}", New: "stream.replaying = false"},
+		{File: "internal/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data)", New: "data, hasDiverged := record.Data, false"},
 	}, restartAfterMoreSteps, PromiseOutput},
 
 	{"restart from the input", []mutation.Substitution{
