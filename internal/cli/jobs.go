@@ -306,7 +306,7 @@ func writeSpecs(output io.Writer, specs ...*gangpb.JobSpec) error {
 		}
 		fields := newTable(output)
 		addSpecFields(fields, spec)
-		fields.addField("Environment", shellquote.Join(spec.GetEnvironment()...))
+		fields.addField("Environment", shellquote.Join(hideInheritedValues(spec.GetEnvironment())...))
 		if err := fields.flush(); err != nil {
 			return err
 		}

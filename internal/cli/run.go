@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -171,4 +173,16 @@ func (a *application) printJobID(job *gangpb.Job) error {
 	}
 	_, err := fmt.Fprintln(a.stdout, job.GetId())
 	return err
+}
+
+// hideInheritedValues reduces the entries that come from this process to their names. They may be
+// secrets, and the output of a dry run often goes to a log.
+func hideInheritedValues(entries []string) []string {
+	entries, inherited := slices.Clone(entries), os.Environ()
+	for index, entry := range entries {
+		if slices.Contains(inherited, entry) {
+			entries[index], _, _ = strings.Cut(entry, "=")
+		}
+	}
+	return entries
 }

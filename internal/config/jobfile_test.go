@@ -75,6 +75,7 @@ func TestJobFileErrorsNameTheLine(t *testing.T) {
 		"ranks: 4":                  "line 1: the job has no command",
 		"jobs:\n\t- command: a":     "indented with a tab",
 		"command:\u00a0a\nranks: 1": "no-break space",
+		"```yaml\ncommand: a\n```":  "Markdown fence",
 		"jobs: []":                  "has 0 jobs",
 		"# a comment":               "the file is empty",
 	} {

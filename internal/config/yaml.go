@@ -104,7 +104,7 @@ func parseDocument(contents []byte) (*yaml.Node, error) {
 	}
 }
 
-// explainSyntaxError names the invisible characters that the YAML parser's messages do not.
+// explainSyntaxError names the causes that the YAML parser's messages do not.
 func explainSyntaxError(err error, contents []byte) error {
 	isUTF16 := bytes.HasPrefix(contents, []byte{0xff, 0xfe}) || bytes.HasPrefix(contents, []byte{0xfe, 0xff})
 	for offset := 0; offset < len(contents) && !isUTF16; {
@@ -116,6 +116,8 @@ func explainSyntaxError(err error, contents []byte) error {
 		offset += size
 	}
 	switch {
+	case bytes.Contains(contents, []byte("```")):
+		return fmt.Errorf("%w (the file has a Markdown fence, ```; remove those lines)", err)
 	case bytes.Contains(contents, []byte("\n\t")):
 		return fmt.Errorf("%w (a line is indented with a tab; YAML needs spaces)", err)
 	case bytes.ContainsRune(contents, '\u00a0'):

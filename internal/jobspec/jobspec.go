@@ -101,6 +101,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	if err != nil {
 		return err
 	}
+	environment["PWD"] = spec.WorkingDirectory
 	spec.Environment = environment.listEntries()
 	resolver := newResolver(s.WorkingDirectory, inputDirectory, environment)
 	for _, mount := range job.Mounts {

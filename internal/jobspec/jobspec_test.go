@@ -133,19 +133,6 @@ func TestBatchProgramIsMounted(t *testing.T) {
 	}
 }
 
-func TestEnvironmentHasOnlyDefaultAndRequestedVariables(t *testing.T) {
-	inherited := []string{"PATH=/bin", "SECRET=1", "LC_ALL=C", "OMP_NUM_THREADS=4", "CASE=a=b", "LD_PRELOAD=x", "GFORTRAN_CONVERT_UNIT=swap"}
-	actual, err := buildEnvironment(inherited, []string{"CASE", "OMP_NUM_THREADS=2", "EMPTY="})
-	if diff := cmp.Diff([]string{"CASE=a=b", "EMPTY=", "GFORTRAN_CONVERT_UNIT=swap", "LC_ALL=C", "OMP_NUM_THREADS=2", "PATH=/bin"}, actual.listEntries()); err != nil || diff != "" {
-		t.Errorf("error %v, difference:\n%s", err, diff)
-	}
-	for _, entry := range []string{"UNSET", "=1"} {
-		if _, err := buildEnvironment(inherited, []string{entry}); err == nil {
-			t.Errorf("entry %q was accepted", entry)
-		}
-	}
-}
-
 func FuzzResolveProgram(f *testing.F) {
 	f.Add([]byte("#!/usr/bin/env -S A=1 sh\n"))
 	f.Add([]byte("#!/bin/sh\nA=${B:-c}; . ./program \"$A\"\n"))

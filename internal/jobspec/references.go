@@ -62,6 +62,7 @@ func (r *resolver) addReferences(path string, arguments []string, variables envi
 	finder := &referenceFinder{resolver: r, variables: maps.Clone(variables)}
 	finder.variables["PWD"] = r.baseDirectories[0]
 	finder.addPath(makeAbsolute(r.baseDirectories[0], path), asArgument)
+	finder.addWord(strings.ReplaceAll(variables["LD_PRELOAD"], " ", ":"), r.baseDirectories[0], asArgument)
 	finder.addArguments(arguments)
 }
 
