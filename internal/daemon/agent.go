@@ -105,7 +105,7 @@ func (a Agent) removeZones() error {
 		return err
 	}
 	defer lock.Close()
-	return zone.RemoveLeftovers(agent.GetZoneDirectory(a.DataDirectory))
+	return zone.ReleaseOwnCgroup(agent.GetZoneDirectory(a.DataDirectory))
 }
 
 func (a *Agent) applyDefaults() (err error) {

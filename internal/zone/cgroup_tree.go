@@ -169,6 +169,29 @@ func RemoveLeftovers(stateDirectory string) error {
 	return err
 }
 
+// ReleaseOwnCgroup is RemoveLeftovers, after which the dead agent's own v2 cgroup accepts a process again.
+// It does not while it has controllers enabled for its children, and systemd cannot remove it and start
+// over while a process of another scheduler is in it.
+func ReleaseOwnCgroup(stateDirectory string) error {
+	recorded := readRecordedDirectories(stateDirectory)
+	if err := RemoveLeftovers(stateDirectory); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(recorded, func(directory string) bool { return filepath.Base(directory) == agentsLeaf })
+	if index < 0 {
+		return nil
+	}
+	own := filepath.Dir(recorded[index])
+	if _, err := os.Stat(filepath.Join(own, "cgroup.type")); err != nil {
+		return nil //nolint:nilerr // It is gone, or it is the root, which always accepts processes.
+	}
+	path := filepath.Join(own, "cgroup.subtree_control")
+	if controllers := strings.Fields(readSetting(path)); len(controllers) > 0 {
+		return writeSetting(path, "-"+strings.Join(controllers, " -"))
+	}
+	return nil
+}
+
 // isOwnedGroup reports whether the agent started every process in the cgroup at directory.
 func isOwnedGroup(directory string) bool {
 	name := filepath.Base(directory)

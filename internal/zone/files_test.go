@@ -138,3 +138,17 @@ func FuzzParseKernelFiles(f *testing.F) {
 		buildCacheSchema(second, 1)
 	})
 }
+
+func TestReleaseOwnCgroupDisablesItsControllers(t *testing.T) {
+	stateDirectory, own := t.TempDir(), t.TempDir()
+	control := filepath.Join(own, "cgroup.subtree_control")
+	err := errors.Join(
+		writeSetting(filepath.Join(own, "cgroup.type"), "domain"), writeSetting(control, "cpu memory\n"),
+		recordDirectories(stateDirectory, filepath.Join(own, agentsLeaf)))
+	if err := errors.Join(err, ReleaseOwnCgroup(stateDirectory)); err != nil {
+		t.Fatal(err)
+	}
+	if actual := readSetting(control); actual != "-cpu -memory" {
+		t.Errorf("cgroup.subtree_control got %q, expected \"-cpu -memory\"", actual)
+	}
+}
