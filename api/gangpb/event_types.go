@@ -10,6 +10,7 @@ const (
 	EventJobResumed   = "job_resumed"
 	EventJobHeld      = "job_held"
 	EventJobEnded     = "job_ended"
+	EventJobExpired   = "job_expired"
 
 	EventTimeLimitWarning = "time_limit_warning"
 

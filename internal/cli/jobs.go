@@ -205,7 +205,7 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 		fields.addField("Files", "not fetched yet; `gang wait` or `gang fetch` writes them")
 	}
 	if v.IsResumable {
-		fields.addField("Resumable", "yes; `gang resume` continues it, and `gang remove` frees its checkpoint")
+		fields.addField("Resumable", "until it expires, normally 7 days after its end; `gang resume` continues it, and `gang remove` frees its checkpoint")
 	}
 	addSpecFields(fields, v.job.GetSpec())
 	fields.addField("Submitted", v.job.GetSubmitTime().AsTime().Local().Format(time.DateTime))

@@ -117,8 +117,10 @@ func (c *Core) enforceStopRequest(j *job) {
 	if j.isBatch() {
 		timeout = batchStopTimeout
 	}
-	if !j.progress.GetIsEnding() && c.hasReached(j.stopRequestedAt+timeout) {
-		c.endStoppedJob(j, fmt.Sprintf("host %s did not act on the stop request within %v", j.GetCoordinator(), timeout))
+	// A batch job tries to save its output without limit, so only a forced cancellation ends that.
+	isSaving := j.progress.GetIsEnding() && (!j.isBatch() || !j.GetStopRequest().GetIsForced())
+	if !isSaving && c.hasReached(j.stopRequestedAt+timeout) {
+		c.endStoppedJob(j, fmt.Sprintf("host %s did not end the job within %v", j.GetCoordinator(), timeout))
 	}
 }
 

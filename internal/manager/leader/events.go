@@ -21,7 +21,7 @@ const (
 // leaderEventTypes state what only the leader can know, so agents may not publish them.
 var leaderEventTypes = []string{
 	gangpb.EventJobSubmitted, gangpb.EventJobStarted, gangpb.EventJobRestarted, gangpb.EventJobRecovered,
-	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventCheckpointCommitted,
+	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventJobExpired, gangpb.EventCheckpointCommitted,
 	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostStopped, gangpb.EventHostDrained,
 	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,
 	gangpb.EventTimeLimitWarning,

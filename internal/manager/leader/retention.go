@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,14 +44,14 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 	return nil
 }
 
-func (c *Core) removeJob(j *job) {
+func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}
 	c.markStoringHostsStale(j.GetId())
-	c.record(&statepb.Change{RemovedJob: j.GetId()})
+	c.record(&statepb.Change{RemovedJob: j.GetId()}, events...)
 	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
 }
 
@@ -97,7 +98,19 @@ func (c *Core) expireJobs(include func(*job) bool) {
 	for index, j := range finished {
 		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
 		if isOld || len(finished)-index > MaxFinishedJobs {
-			c.removeJob(j)
+			c.expireJob(j)
 		}
 	}
+}
+
+// expireJob records an event if the job has saved work that no client is known to have a copy of.
+func (c *Core) expireJob(j *job) {
+	var events []*gangpb.Event
+	if j.GetCheckpoint().GetId() > 0 && (j.isResumable() || j.GetState() == stateCanceled) {
+		events = append(events, &gangpb.Event{
+			Type: gangpb.EventJobExpired, Job: j.GetId(),
+			Message: fmt.Sprintf("%s job %s (%s) expired, and its checkpoint and output were deleted", j.GetState().FormatName(), j.GetId(), j.GetSpec().GetName()),
+		})
+	}
+	c.removeJob(j, events...)
 }

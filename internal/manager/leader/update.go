@@ -116,10 +116,6 @@ func (c *Core) requeueJob(j *job) {
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
 	}
-	if j.GetState().IsFinal() {
-		// One of them may have ended the job.
-		j.Signals = nil
-	}
 	j.State, j.waitingSince = stateQueued, c.uptime
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
 	j.HasUnfetchedOutput, j.Cause = false, nil

@@ -152,4 +152,13 @@ func TestFinishedJobsDoNotDisplaceAResumableOne(t *testing.T) {
 	if count := len(h.core.ListJobs(false)); count != leader.MaxFinishedJobs+1 || !h.getJob(canceled.GetId()).GetIsResumable() {
 		t.Errorf("%d jobs remain, expected %d and the resumable one", count, leader.MaxFinishedJobs)
 	}
+	h.expectEventCount(gangpb.EventJobExpired, 0)
+}
+
+func TestExpiryOfACheckpointIsRecorded(t *testing.T) {
+	h := newHarness(t, 2)
+	h.commitOutput(h.run(newSpec(1)), &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED})
+	h.now = h.now.Add(leader.FinishedJobRetention)
+	h.advance(time.Hour + time.Minute)
+	h.expectEventCount(gangpb.EventJobExpired, 1)
 }
