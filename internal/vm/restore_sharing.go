@@ -75,22 +75,26 @@ func buildTemplates(mappings []*vmpb.Mapping) (templates []*vmpb.Mapping) {
 		if last := len(templates) - 1; last < 0 || templates[last].End <= mapping.Start {
 			templates = append(templates, &vmpb.Mapping{
 				Start: mapping.Start, End: mapping.End, Protection: unix.PROT_READ | unix.PROT_WRITE,
-				File: mapping.File, FileOffset: mapping.FileOffset, Flags: listPermanentFlags(mapping),
+				File: mapping.File, FileOffset: mapping.FileOffset, Flags: listTemplateFlags(mapping),
 			})
 		} else if matchesTemplate(templates[last], mapping) {
 			templates[last].End = max(templates[last].End, mapping.End)
+			if slices.Contains(mapping.Flags, flagNoReserve) {
+				templates[last].Flags = listTemplateFlags(mapping)
+			}
 		}
 	}
 	return templates
 }
 
-// listPermanentFlags returns the flags that only mmap sets.
-func listPermanentFlags(mapping *vmpb.Mapping) []string {
+// listTemplateFlags returns the flags that only mmap sets.
+func listTemplateFlags(mapping *vmpb.Mapping) []string {
 	return slices.DeleteFunc(slices.Clone(mapping.Flags), func(flag string) bool { return flag != flagGrowsDown && flag != flagNoReserve })
 }
 
+// matchesTemplate ignores MAP_NORESERVE, which the flagCache of one process may have missed.
 func matchesTemplate(template, mapping *vmpb.Mapping) bool {
-	return isPrivateMapping(mapping) && slices.Equal(template.Flags, listPermanentFlags(mapping)) &&
+	return isPrivateMapping(mapping) && slices.Contains(template.Flags, flagGrowsDown) == slices.Contains(mapping.Flags, flagGrowsDown) &&
 		proto.Equal(template.File, mapping.File) && haveSameFilePosition(template, mapping)
 }
 

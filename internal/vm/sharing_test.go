@@ -11,6 +11,7 @@ import (
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
 const (
@@ -96,6 +97,21 @@ func TestMigrationKeepsPrecopiedSharedPages(t *testing.T) {
 	check(t, restoration.Load(r.ctx, r.image, listChanges(t, previous, r.image)))
 	if restoration.restorers[1] != worker {
 		t.Error("the final load created the workers again")
+	}
+}
+
+func TestTemplatesCoverMappingsOfTheSameMemory(t *testing.T) {
+	mappings := []*vmpb.Mapping{
+		{Start: 0x1000, End: 0x5000},
+		{Start: 0x2000, End: 0x8000, Protection: unix.PROT_READ, Flags: []string{flagNoReserve, flagLocked}},
+		{Start: 0x3000, End: 0x4000, File: &vmpb.File{Kind: vmpb.File_KIND_HOST}},
+		{Start: 0x9000, End: 0xa000, Flags: []string{flagGrowsDown}},
+	}
+	templates := buildTemplates(mappings)
+	for index, expected := range []bool{true, true, false, true} {
+		if actual := hasTemplate(templates, mappings[index]); actual != expected {
+			t.Errorf("hasTemplate is %t for mapping %d, expected %t", actual, index, expected)
+		}
 	}
 }
 
