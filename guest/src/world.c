@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -53,15 +54,25 @@ static bool is_launcher(const char *name) {
   return false;
 }
 
+// MPICH's launcher works in a job of one rank, where it starts all processes in that VM.
+static bool is_hydra(void) {
+  char path[PATH_MAX] = "";
+  return readlink("/proc/self/exe", path, sizeof path - 1) > 0 && strstr(basename(path), "hydra");
+}
+
 __attribute__((constructor)) static void refuse_launcher(int argument_count, char **arguments) {
   const char *rank_count = getenv("GANG_RANK_COUNT");
-  if (!rank_count || atoi(rank_count) <= 1) return;
-  snprintf(rank_count_entry, sizeof rank_count_entry, "GANG_RANK_COUNT=%d", atoi(rank_count));
+  if (!rank_count || atoi(rank_count) < 1) return;
+  if (atoi(rank_count) > 1) snprintf(rank_count_entry, sizeof rank_count_entry, "GANG_RANK_COUNT=%d", atoi(rank_count));
   bool is_query = argument_count < 2 || (argument_count == 2 && arguments[1][0] == '-');  // Such as --version.
-  if (!is_query && is_launcher(program_invocation_short_name)) {
+  if (is_query || !is_launcher(program_invocation_short_name)) return;
+  if (atoi(rank_count) > 1) {
     fail_rank("started %s, which would run a copy of the model for each of the %s ranks: remove it from the script, "
               "which already runs once for each rank, or give the model itself to `gang run`",
               program_invocation_short_name, rank_count);
+  } else if (!is_hydra()) {
+    fail_rank("started %s, which cannot run inside a job: remove it from the script, and give the number of ranks to `gang run -n`",
+              program_invocation_short_name);
   }
 }
 

@@ -154,6 +154,10 @@ func (f fixture) checkSeparateWorlds(t *testing.T) {
 				t.Errorf("%s: %q gave %+v, expected exit code 1, no output and %q", implementation, script, result, expected)
 			}
 		}
+		single := f.start(t, directory, "run", "--", "sh", "-c", "mpirun."+implementation+" -np 2 ./model; true").Wait()
+		if implementation == "mpich" && single.Stdout != "size 2\nsize 2\n" || implementation != "mpich" && !strings.Contains(single.Stderr, "cannot run inside a job") {
+			t.Errorf("%s: a launcher in a job of one rank gave %+v, expected one run under MPICH and a refusal otherwise", implementation, single)
+		}
 		script := "mpirun." + implementation + " --version >/dev/null && ./model"
 		if result := f.start(t, directory, "run", "-n", "2", "--", "sh", "-c", script).Wait(); result.ExitCode != 0 || result.Stdout != "size 2\nsize 2\n" || strings.Contains(result.Stderr, "warning") {
 			t.Errorf("%q gave %+v, expected one job of 2 ranks without a warning", script, result)
