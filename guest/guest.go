@@ -2,7 +2,7 @@
 //
 // libgang.so is preloaded into every guest process. It publishes the time spent inside MPI in a
 // timing page, turns idle polling into blocking, and translates the PMIx calls of Open MPI 5 to
-// PMI-1. It also continues the CPU-time clocks across a restore, and reports crashes. libpmi.so is
+// PMI-1. It also continues the CPU-time clocks and file identities across a restore, and reports crashes. libpmi.so is
 // a PMI-1 client for Open MPI 4.
 // The sources are in src/. The libraries in lib/ are committed so that the Go build needs no C
 // compiler; "go generate" rebuilds them.
@@ -24,6 +24,8 @@ const (
 	LibraryDirectory = "/.gang/lib"
 	// TimingPath is where the rank's timing page is mounted, writable.
 	TimingPath = "/.gang/timing"
+	// IdentityTablePath is the table from which the library translates the results of stat.
+	IdentityTablePath = LibraryDirectory + "/identities"
 	// PMILibraryPath is the PMI-1 client library that Open MPI loads.
 	PMILibraryPath = LibraryDirectory + "/" + pmiLibraryName
 )

@@ -94,8 +94,11 @@ func TestSubstitutesEqualFilesThatWereDeleted(t *testing.T) {
 		if actual := must(os.ReadFile(substitute.GetProcPath())); !bytes.Equal(actual, contents) {
 			t.Errorf("the substitute has %d bytes that differ from the file's %d", len(actual), len(contents))
 		}
-		if second := must(destination.FetchSubstitute(t.Context(), digest, "/other")); second != substitute || !second.NeedsCopy() {
+		if second := must(destination.FetchSubstitute(t.Context(), digest, "/usr/lib/library")); second != substitute || !second.NeedsCopy() {
 			t.Errorf("a second rank got %+v, expected the first substitute, which needs a copy", second)
+		}
+		if other := must(destination.FetchSubstitute(t.Context(), digest, "/other")); other.Version.Inode == substitute.Version.Inode {
+			t.Errorf("the substitutes of two paths share inode %d", other.Version.Inode)
 		}
 	}
 }

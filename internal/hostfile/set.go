@@ -33,7 +33,7 @@ type Set struct {
 	mu          sync.Mutex
 	files       map[*File]bool
 	byVersion   map[Version]*File
-	substitutes map[Digest]*File
+	substitutes map[substituteKey]*File
 	lastID      uint64
 	source      Source
 }
@@ -63,7 +63,7 @@ func (s *Set) add(file *os.File, substituteName string) (entry *File, err error)
 		return nil, err
 	}
 	if s.files == nil {
-		s.files, s.byVersion, s.substitutes = map[*File]bool{}, map[Version]*File{}, map[Digest]*File{}
+		s.files, s.byVersion, s.substitutes = map[*File]bool{}, map[Version]*File{}, map[substituteKey]*File{}
 	}
 	s.lastID++
 	entry = &File{ID: s.lastID, Version: newVersion(stat), SubstituteName: substituteName, file: file, digest: digest}
@@ -86,7 +86,7 @@ func (s *Set) Retain(used []*File) {
 		}
 	}
 	maps.DeleteFunc(s.byVersion, func(_ Version, file *File) bool { return !isUsed[file] })
-	maps.DeleteFunc(s.substitutes, func(_ Digest, file *File) bool { return !isUsed[file] })
+	maps.DeleteFunc(s.substitutes, func(_ substituteKey, file *File) bool { return !isUsed[file] })
 }
 
 // Close closes all files.
@@ -134,16 +134,22 @@ func (s *Set) SetSource(source Source) {
 // FetchSubstitute returns a sealed memfd with the contents that digest identifies. All ranks of the
 // host share it. A new one gets the base name of path.
 func (s *Set) FetchSubstitute(ctx context.Context, digest Digest, path string) (*File, error) {
-	file, err, _ := s.fetches.Do(digest.String(), func() (any, error) { return s.fetchSubstitute(ctx, digest, path) })
+	file, err, _ := s.fetches.Do(digest.String()+path, func() (any, error) { return s.fetchSubstitute(ctx, digest, path) })
 	if err != nil {
 		return nil, fmt.Errorf("restore the saved copy of %s: %w", path, err)
 	}
 	return file.(*File), nil
 }
 
+// substituteKey includes the path, because two files with equal contents have different identities.
+type substituteKey struct {
+	digest Digest
+	path   string
+}
+
 func (s *Set) fetchSubstitute(ctx context.Context, digest Digest, path string) (*File, error) {
 	s.mu.Lock()
-	file, source := s.substitutes[digest], s.source
+	file, source := s.substitutes[substituteKey{digest, path}], s.source
 	s.mu.Unlock()
 	if file != nil {
 		return file, nil
@@ -161,6 +167,6 @@ func (s *Set) fetchSubstitute(ctx context.Context, digest Digest, path string) (
 	file.RequireCopy()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.substitutes[digest] = file
+	s.substitutes[substituteKey{digest, path}] = file
 	return file, nil
 }

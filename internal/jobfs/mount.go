@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,7 @@ type Mount struct {
 	detachOnce    sync.Once
 	unmountOnce   sync.Once
 	unmountErr    error
+	hasLocks      atomic.Bool
 
 	mu         sync.Mutex
 	handles    map[uint64]*fileHandle

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/lockowner"
 	"github.com/gang-cluster/gang/internal/proctree"
 )
 
@@ -19,7 +20,7 @@ func decodeLockRequest(request fusedev.Request, message []byte) *jobfspb.LockReq
 	case unix.F_WRLCK:
 		lock.Type = jobfspb.Lock_TYPE_EXCLUSIVE
 	}
-	return &jobfspb.LockRequest{Lock: lock, Owner: input.Owner, Handle: input.Fh, Wait: request.Opcode == fusedev.OpSetlkw}
+	return &jobfspb.LockRequest{Lock: lock, Owner: lockowner.Convert(input.Owner), Handle: input.Fh, Wait: request.Opcode == fusedev.OpSetlkw}
 }
 
 func (m *Mount) noteLockedInodes(inodes ...uint64) {
@@ -27,13 +28,36 @@ func (m *Mount) noteLockedInodes(inodes ...uint64) {
 	defer m.mu.Unlock()
 	for _, inode := range inodes {
 		m.lockedInodes[inode] = struct{}{}
+		m.hasLocks.Store(true)
 	}
+}
+
+// HasLocks reports whether the rank has ever requested or inherited a lock on this mount.
+func (m *Mount) HasLocks() bool { return m.hasLocks.Load() }
+
+// answerOwnerQuery implements the protocol of package lockowner.
+func (m *Mount) answerOwnerQuery(request fusedev.Request, query *jobfspb.LockRequest) {
+	reply := func(*jobfspb.Response) {
+		fusedev.Reply(request, &fuse.LkOut{Lk: fuse.FileLock{Start: query.Owner, End: lockowner.QueryEnd, Typ: unix.F_WRLCK}})
+	}
+	if query.InheritedOwner = query.Lock.Start; query.InheritedOwner == 0 {
+		reply(nil)
+		return
+	}
+	remote := m.newRequest(request)
+	remote.Operation = &jobfspb.Request_GetLock{GetLock: query}
+	m.forwardRequest(request, remote, reply)
 }
 
 // getLock reports PID 0 for the holder, as NFS does for a process on another host.
 func (m *Mount) getLock(request fusedev.Request, message []byte) {
+	lockRequest := decodeLockRequest(request, message)
+	if lockRequest.Lock.End == lockowner.QueryEnd {
+		m.answerOwnerQuery(request, lockRequest)
+		return
+	}
 	remote := m.newRequest(request)
-	remote.Operation = &jobfspb.Request_GetLock{GetLock: decodeLockRequest(request, message)}
+	remote.Operation = &jobfspb.Request_GetLock{GetLock: lockRequest}
 	m.forwardRequest(request, remote, func(response *jobfspb.Response) {
 		conflict := response.ConflictingLock
 		lock := fuse.FileLock{Start: conflict.GetStart(), End: conflict.GetEnd(), Typ: unix.F_UNLCK}
@@ -51,6 +75,7 @@ func (m *Mount) setLock(request fusedev.Request, message []byte) {
 	lockRequest := decodeLockRequest(request, message)
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_SetLock{SetLock: lockRequest}
+	m.hasLocks.Store(true)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !lockRequest.Lock.IsFlock {
@@ -90,7 +115,7 @@ func (m *Mount) releaseProcessLocks(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.FlushIn](message)
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_ReleaseProcessLocks{ReleaseProcessLocks: &jobfspb.LockRequest{
-		Owner: input.LockOwner, Lock: &jobfspb.Lock{GuestPid: proctree.ReadInnermostPID(int(request.Pid))},
+		Owner: lockowner.Convert(input.LockOwner), Lock: &jobfspb.Lock{GuestPid: proctree.ReadInnermostPID(int(request.Pid))},
 	}}
 	m.forwardRequest(request, remote, nil)
 }

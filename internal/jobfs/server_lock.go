@@ -18,8 +18,8 @@ const (
 // heldLock is a lock on the inclusive byte range [start, end].
 //
 // Within one mount the kernel's owner value identifies the holder. That value does not survive a
-// restore, so a lock that another mount of the rank acquired belongs to the process with the same
-// guest PID, whose next request adopts it.
+// restore, so the restored VM names the earlier owners (package lockowner). If the image of either
+// lacks them, an inherited lock belongs to the process with the same guest PID, whose next request adopts it.
 type heldLock struct {
 	kind       jobfspb.Lock_Type
 	start, end uint64
@@ -53,6 +53,8 @@ func (l heldLock) hasSameOwner(requested heldLock) bool {
 		return false
 	case l.mount == requested.mount:
 		return l.owner == requested.owner
+	case l.owner != 0 && requested.mount.hasNamedOwners:
+		return false
 	}
 	// Processes share flock locks through inherited descriptors, so any of them may unlock one.
 	return l.guestPID == requested.guestPID || l.isFlock && requested.kind == jobfspb.Lock_TYPE_UNLOCKED
@@ -176,8 +178,21 @@ func (s *Server) finishProbe(mount *attachment) {
 }
 
 func (s *Server) getLock(c *call, request *jobfspb.LockRequest) {
-	if conflict, ok := findConflict(c.node.getSharing().locks, newRequestedLock(c.mount, request)); ok {
+	if request.InheritedOwner != 0 {
+		adoptLocks(c, request)
+	} else if conflict, ok := findConflict(c.node.getSharing().locks, newRequestedLock(c.mount, request)); ok {
 		c.response.ConflictingLock = conflict.encode()
+	}
+}
+
+// adoptLocks transfers the locks of request.InheritedOwner on an earlier mount to request.Owner.
+func adoptLocks(c *call, request *jobfspb.LockRequest) {
+	c.mount.hasNamedOwners = true
+	locks := c.node.getSharing().locks
+	for index, lock := range locks {
+		if lock.rank == c.mount.rank && lock.mount != c.mount && lock.owner == request.InheritedOwner {
+			locks[index].mount, locks[index].owner, locks[index].handle = c.mount, request.Owner, request.Handle
+		}
 	}
 }
 
@@ -213,7 +228,7 @@ func (s *Server) encodeLocks() []*jobfspb.HeldLock {
 	var saved []*jobfspb.HeldLock
 	for node := range s.lockedInodes {
 		for _, lock := range node.sharing.locks {
-			saved = append(saved, &jobfspb.HeldLock{Inode: node.number, Rank: lock.rank, Lock: lock.encode()})
+			saved = append(saved, &jobfspb.HeldLock{Inode: node.number, Rank: lock.rank, Lock: lock.encode(), Owner: lock.owner})
 		}
 	}
 	return saved
@@ -225,7 +240,9 @@ func (s *Server) restoreLocks(saved []*jobfspb.HeldLock) error {
 		if node == nil {
 			return fmt.Errorf("load job directory: %w: rank %d has a lock on missing inode %d", ErrInvalidImage, held.Rank, held.Inode)
 		}
-		s.storeLocks(node, append(node.getSharing().locks, newHeldLock(held.Lock, held.Rank)))
+		lock := newHeldLock(held.Lock, held.Rank)
+		lock.owner = held.Owner
+		s.storeLocks(node, append(node.getSharing().locks, lock))
 	}
 	return nil
 }

@@ -23,7 +23,9 @@ type attachment struct {
 	rank        uint32
 	isSuperuser bool
 	isRestoring bool
-	openInodes  map[*inode]struct{}
+	// hasNamedOwners is set once the restored VM has named an owner of inherited locks.
+	hasNamedOwners bool
+	openInodes     map[*inode]struct{}
 	// probeWaiters has one call for each outstanding probe, in order.
 	probeWaiters  []*call
 	invalidations []invalidation

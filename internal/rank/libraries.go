@@ -7,6 +7,7 @@ import (
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 )
 
 // A rank keeps the guest libraries that it started with. They travel in its image, so that it
@@ -16,9 +17,16 @@ func (r *Rank) getLibraryDirectory() string {
 	return filepath.Join(r.directory, "lib")
 }
 
+func (r *Rank) getIdentityTablePath() string {
+	return filepath.Join(r.getLibraryDirectory(), filepath.Base(guest.IdentityTablePath))
+}
+
 func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
 	r.libraries = libraries
-	return guest.Libraries{Preload: libraries.Preload, PMI: libraries.Pmi}.Install(r.getLibraryDirectory())
+	if err := (guest.Libraries{Preload: libraries.Preload, PMI: libraries.Pmi}).Install(r.getLibraryDirectory()); err != nil {
+		return err
+	}
+	return fileview.CreateTableFile(r.getIdentityTablePath())
 }
 
 func (r *Rank) installCurrentLibraries() error {

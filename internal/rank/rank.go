@@ -21,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vm"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -144,18 +145,23 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 	config.OrphanTimeout = orphanTimeout
 	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
 	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
+	if isRestored {
+		config.TranslatedSyscalls = fileview.ListSyscalls()
+	}
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
 	r.vmConfig = vm.Config{
 		Sandbox: config, Pool: host.Staging, HostFiles: r.group.config.HostFiles,
-		JobDirectory:     jobDirectory,
-		ReopenPath:       func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
-		MissingMounts:    missingMounts,
-		VolatilePaths:    []string{guest.TimingPath},
-		BeginFreeze:      func() { r.endpoint.BeginFreeze() },
-		CountFlagChanges: func() uint64 { return r.endpoint.CountOtherSyscalls() },
-		EndFreeze:        func() { r.endpoint.EndFreeze() },
+		JobDirectory:      jobDirectory,
+		ReopenPath:        func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
+		MissingMounts:     missingMounts,
+		VolatilePaths:     []string{guest.TimingPath, guest.IdentityTablePath},
+		HasJobLocks:       r.mount.HasLocks,
+		IdentityTablePath: r.getIdentityTablePath(),
+		BeginFreeze:       func() { r.endpoint.BeginFreeze() },
+		CountFlagChanges:  func() uint64 { return r.endpoint.CountOtherSyscalls() },
+		EndFreeze:         func() { r.endpoint.EndFreeze() },
 	}
 	return nil
 }

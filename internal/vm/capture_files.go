@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
@@ -208,6 +209,11 @@ func (c *fileCapture) addInode(ctx context.Context, file handle) (uint32, error)
 		return index, err
 	}
 	inode := &vmpb.Inode{Mode: stat.Mode, AccessTimeNanoseconds: stat.Atim.Nano(), ModificationTimeNanoseconds: stat.Mtim.Nano()}
+	native, err := fileview.ReadIdentity(int(file), "")
+	if err != nil {
+		return 0, err
+	}
+	inode.Identity = c.vm.view.GetTable().Translate(native).Encode()
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		inode.Size, inode.Slot = uint64(stat.Size), c.assignSlot(key)

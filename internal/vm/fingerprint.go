@@ -1,12 +1,15 @@
 package vm
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
@@ -27,7 +30,8 @@ func computeFingerprint(file handle, size int64) (*vmpb.Fingerprint, error) {
 		}
 		_, _ = hasher.Write(sample[:count]) // It never fails.
 	}
-	return &vmpb.Fingerprint{Size: size, Hash: hasher.Sum64()}, nil
+	source, err := fileview.ReadIdentity(int(file), "")
+	return &vmpb.Fingerprint{Size: size, Hash: hasher.Sum64(), SampleTimeNanoseconds: time.Now().UnixNano(), Source: source.Encode()}, err
 }
 
 // addFingerprint samples an open host file that is too large for a copy.
@@ -68,8 +72,17 @@ func (r *Restoration) verifyFingerprint(saved *vmpb.File) error {
 	}
 	defer file.close()
 	actual, err := computeFingerprint(file, saved.Fingerprint.Size)
-	if err == nil && actual.Hash != saved.Fingerprint.Hash {
-		err = fmt.Errorf("its first %d bytes differ from those at the checkpoint", actual.Size)
+	if err != nil {
+		return err
+	}
+	if actual.Hash != saved.Fingerprint.Hash {
+		return fmt.Errorf("its first %d bytes differ from those at the checkpoint", actual.Size)
+	}
+	// A newer file may differ between the samples. An older one is this host's copy of the data set.
+	stat, err := file.stat()
+	if source := saved.Fingerprint.Source; err == nil && source != nil && stat.Mtim.Nano() > saved.Fingerprint.SampleTimeNanoseconds &&
+		(actual.Source.Inode != source.Inode || actual.Source.BirthTimeNanoseconds != source.BirthTimeNanoseconds) {
+		err = errors.New("it is another file, written after the checkpoint")
 	}
 	return err
 }

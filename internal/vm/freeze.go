@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/proctree"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
@@ -171,6 +172,15 @@ func (f *freezer) visitProcess(pid int, parentPID int32) error {
 // seizeThread attaches to a thread unless it is exiting.
 func (f *freezer) seizeThread(tid int) error {
 	delete(f.threads, tid)
+	err := f.vm.view.GuardAttach(tid, func() error { return f.attachThread(tid) })
+	if errors.Is(err, fileview.ErrThreadBusy) {
+		f.isUnstable = true
+		return nil
+	}
+	return err
+}
+
+func (f *freezer) attachThread(tid int) error {
 	thread, seizeError := f.tracer.Seize(tid)
 	if seizeError == nil {
 		f.threads[tid], f.seized = thread, append(f.seized, thread)

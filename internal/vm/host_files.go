@@ -149,7 +149,9 @@ func (s *Snapshot) describeHostFiles(ctx context.Context) ([]*vmpb.HostFile, err
 		if err != nil {
 			return nil, err
 		}
-		descriptions = append(descriptions, &vmpb.HostFile{Id: file.ID, Path: []byte(file.path), Digest: digest[:], HasCopy: file.NeedsCopy()})
+		descriptions = append(descriptions, &vmpb.HostFile{
+			Id: file.ID, Path: []byte(file.path), Digest: digest[:], HasCopy: file.NeedsCopy(), Identity: s.hostIdentities[file.ID],
+		})
 	}
 	return descriptions, nil
 }

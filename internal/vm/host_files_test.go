@@ -3,10 +3,12 @@ package vm
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
@@ -108,6 +110,19 @@ func TestLargeOpenFileMayGrowButNotChange(t *testing.T) {
 	replaceFile(t, directory+"/data")
 	check(t, os.Truncate(directory+"/data", maxOpenCopyBytes+1))
 	expectError(t, "Load with another data set", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
+}
+
+func TestLargeOpenFileMayBeAnOlderCopyButNotANewerOne(t *testing.T) {
+	t.Parallel()
+	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
+	r.freezeAndSave()
+	r.vm.Kill()
+	path := directory + "/data"
+	check(t, exec.Command("cp", "--preserve=mode,timestamps", path, path+".new").Run())
+	check(t, os.Rename(path+".new", path))
+	check(t, r.prepareRestore().Load(r.ctx, r.image, nil))
+	check(t, os.Chtimes(path, time.Time{}, time.Now()))
+	expectError(t, "Load with a newer file", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
 }
 
 func TestOpenFileThatKeepsChangingIsReopenedByPath(t *testing.T) {

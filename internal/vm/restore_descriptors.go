@@ -322,6 +322,7 @@ func (p *restorer) addDescriptorState(j *injector) {
 		for _, entry := range d.EpollEntries {
 			j.addEpollControl(int(d.Number), unix.EPOLL_CTL_ADD, int(entry.Descriptor_), entry.Events, entry.Data)
 		}
+		addLockAdoption(j.Batch, d)
 		for _, lock := range d.Locks {
 			addLock(j, uint64(d.Number), lock)
 		}

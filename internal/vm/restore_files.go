@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
@@ -30,6 +31,9 @@ type fileRestore struct {
 	timers              map[uint32]handle // the timerfds, which Finish arms, by description index
 	unlinkedSocketPaths []string
 	slots               map[inodeKey]uint32
+	// identities holds the native identity of each inode, once its attributes are applied.
+	identities []fileview.Identity
+	hostKeys   map[*vmpb.HostFile]fileview.Key // of the files or their substitutes
 	// jobPaths holds the guest path by which each file of the job directory is opened.
 	jobPaths map[jobFileKey]string
 }
@@ -38,6 +42,7 @@ func newFileRestore(state *vmpb.State, root handle) *fileRestore {
 	return &fileRestore{
 		state: state, root: root, paths: map[uint32]string{}, unnamed: map[uint32]handle{}, descriptions: map[uint32]handle{},
 		timers: map[uint32]handle{}, slots: map[inodeKey]uint32{}, jobPaths: map[jobFileKey]string{},
+		hostKeys: map[*vmpb.HostFile]fileview.Key{},
 	}
 }
 
@@ -253,7 +258,12 @@ func (r *fileRestore) applyInodeAttributes(index uint32, inode *vmpb.Inode) erro
 		_, err = unix.FcntlInt(uintptr(r.unnamed[index]), unix.F_ADD_SEALS, int(inode.Seals))
 	}
 	times := []unix.Timespec{unix.NsecToTimespec(inode.AccessTimeNanoseconds), unix.NsecToTimespec(inode.ModificationTimeNanoseconds)}
-	return errors.Join(err, unix.UtimesNano(file.getProcPath(), times))
+	if err := errors.Join(err, unix.UtimesNano(file.getProcPath(), times)); err != nil {
+		return err
+	}
+	native, err := fileview.ReadIdentity(int(file), "")
+	r.identities = append(r.identities, native)
+	return err
 }
 
 // removeLinks removes the names that create made, except those that lead to mount points.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/internal/hostfile"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
@@ -82,6 +83,7 @@ func canOmitMount(state *vmpb.State, target string) bool {
 // without privileges, the contents of a file that is replaced later.
 func (r *Restoration) adoptHostFiles(ctx context.Context) error {
 	adopt := func(file *hostfile.File, procPath string, saved *vmpb.HostFile) {
+		r.files.hostKeys[saved] = fileview.Key{Device: file.Version.Device, Inode: file.Version.Inode}
 		r.vm.hostFiles[hostFileKey{inodeKey{file.Version.Device, file.Version.Inode}, procPath}] = hostFile{file, string(saved.Path)}
 	}
 	for _, probe := range r.probeHostFiles(r.state) {

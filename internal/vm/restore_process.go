@@ -48,6 +48,9 @@ func (r *Restoration) finishProcesses(files map[FileID]*os.File) error {
 			}
 		}
 	}
+	if err := r.restoreIdentities(); err != nil {
+		return fmt.Errorf("restore the identities of files: %w", err)
+	}
 	return r.files.armTimers()
 }
 

@@ -22,7 +22,8 @@ type Snapshot struct {
 	pages  []*memory.Snapshot
 	chunks []fileChunk
 
-	hostFiles hostFileTable
+	hostFiles      hostFileTable
+	hostIdentities map[uint64]*vmpb.FileIdentity // by hostfile.File.ID
 }
 
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot.
@@ -132,6 +133,7 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 	}
 	snapshot := &Snapshot{
 		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileTable{},
+		hostIdentities: map[uint64]*vmpb.FileIdentity{},
 	}
 	return &capture{vm: vm, snapshot: snapshot, files: newFileCapture(vm, snapshot, root, writer)}, nil
 }
@@ -283,6 +285,9 @@ func (c *capture) captureKernelState(ctx context.Context, f *Frozen) error {
 		if err := c.captureProcess(ctx, p); err != nil {
 			return err
 		}
+	}
+	if err := c.captureIdentities(); err != nil {
+		return err
 	}
 	return c.captureNamespaces()
 }

@@ -23,6 +23,7 @@ import (
 	"syscall"
 
 	"github.com/gang-cluster/gang/internal/hostfile"
+	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/ptrace"
@@ -74,6 +75,11 @@ type Config struct {
 	// VolatilePaths are guest paths of files that are reopened and remapped by path. Their contents
 	// are neither saved nor compared.
 	VolatilePaths []string
+	// HasJobLocks, if set, reports whether the guest may hold locks that the server of JobDirectory keeps.
+	HasJobLocks func() bool
+	// IdentityTablePath, if set, is the host path of a file from fileview.CreateTableFile, which a
+	// restore fills for the guest library.
+	IdentityTablePath string
 	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
 	// accepts those of whose files it has copies.
 	MissingMounts []string
@@ -102,11 +108,14 @@ type VM struct {
 	externalIDs map[FileID]bool     // the files that are known to be external
 
 	diagnostics socketDiagnostics
+	view        fileview.View
 
 	captureMu sync.Mutex                // held by Snapshot and Precopy
 	trackers  map[int32]*trackedProcess // by guest PID
 	slots     map[inodeKey]uint32       // of the files in the last snapshot
 	hostFiles hostFileTable             // those of the last snapshot and of later precopies
+
+	identities identityState
 
 	freezeMu sync.Mutex // held while the VM changes between running and frozen
 
@@ -137,6 +146,7 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 	return &VM{
 		config: config, sandbox: box, paths: newPathClassifier(config), exited: make(chan struct{}),
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
+		identities: identityState{hostPaths: map[string]bool{}},
 	}
 }
 

@@ -19,6 +19,8 @@ type Endpoint struct {
 	goroutines sync.WaitGroup
 
 	otherSyscallCount atomic.Uint64
+	delegatedSyscalls []int
+	handleDelegated   func(DelegatedCall)
 
 	mu           sync.Mutex
 	guestPID     int

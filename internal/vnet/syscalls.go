@@ -73,6 +73,9 @@ func (e *Endpoint) serveNotifications(listener int) error {
 // dispatchNotification starts a goroutine only for the calls that wait for another rank. Most calls of
 // a connection's set-up are about options and addresses, and cost less than waking a thread.
 func (e *Endpoint) dispatchNotification(n *notification, handlers *sync.WaitGroup) {
+	if e.delegateNotification(n, handlers) {
+		return
+	}
 	switch n.number {
 	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
 		handlers.Go(func() { e.answerNotification(n) })

@@ -50,6 +50,8 @@ type scenario struct {
 	environment []string
 	// shellSetup is a command that the user's shell runs before the launcher.
 	shellSetup string
+	// beforeOperation, if set, runs before each checkpoint, migration and restart.
+	beforeOperation func(root tree)
 	// normalize, if set, removes what differs between two runs under mpirun.
 	normalize func(root tree)
 }
@@ -119,6 +121,9 @@ func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Clust
 	for _, operation := range operations {
 		if operation == "restart" {
 			expectedIncarnation++
+		}
+		if s.beforeOperation != nil {
+			s.beforeOperation(root)
 		}
 		if err := runOperation(ctx, cluster, operation); err != nil {
 			t.Fatalf("%v\nstandard error of the job:\n%s", err, driver.process.GetStderr())

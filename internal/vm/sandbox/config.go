@@ -58,6 +58,9 @@ type Config struct {
 	// as under mpirun. OrphanTimeout, unless it is 0, bounds that wait if the main process is gone.
 	AwaitsStreams bool
 	OrphanTimeout time.Duration
+	// TranslatedSyscalls also go to the listener, unless a restore injects them or the guest library
+	// marks them as calls whose results it translates itself.
+	TranslatedSyscalls []int
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes
 	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
 	Attach func(pid int) error

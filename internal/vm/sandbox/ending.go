@@ -3,11 +3,12 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/vm/procfs"
 )
 
 // How long other processes may run on after the main process.
@@ -95,11 +96,12 @@ func (e *ending) buildReply() reply {
 	return reply{Exit: e.status, Leftovers: leftovers}
 }
 
+// isPlaceholder must not call stat, which during a restore waits for a listener that is not served yet.
 func isPlaceholder(pid int) bool {
 	// The name is checked first, because reading the arguments can wait for the process's memory.
-	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "true\n" {
+	if name, _ := procfs.ReadFile(pid, "comm"); name != "true\n" {
 		return false
 	}
-	arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return strings.TrimSuffix(string(arguments), "\x00") == placeholderName
+	arguments, _ := procfs.ReadFile(pid, "cmdline")
+	return strings.TrimSuffix(arguments, "\x00") == placeholderName
 }

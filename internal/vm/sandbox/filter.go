@@ -66,9 +66,24 @@ func listRules(notifiesFlagChanges bool) []rule {
 		return rules
 	}
 	for _, flagRule := range flagChangeRules {
-		// A restore injects these calls from the work area, before the listener is served.
-		isInjected := []condition{{instructionHighIndex, bpf.JumpEqual, 0}, {instructionLowIndex, bpf.JumpLessThan, ptrace.WorkAreaEnd}}
-		rules = append(rules, rule{number: flagRule.number, action: unix.SECCOMP_RET_ALLOW, conditions: isInjected}, flagRule)
+		rules = append(rules, allowInjected(flagRule.number), flagRule)
+	}
+	return rules
+}
+
+// allowInjected allows a call from the work area. A restore injects it before the listener is served.
+func allowInjected(number int) rule {
+	isInjected := []condition{{instructionHighIndex, bpf.JumpEqual, 0}, {instructionLowIndex, bpf.JumpLessThan, ptrace.WorkAreaEnd}}
+	return rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isInjected}
+}
+
+// translatedCallMark is the unused sixth argument of a call that guest/src/files.c translates.
+const translatedCallMark = 0x67616e67
+
+func listTranslationRules(numbers []int) (rules []rule) {
+	for _, number := range numbers {
+		isMarked := []condition{{5, bpf.JumpEqual, translatedCallMark}}
+		rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isMarked}, allowInjected(number), notify(number))
 	}
 	return rules
 }

@@ -49,6 +49,8 @@ var filterRules = []rule{
 	deny(unix.SYS_FSPICK, unix.EPERM),
 	deny(unix.SYS_MOUNT_SETATTR, unix.EPERM),
 	deny(unix.SYS_OPEN_BY_HANDLE_AT, unix.EPERM),
+	// A file handle holds an inode number, which a restore would change.
+	deny(unix.SYS_NAME_TO_HANDLE_AT, unix.EOPNOTSUPP),
 
 	// The init has the guest's UID, so only this rule protects its resource limits.
 	deny(unix.SYS_PRLIMIT64, unix.EPERM, condition{0, bpf.JumpGreaterThan, 0}, condition{0, bpf.JumpLessThan, MainPID}),

@@ -1262,11 +1262,14 @@ func (x *File) GetFingerprint() *Fingerprint {
 
 // Fingerprint is a hash of samples from the first size bytes of a file.
 type Fingerprint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Hash          uint64                 `protobuf:"varint,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Hash  uint64                 `protobuf:"varint,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// When the samples were read, and the host's identity of the file.
+	SampleTimeNanoseconds int64         `protobuf:"varint,3,opt,name=sample_time_nanoseconds,json=sampleTimeNanoseconds,proto3" json:"sample_time_nanoseconds,omitempty"`
+	Source                *FileIdentity `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Fingerprint) Reset() {
@@ -1311,6 +1314,20 @@ func (x *Fingerprint) GetHash() uint64 {
 		return x.Hash
 	}
 	return 0
+}
+
+func (x *Fingerprint) GetSampleTimeNanoseconds() int64 {
+	if x != nil {
+		return x.SampleTimeNanoseconds
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetSource() *FileIdentity {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 // HostFile identifies the contents of a read-only file that is mapped or open.
@@ -2788,10 +2805,12 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\bKIND_JOB\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_SAVED\x10\x03\x12\r\n" +
-	"\tKIND_PROC\x10\x04\"5\n" +
+	"\tKIND_PROC\x10\x04\"\x9f\x01\n" +
 	"\vFingerprint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x04R\x04hash\"\x97\x01\n" +
+	"\x04hash\x18\x02 \x01(\x04R\x04hash\x126\n" +
+	"\x17sample_time_nanoseconds\x18\x03 \x01(\x03R\x15sampleTimeNanoseconds\x120\n" +
+	"\x06source\x18\x04 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x06source\"\x97\x01\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +
@@ -2996,31 +3015,32 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	11, // 21: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
 	0,  // 22: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
 	12, // 23: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	14, // 24: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	14, // 25: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	29, // 26: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	14, // 27: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	20, // 28: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	21, // 29: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 30: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	14, // 31: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	16, // 32: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	11, // 33: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	23, // 34: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	25, // 35: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	26, // 36: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	27, // 37: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	28, // 38: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	24, // 39: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	30, // 40: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	31, // 41: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	32, // 42: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	7,  // 43: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	14, // 24: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
+	14, // 25: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	14, // 26: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	29, // 27: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	14, // 28: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	20, // 29: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	21, // 30: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 31: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	14, // 32: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	16, // 33: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	11, // 34: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	23, // 35: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	25, // 36: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	26, // 37: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	27, // 38: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	28, // 39: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	24, // 40: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	30, // 41: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	31, // 42: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	32, // 43: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	7,  // 44: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }

@@ -1,0 +1,47 @@
+package vnet
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// DelegatedCall is a notification that the handler of Endpoint.Delegate must answer.
+type DelegatedCall struct{ n *notification }
+
+// Delegate makes Serve, which is called later, pass the system calls numbers to handle. Each call
+// has its own goroutine.
+func (e *Endpoint) Delegate(numbers []int, handle func(DelegatedCall)) {
+	e.delegatedSyscalls, e.handleDelegated = numbers, handle
+}
+
+func (e *Endpoint) delegateNotification(n *notification, handlers *sync.WaitGroup) (isDelegated bool) {
+	if isDelegated = slices.Contains(e.delegatedSyscalls, int(n.number)); isDelegated {
+		handlers.Go(func() { e.handleDelegated(DelegatedCall{n}) })
+	}
+	return isDelegated
+}
+
+// GetRequest returns the host's ID of the calling thread, and the call's number and arguments.
+func (c DelegatedCall) GetRequest() (threadID, number int, arguments [6]uint64) {
+	return int(c.n.threadID), int(c.n.number), c.n.arguments
+}
+
+// FetchFirstArgument duplicates the descriptor that is the call's first argument.
+func (c DelegatedCall) FetchFirstArgument() (int, error) { return c.n.fetchFirstArgument() }
+
+// WriteMemory writes data to the guest at address.
+func (c DelegatedCall) WriteMemory(address uint64, data []byte) error {
+	return c.n.accessMemory(unix.ProcessVMWritev, address, data)
+}
+
+// Respond ends the call with value, or with errno if that is not 0.
+func (c DelegatedCall) Respond(value int, errno unix.Errno) {
+	c.n.respond(seccompResponse{value: int64(value), errno: -int32(errno)})
+}
+
+// RunNatively lets the kernel execute the call.
+func (c DelegatedCall) RunNatively() {
+	c.n.respond(seccompResponse{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+}
