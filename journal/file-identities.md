@@ -1,0 +1,58 @@
+# File identities, directory offsets and lock owners
+
+## Problem
+
+libgfortran and HDF5 find an open file by `st_dev` and `st_ino`. Each mount of the job directory has another device number, so after
+a move `INQUIRE(OPENED=)` said no, and a model opened its history file again and overwrote it, with exit code 0. The restored `/tmp`
+also had other inode numbers and directory offsets, so `readdir` skipped and repeated entries. Inherited `flock` and OFD locks
+belonged to a process instead of a description.
+
+## Options for identities
+
+Only the last was built and timed.
+
+1. **Reproduce the numbers.** The kernel takes anonymous device numbers from one pool for the host, and no call selects one. tmpfs
+   counts inode numbers, so a restore could use up the gaps, but that takes as long as creating every file the program ever had.
+2. **Export `stat` from the preloaded library.** It misses static programs, the loader and the calls inside glibc.
+3. **`SECCOMP_RET_TRAP` with a handler in the guest.** A program can block or replace `SIGSYS`, and `execve` removes the handler.
+4. **Execute `stat` in the agent.** The agent would look up files on a mount that it serves, and could never exit if it were
+   killed meanwhile. It would also have to imitate the guest's permissions and `/proc/self`.
+5. **Translate the guest's own call** (chosen). Only a restored sandbox notifies the agent. The agent attaches with ptrace, requests
+   an interrupt, lets the call run, and edits the result at the stop before user mode. `getdents` works on a duplicate of the
+   descriptor instead, because a pending interrupt ends it after one entry.
+
+A notification is slow, and a signal can end it with `EINTR` until the agent has received it. So `libgang.so` overwrites the entry
+points of glibc's `stat` family with jumps to its own versions. They mark the call so that the filter passes it, and translate from
+a mapped copy of the table. A generation number makes them repeat a call that a restore has split.
+
+Best of 20 batches, on 4 CPUs of a machine with a load average of 80:
+
+| Call | Without `gang` | Before a restore | After, dynamic | After, static |
+|---|---|---|---|---|
+| `stat` of a host file | 1.14 µs | 1.18 µs | 1.17 µs | 74 µs |
+| List `/etc` | 53 µs | 50 µs | 194 µs | 430 µs |
+
+The first version stalled the init: its main thread carries the filter, and `os.ReadFile` calls
+`fstat` before the listener is served. The init now uses plain reads during a restore.
+
+## Uniqueness
+
+The table has an entry for each preserved file and for each device. New files in `/tmp` get an offset above the preserved numbers.
+On other devices, the one file whose own number equals a preserved one gets an entry with bit 62 set. A seeded test draws small
+tables, in which collisions are frequent, and checks that the mapping is injective. Substitutes were shared by digest, which gave two
+files with equal contents one identity; they are now shared by digest and path.
+
+A rank that was never restored is not observed, so a host file that it only passed to `stat` is unknown to the checkpoint.
+Observing every rank from the start would make all static programs pay for the notification.
+
+## Directory offsets
+
+Creating the entries in their old order does not reproduce offsets: tmpfs leaves gaps, and ext4 hashes names with a seed of the file
+system. A checkpoint therefore saves the names and offsets of each open directory, and the agent serves `getdents` from that list.
+
+## Locks
+
+FUSE names a lock's owner by a keyed hash of a kernel pointer, and does not say whether an `fcntl` lock is an OFD lock. The guest's
+`F_GETLK` and `F_OFD_GETLK` carry exactly these two values, so a checkpoint injects both with a reserved range, and the mount
+answers with the owner. The restore passes the old owner in the same way, and the server transfers its locks. An `ioctl` would have
+named the handle, but not the owner. A rank that never locked a file makes no query.
