@@ -27,7 +27,7 @@ var defects = []defect{
 		{File: "internal/worker/cut.go", Old: "images.writeSnapshot(ctx, address)", New: `images.writeSnapshot(ctx, "")`},
 		{File: "internal/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
 		{File: "internal/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
-		{File: "internal/manager/leader/commit.go", Old: "len(hosts) < requiredCopyCount", New: "len(hosts) < 1"},
+		{File: "internal/manager/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
 		{File: "internal/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) copyImage("},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
@@ -47,8 +47,10 @@ var defects = []defect{
 		{File: "internal/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
 	}, func(i *injection) {
 		for range 3 {
-			i.requestOperation(OperationCheckpoint)
-			i.requestOperation(OperationRestart)
+			// After a failure the job hangs, and further requests would only wait for their timeouts.
+			if !i.requestOperation(OperationCheckpoint) || !i.requestOperation(OperationRestart) {
+				return
+			}
 			time.Sleep(300 * time.Millisecond)
 		}
 	}, PromiseOutput},
@@ -96,7 +98,7 @@ var defects = []defect{
 	}, func(*injection) {}, PromiseCapacity},
 
 	{"restart after a short pause", []mutation.Substitution{
-		{File: "internal/coordinator/liveness.go", Old: "c.listSilentHosts(timeout); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
+		{File: "internal/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
 		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))
@@ -155,7 +157,7 @@ func (d defect) prepareExecutable(t *testing.T) string {
 	return path
 }
 
-// TestDefectsMatchTheSource keeps the broken builds, which CI does not run, in step with the code.
+// TestDefectsMatchTheSource finds a substitution that the code has outgrown, without building it.
 func TestDefectsMatchTheSource(t *testing.T) {
 	if *preparedFlag != "" {
 		t.Skip("needs the source")

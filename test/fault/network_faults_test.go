@@ -92,11 +92,12 @@ func (c *cluster) limitLinks() {
 	}
 }
 
-// countDelayedPackets returns how often the limit of a link has delayed a packet to a host.
+// countDelayedPackets returns how often the limit of a link has delayed a packet from a host.
 func (c *cluster) countDelayedPackets() (count int) {
 	for _, host := range c.hosts {
 		var queues []struct{ Overlimits int }
-		output, err := exec.Command("tc", "-json", "-statistics", "qdisc", "show", "dev", host.getBridgePort()).Output()
+		words := host.formatCommand("tc", "-json", "-statistics", "qdisc", "show", "dev", "eth0")
+		output, err := exec.Command(words[0], words[1:]...).Output()
 		requireSuccess(c.t, errors.Join(err, json.Unmarshal(output, &queues)))
 		count += queues[0].Overlimits
 	}

@@ -48,9 +48,9 @@ func (i *injection) getLastRankHost() *node {
 	return host
 }
 
-// requestOperation ignores a failure, which a broken build may cause and the history records.
-func (i *injection) requestOperation(name string) {
-	_ = i.workload.RequestOperation(i.ctx, Operation{Job: scenarioJob, Name: name})
+// requestOperation reports whether the operation succeeded. A broken build may cause a failure, which the history records.
+func (i *injection) requestOperation(name string) bool {
+	return i.workload.RequestOperation(i.ctx, Operation{Job: scenarioJob, Name: name}) == nil
 }
 
 func (i *injection) waitForMoreSteps(stepCount int) {
@@ -124,8 +124,10 @@ func TestCrashOnLimitedLinks(t *testing.T) {
 	var delayedPacketCount int
 	report, _ := runScenario(t, gangPath, scenarioShape, func(i *injection) {
 		i.limitLinks()
-		i.requestOperation(OperationCheckpoint)
 		victim := i.getLastRankHost()
+		if !i.requestOperation(OperationCheckpoint) {
+			t.Error("the checkpoint failed on limited links")
+		}
 		i.replaceDisk(victim)
 		i.waitForReplacement(victim)
 		delayedPacketCount = i.countDelayedPackets()

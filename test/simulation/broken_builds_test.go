@@ -24,7 +24,7 @@ var brokenBuilds = []struct {
 	substitutions []mutation.Substitution
 }{
 	{"commit with one replica", "P1: .* fewer than two hosts", []mutation.Substitution{
-		{File: leaderDirectory + "commit.go", Old: "len(hosts) < requiredCopyCount", New: "len(hosts) < 1"},
+		{File: leaderDirectory + "commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
 		{File: coordinatorDirectory + "cut.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
 			New: "checkpoint.Ranks[image.Rank], image.Image.Holders = image.Image, image.Image.Holders[:1]"},
 	}},
@@ -69,9 +69,8 @@ var brokenBuilds = []struct {
 		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},
 	}},
 	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
-		{File: coordinatorDirectory + "ending.go", Old: "c.restartAfter(cause)", New: "c.ending.stopped = true"},
-		{File: coordinatorDirectory + "operation.go", Old: "c.restartAfter(failure)",
-			New: "if c.ending.result == nil { c.restartAfter(failure) }"},
+		{File: coordinatorDirectory + "ending.go", Old: "c.restartAfter(cause)",
+			New: "if c.ending.result.Cause.GetKind() == gangpb.CauseRankFailed { c.endWithoutSaving(c.ending.result) } else { c.restartAfter(cause) }"},
 	}},
 }
 
