@@ -118,8 +118,8 @@ func (s *Server) closeSessionsLocked() {
 	}
 }
 
-// failLocked stops the server. An error of the program leaves the connections open, so that no
-// client asks for a restart.
+// failLocked stops the server. Only a lost client closes the other connections. After an error of the
+// program or of the storage, their reports would compete with the real cause.
 func (s *Server) failLocked(err error) {
 	if s.failure != nil || s.ctx.Err() != nil {
 		return
@@ -129,6 +129,8 @@ func (s *Server) failLocked(err error) {
 	callback := s.config.OnFatal
 	if !errors.Is(err, ErrMappingConflict) && !errors.Is(err, blockmap.ErrTooManyChunks) {
 		callback = s.config.OnFailure
+	}
+	if errors.Is(err, ErrDisconnected) {
 		s.closeSessionsLocked()
 	}
 	if callback != nil {
