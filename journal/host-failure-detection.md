@@ -48,3 +48,9 @@ replica hosts and for stream probes now count uptime too.
 
 The rules were not measured apart, and the machine was given back before a third pair had finished. On 4 cores, neither version
 reliably kept a leader until all hosts had joined.
+
+## One overload, counted twice
+
+The leader extended the timeout and sent it to the hosts, and each coordinator multiplied that by its own factor for the same overload. Three
+silences of 2.1 s gave 48 s instead of 12 s. Hosts now get the configured timeout too, and `liveness.Extend` takes the longer of the two
+extensions. Dropping the coordinator's own factor was rejected, because it must work while no leader is reachable.

@@ -18,6 +18,10 @@ A reply that changes nothing still waits for a read of the leader key. The first
 leader would confirm the abort of a migration that its successor has committed, or tell an agent to remove a job that it has never
 heard of.
 
+That read was at first a transaction with a comparison and no operation. etcd serves such a transaction from the local member, so a deposed
+leader passed it, and the test with one member could not tell. The transaction now reads the key, and the test has three members. The only
+other local read is a member's record of its own disk revision, which is meant to be local.
+
 ## When the incarnation rises
 
 Raising it at the failure needs a second state for "raised but not placed", and reports restarts of jobs that then fail for lost

@@ -13,6 +13,7 @@ const (
 	EventJobExpired   = "job_expired"
 
 	EventTimeLimitWarning = "time_limit_warning"
+	EventSignalMissed     = "signal_missed"
 
 	EventCheckpointStarted   = "checkpoint_started"
 	EventCheckpointCommitted = "checkpoint_committed"

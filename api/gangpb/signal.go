@@ -13,7 +13,7 @@ func GetLastSequence(signals []*JobSignal) uint64 {
 	return signals[len(signals)-1].GetSequence()
 }
 
-// GetRunTime returns how long the ranks have run, which is the clock of JobSignal.RunTime.
+// GetRunTime returns the productive time, which is the clock of JobSignal.RunTime.
 func (x *TimeAccount) GetRunTime() time.Duration {
-	return time.Duration((x.GetProductiveSeconds() + x.GetStragglerSeconds()) * float64(time.Second))
+	return time.Duration(x.GetProductiveSeconds() * float64(time.Second))
 }

@@ -172,6 +172,7 @@ func (c *Coordinator) advanceEnding() {
 	graceExpired := !e.abnormalExitTime.IsZero() && c.now.Sub(e.abnormalExitTime) >= abnormalExitGracePeriod
 	if e.result == nil && c.started && (len(e.exits) == len(c.job.Ranks) || graceExpired) {
 		e.decideFromExits()
+		c.reportMissedSignals()
 	}
 	if e.result == nil && e.stopRequest != nil {
 		c.advanceStopCut()

@@ -30,6 +30,7 @@ import (
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	report host=HOST unreachable=HOST
+//	signal at=SECONDS                         record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
 //
@@ -99,6 +100,9 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 		s.submitTask(coordinator.Task{Checkpoint: request})
 	case "migrate":
 		s.submitTask(coordinator.Task{Migrate: &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to")}})
+	case "signal":
+		runTime := time.Duration(getArgument[int](t, data, "at")) * time.Second
+		s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(runTime)}}})
 	case "cancel":
 		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, Reason: "by the user", IsForced: data.HasArg("forced")}})
 	default:

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,16 +38,31 @@ func (c *Coordinator) isSignalDue(signal *gangpb.JobSignal) bool {
 	return c.account.GetRunTime() >= runTime
 }
 
-// sendSignals sends the signals up to the newest that is due to each host that lacks them. Hosts deliver
-// a signal once to each rank, so a command whose outcome is unknown is repeated.
-func (c *Coordinator) sendSignals() {
-	var due []*gangpb.JobSignal
+// listDueSignals returns the signals up to the newest that is due.
+func (c *Coordinator) listDueSignals() []*gangpb.JobSignal {
 	for index, signal := range slices.Backward(c.job.Signals) {
 		if c.isSignalDue(signal) {
-			due = c.job.Signals[:index+1]
-			break
+			return c.job.Signals[:index+1]
 		}
 	}
+	return nil
+}
+
+// reportMissedSignals runs when the ranks end, which they may do sooner in a replay than they would have at first.
+func (c *Coordinator) reportMissedSignals() {
+	for _, signal := range c.job.Signals[len(c.listDueSignals()):] {
+		c.emit(&gangpb.Event{
+			Type:    gangpb.EventSignalMissed,
+			Message: fmt.Sprintf("after the restart, the ranks ended before the running time at which signal %d was sent", signal.Number),
+			Numbers: map[string]float64{"signal": float64(signal.Number)},
+		})
+	}
+}
+
+// sendSignals sends the signals that are due to each host that lacks them. Hosts deliver a signal once to
+// each rank, so a command whose outcome is unknown is repeated.
+func (c *Coordinator) sendSignals() {
+	due := c.listDueSignals()
 	if len(due) == 0 {
 		return
 	}
