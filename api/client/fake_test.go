@@ -29,10 +29,11 @@ type fakeCluster struct {
 	// directory holds the client configuration, and the data directory "data".
 	directory string
 
-	mu        sync.Mutex
-	job       *gangpb.Job
-	isRemoved bool
-	onCreate  func()
+	mu           sync.Mutex
+	job          *gangpb.Job
+	isRemoved    bool
+	onCreate     func()
+	renewalCount int
 }
 
 func startFakeCluster(t *testing.T) *fakeCluster {
@@ -117,6 +118,11 @@ func (f *fakeCluster) WatchJob(_ *gangpb.JobRequest, stream grpc.ServerStreaming
 func (f *fakeCluster) CreateJob(context.Context, *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
 	f.updateJob(func(*gangpb.Job) { f.onCreate() })
 	return &gangpb.CreateJobResponse{Job: f.updateJob(func(*gangpb.Job) {}), UploadHosts: []string{"first", "second"}}, nil
+}
+
+func (f *fakeCluster) RenewUpload(context.Context, *gangpb.JobRequest) (*emptypb.Empty, error) {
+	f.updateJob(func(*gangpb.Job) { f.renewalCount++ })
+	return &emptypb.Empty{}, nil
 }
 
 func (f *fakeCluster) RemoveJob(context.Context, *gangpb.JobRequest) (*emptypb.Empty, error) {
