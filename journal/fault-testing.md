@@ -233,5 +233,5 @@ Any skip passed, and two skips depended on the product: `internal/zone` skipped 
 no throttle happened. The first now asks the kernel, and the second measures an idle-priority process of its own before the cluster starts.
 
 `test/qemu` hung in 2 of 13 boots on a loaded machine. A backtrace showed one CPU looping in the breakpoint handler, just as the kernel patched a static
-key in the timer code. That fits a stale translation in QEMU 7.2's multi-threaded emulation. Guests now boot on one CPU and start the others afterward.
-Whether that cures it is not shown: 24 further boots of each kind all passed. So a boot that has not reached the check after 60 s is also repeated.
+key in the timer code. That fits a stale translation in QEMU 7.2's multi-threaded emulation. Booting on one CPU and starting the others afterward
+failed: on a loaded machine the unit that started them failed, and 24 further boots of each kind showed no difference. A boot that has not reached its check after 60 s is now repeated.
