@@ -162,9 +162,15 @@ func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {
 			injectFailure(job)
 			results := make(chan error)
 			go func() { results <- unix.Truncate(mount.getPath("file"), 1) }()
-			reported := errors.Join(<-job.failures, <-job.failures) // by the server and by the client
-			expectEqual(t, "a callback reports the disconnection", errors.Is(reported, ErrDisconnected), true)
-			expectEqual(t, "flush reports the disconnection", errors.Is(mount.Flush(context.Background()), ErrDisconnected), true)
+			reported, isDisconnected := <-job.failures, name == "connection"
+			if isDisconnected {
+				reported = errors.Join(reported, <-job.failures) // by the server and by the client
+			}
+			expectEqual(t, "a callback reports a disconnection", errors.Is(reported, ErrDisconnected), isDisconnected)
+			flushErr := mount.Flush(context.Background())
+			expectEqual(t, "flush fails", flushErr != nil, true)
+			expectEqual(t, "flush reports a disconnection", errors.Is(flushErr, ErrDisconnected), isDisconnected)
+			expectEqual(t, "further reports", len(job.failures), 0)
 			select {
 			case err := <-results:
 				t.Fatalf("truncate returned %v, expected it to block", err)
