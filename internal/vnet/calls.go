@@ -76,7 +76,7 @@ func (j *Job) serveSetUp(s *session, request *vnetpb.Request) (vnetpb.Status, er
 	if endpoint == nil {
 		return vnetpb.Status_STATUS_NOT_READY, nil
 	}
-	takeSocket := func(preload []byte) (*socket, error) {
+	takeSocket := func(preload inboundData) (*socket, error) {
 		return j.acceptSocket(s, request, preload)
 	}
 	if connect := request.GetConnect(); connect != nil {

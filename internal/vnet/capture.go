@@ -147,19 +147,27 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 	saved := s.encode()
 	saved.Finished = peerQueue.Closed || s.readShutdown && s.writeShutdown
 	counters := &vnetpb.StreamCounters{End: saved.End, Rank: uint32(e.rank), Finished: saved.Finished}
-	if s.connection != nil && !saved.Finished {
-		counters.HasByteCounts, counters.WrittenBytes = true, c.sendQueues[s.end].GetWrittenBytes()
-		saved.Inbound, counters.ConsumedBytes, err = e.captureOpenTCP(descriptor, s, peerQueue)
-	} else {
-		saved.Inbound, err = e.captureReceiveQueue(ctx, descriptor, s, peerQueue.Closed)
+	if peerQueue.Closed && (!s.readShutdown || !s.writeShutdown) {
+		if err := e.waitForLastBytes(ctx, descriptor, s); err != nil {
+			return nil, nil, err
+		}
 	}
+	saved.UrgentMark, err = captureWithUrgentData(descriptor, s.connection != nil, func(peek peekFunc) (err error) {
+		if s.connection != nil && !saved.Finished {
+			counters.HasByteCounts, counters.WrittenBytes = true, c.sendQueues[s.end].GetWrittenBytes()
+			saved.Inbound, counters.ConsumedBytes, err = e.captureOpenTCP(descriptor, s, peerQueue, peek)
+			return err
+		}
+		length, err := readQueueLength(descriptor)
+		if err == nil {
+			saved.Inbound, err = peek(length)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	events := pollDescriptor(descriptor, unix.POLLIN|unix.POLLPRI, 0)
-	if events&unix.POLLPRI != 0 {
-		return nil, nil, fmt.Errorf("out-of-band data is unread: %w", ErrTransient)
-	}
+	events := pollDescriptor(descriptor, unix.POLLIN, 0)
 	saved.ResetPending = saved.Finished && events&unix.POLLERR != 0
 	saved.WasReadable = events&unix.POLLIN != 0
 	counters.CapturedBytes = uint64(len(saved.Inbound))
@@ -177,7 +185,7 @@ func (e *Endpoint) fetchStreamSocket(files map[uint64]ExternalFile, s stream) (i
 
 // captureOpenTCP joins the receive queue and the peer's send queue. The two overlap by the bytes
 // that arrived but were not acknowledged, and leave no gap because the send queue was read first.
-func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.SendQueue) (inbound []byte, consumedBytes uint64, err error) {
+func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.SendQueue, peek peekFunc) (inbound []byte, consumedBytes uint64, err error) {
 	counters, err := readTCPCounters(descriptor)
 	if err != nil {
 		return nil, 0, err
@@ -193,30 +201,22 @@ func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.Se
 	if receivedBytes > peerQueue.WrittenBytes || missingBytes > suffixBytes {
 		return nil, 0, fmt.Errorf("the peer wrote %d bytes, but %d arrived and its send queue holds %d: %w", peerQueue.WrittenBytes, receivedBytes, suffixBytes, ErrTransient)
 	}
-	if inbound, err = peekReceiveQueue(descriptor, counters.unreadBytes); err != nil {
+	if inbound, err = peek(counters.unreadBytes); err != nil {
 		return nil, 0, err
 	}
 	return append(inbound, peerQueue.Suffix[suffixBytes-missingBytes:]...), receivedBytes - counters.unreadBytes, nil
 }
 
-// captureReceiveQueue captures an end that is AF_UNIX or finished.
-func (e *Endpoint) captureReceiveQueue(ctx context.Context, descriptor int, s stream, isPeerClosed bool) ([]byte, error) {
-	if isPeerClosed && (!s.readShutdown || !s.writeShutdown) {
-		waitForClose := waitForHangUp
-		if s.connection != nil {
-			waitForClose = e.job.host.buffers.drainClosedPeer
-		}
-		if err := waitForClose(ctx, descriptor); errors.Is(err, errLastBytesDropped) {
-			return nil, e.job.poison(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
-		} else if err != nil {
-			return nil, err
-		}
+// waitForLastBytes returns once the receive queue holds all bytes of a peer that has closed its end.
+func (e *Endpoint) waitForLastBytes(ctx context.Context, descriptor int, s stream) error {
+	if s.connection == nil {
+		return waitForHangUp(ctx, descriptor)
 	}
-	length, err := unix.IoctlGetUint32(descriptor, unix.SIOCINQ)
-	if err != nil {
-		return nil, fmt.Errorf("read the length of the receive queue: %w", err)
+	err := e.job.host.buffers.drainClosedPeer(ctx, descriptor)
+	if errors.Is(err, errLastBytesDropped) {
+		return e.job.poison(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
 	}
-	return peekReceiveQueue(descriptor, uint64(length))
+	return err
 }
 
 func (s stream) encode() *vnetpb.Stream {

@@ -2,7 +2,6 @@ package vnet
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -167,11 +166,6 @@ func TestUnconnectedAndUDPSocketsSurvive(t *testing.T) {
 			g.mustCall(unix.SYS_LISTEN, bound, 1)
 			g.mustCall(unix.SYS_CONNECT, unbound, address, len(address))
 			g.mustCall(unix.SYS_WRITE, datagram, []byte{1}, 1)
-			waitUntil(t, "a cut is refused because of the unread datagram", func() bool {
-				defer c.resume()
-				_, err := c.capture(Scope{})
-				return errors.Is(err, ErrTransient)
-			})
 			g.mustCall(unix.SYS_READ, datagram, []byte{0}, 1)
 		}
 	})

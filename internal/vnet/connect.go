@@ -48,7 +48,7 @@ func (e *Endpoint) connectStream(call socketCall) error {
 	e.mu.Lock()
 	e.attachSocketLocked(s, opened.socket)
 	e.mu.Unlock()
-	return call.replaceFirstArgument(opened.socket.descriptor)
+	return call.replaceSocket(opened.socket.descriptor)
 }
 
 func (e *Endpoint) buildStream(call socketCall) (*stream, error) {

@@ -28,6 +28,8 @@ import "errors"
 var (
 	// ErrTransient reports a state that cannot be captured now. Retry the cut later.
 	ErrTransient = errors.New("network state cannot be captured at this time")
+	// ErrTransientState reports a state of a socket that cannot be captured, and that only its guest can end.
+	ErrTransientState = errors.New("cannot checkpoint the network")
 	// ErrUnsupported reports a socket that can never be captured.
 	ErrUnsupported = errors.New("unsupported socket")
 	// ErrPoisoned reports that a stream failed. The incarnation must restart.

@@ -1,6 +1,7 @@
 package vnet
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -42,7 +43,7 @@ func (e *Endpoint) startListener(call socketCall) error {
 		return err
 	}
 	defer closeDescriptors(guestEnd.descriptor)
-	return call.replaceFirstArgument(guestEnd.descriptor)
+	return call.replaceSocket(guestEnd.descriptor)
 }
 
 func (e *Endpoint) createListener(native int) (*socket, error) {
@@ -69,7 +70,12 @@ func (e *Endpoint) addListenerLocked(l *listener) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.SetNonblock(pair[0].descriptor, true); err != nil {
+	// A freeze reads the timeout of accept from the guest's end.
+	timeout := optionSet{}
+	if value := l.options[receiveTimeoutKey]; value != nil {
+		timeout[receiveTimeoutKey] = value
+	}
+	if err := errors.Join(unix.SetNonblock(pair[0].descriptor, true), timeout.applyToStream(pair[1].descriptor)); err != nil {
 		closeDescriptors(pair[0].descriptor, pair[1].descriptor)
 		return nil, fmt.Errorf("configure listener %s: %w", l.address, err)
 	}
@@ -146,7 +152,7 @@ func (e *Endpoint) admitStream(connect *vnetpb.ConnectRequest, takeSocket socket
 	if l == nil || len(l.backlog) >= maxBacklogLength {
 		return vnetpb.Status_STATUS_REFUSED, nil
 	}
-	kernelSocket, err := takeSocket(nil)
+	kernelSocket, err := takeSocket(inboundData{})
 	if err != nil {
 		return vnetpb.Status_STATUS_UNSPECIFIED, err
 	}

@@ -10,6 +10,11 @@ import (
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
+func isUDPSocket(descriptor int) bool {
+	return getIntOption(descriptor, unix.SO_PROTOCOL) == unix.IPPROTO_UDP && getIntOption(descriptor, unix.SO_TYPE) == unix.SOCK_DGRAM &&
+		getIntOption(descriptor, unix.SO_DOMAIN) != unix.AF_NETLINK
+}
+
 // captureNativeSocket returns nil for a socket that is not IP, such as the PMI socket.
 func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
 	descriptor, err := file.fetch()
@@ -19,14 +24,12 @@ func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
 	defer closeDescriptors(descriptor)
 	family, protocol := getIntOption(descriptor, unix.SO_DOMAIN), getIntOption(descriptor, unix.SO_PROTOCOL)
 	socketType := getIntOption(descriptor, unix.SO_TYPE)
-	isUDP := socketType == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP
+	isUDP := isUDPSocket(descriptor)
 	switch {
 	case family != unix.AF_INET && family != unix.AF_INET6:
 		return nil, nil
 	case !isUDP && (socketType != unix.SOCK_STREAM || protocol != unix.IPPROTO_TCP):
 		return nil, fmt.Errorf("descriptor %d has socket type %d and IP protocol %d, expected TCP or UDP: %w", file.Descriptor, socketType, protocol, ErrUnsupported)
-	case isUDP && pollDescriptor(descriptor, unix.POLLIN, 0) != 0:
-		return nil, fmt.Errorf("descriptor %d is a UDP socket with an unread datagram or error: %w", file.Descriptor, ErrTransient)
 	}
 	saved := &vnetpb.NativeSocket{FileId: file.ID, Family: int32(family), Type: int32(socketType), Options: readOptions(descriptor).encode()}
 	saved.IsListening = getIntOption(descriptor, unix.SO_ACCEPTCONN) != 0
@@ -39,7 +42,11 @@ func captureNativeSocket(file ExternalFile) (*vnetpb.NativeSocket, error) {
 		}
 		saved.PeerAddress = encodeAddress(convertFromSockaddr(peer))
 	}
-	return saved, nil
+	if !isUDP {
+		return saved, nil
+	}
+	saved.Options = readUDPOptions(descriptor).encode()
+	return saved, captureDatagrams(file.PID, descriptor, saved)
 }
 
 // restoreNativeSocket recreates a socket in the network namespace of the process guestPID.
@@ -47,7 +54,7 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 	if guestPID == 0 {
 		return nil, errors.New("SetGuestPID was not called")
 	}
-	descriptor, err := createSocketInNamespace(guestPID, int(saved.Family), int(saved.Type))
+	descriptor, err := createSocketInNamespace(guestPID, int(saved.Family), int(saved.Type), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +68,17 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 	if err == nil && saved.IsListening {
 		err = unix.Listen(descriptor, unix.SOMAXCONN)
 	}
+	if err == nil { // Some may have arrived before the guest's connect.
+		err = queueDatagrams(guestPID, descriptor, saved.Datagrams)
+	}
 	if err == nil && saved.PeerAddress != nil {
 		err = unix.Connect(descriptor, convertToSockaddr(decodeAddress(saved.PeerAddress)))
+	}
+	if err == nil && saved.IsRefused {
+		err = queueRefusal(guestPID, descriptor, decodeAddress(saved.PeerAddress))
+	}
+	if err == nil && saved.IsReadShutdown {
+		_ = unix.Shutdown(descriptor, unix.SHUT_RD) // It takes effect even when it reports ENOTCONN.
 	}
 	if err != nil {
 		closeDescriptors(descriptor)
@@ -71,7 +87,7 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 	return &socket{descriptor: descriptor, fileID: fileID}, nil
 }
 
-func createSocketInNamespace(pid, family, socketType int) (descriptor int, err error) {
+func createSocketInNamespace(pid, family, socketType, protocol int) (descriptor int, err error) {
 	namespaces := make([]int, 2)
 	for i, path := range []string{"/proc/thread-self/ns/net", fmt.Sprintf("/proc/%d/ns/net", pid)} {
 		if namespaces[i], err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
@@ -84,7 +100,7 @@ func createSocketInNamespace(pid, family, socketType int) (descriptor int, err e
 		defer close(done)
 		runtime.LockOSThread()
 		if err = unix.Setns(namespaces[1], unix.CLONE_NEWNET); err == nil {
-			descriptor, err = unix.Socket(family, socketType|unix.SOCK_CLOEXEC, 0)
+			descriptor, err = unix.Socket(family, socketType|unix.SOCK_CLOEXEC, protocol)
 		}
 		if unix.Setns(namespaces[0], unix.CLONE_NEWNET) == nil { // Otherwise the thread must end.
 			runtime.UnlockOSThread()

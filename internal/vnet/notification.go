@@ -105,13 +105,13 @@ func (n *notification) readProcField(file, name string) (string, error) {
 	return word, nil
 }
 
-// fetchFirstArgument duplicates the descriptor that is the call's first argument.
-func (n *notification) fetchFirstArgument() (int, error) {
-	descriptor, err := fetchDescriptor(int(n.threadID), n.getIntArgument(0))
+// fetchCallerDescriptor duplicates a descriptor of the calling thread.
+func (n *notification) fetchCallerDescriptor(number int) (int, error) {
+	descriptor, err := fetchDescriptor(int(n.threadID), number)
 	if errors.Is(err, unix.EINVAL) {
 		field, _ := n.readProcField("status", "Tgid")
 		pid, _ := strconv.Atoi(field)
-		descriptor, err = fetchDescriptor(pid, n.getIntArgument(0))
+		descriptor, err = fetchDescriptor(pid, number)
 	}
 	if err != nil {
 		return -1, err
@@ -142,9 +142,8 @@ func (n *notification) addDescriptor(source int, closeOnExec bool) (int, error) 
 	return callIoctl(n.listener, unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&request))
 }
 
-// replaceFirstArgument installs source under the number and with the flags of the first argument.
-func (n *notification) replaceFirstArgument(source int) error {
-	target := n.getIntArgument(0)
+// replaceDescriptor installs source under the number and with the flags of the guest's descriptor target.
+func (n *notification) replaceDescriptor(target, source int) error {
 	field, err := n.readProcField("fdinfo/"+strconv.Itoa(target), "flags")
 	if err != nil {
 		return unix.EBADF

@@ -54,6 +54,31 @@ var optionRules = map[optionKey]optionRule{
 	{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT}:      {defaultValue: encodeInt(0)},
 }
 
+// udpOptionKeys are the options of type int that are saved for a UDP socket, besides optionRules.
+var udpOptionKeys = []optionKey{
+	{unix.SOL_SOCKET, unix.SO_TIMESTAMP}, {unix.SOL_SOCKET, unix.SO_TIMESTAMPNS}, {unix.SOL_SOCKET, unix.SO_DONTROUTE},
+	{unix.IPPROTO_IP, unix.IP_TTL}, {unix.IPPROTO_IP, unix.IP_PKTINFO}, {unix.IPPROTO_IP, unix.IP_RECVERR}, {unix.IPPROTO_IP, unix.IP_RECVTTL},
+	{unix.IPPROTO_IP, unix.IP_RECVTOS}, {unix.IPPROTO_IP, unix.IP_MTU_DISCOVER},
+	{unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS}, {unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO}, {unix.IPPROTO_IPV6, unix.IPV6_RECVERR},
+}
+
+func isSavedOnUDPSocket(key optionKey) bool {
+	_, hasRule := optionRules[key]
+	return hasRule || slices.Contains(udpOptionKeys, key)
+}
+
+// readUDPOptions is readOptions for a UDP socket.
+func readUDPOptions(descriptor int) optionSet {
+	options := readOptions(descriptor)
+	for _, key := range udpOptionKeys {
+		// Clearing one of the timestamp options would clear the other.
+		if value, err := getRawOption(descriptor, key, 4); err == nil && (key.name == unix.IP_MTU_DISCOVER || !bytes.Equal(value, encodeInt(0))) {
+			options[key] = value
+		}
+	}
+	return options
+}
+
 // isBufferSize reports whether getsockopt returns twice the value that was set.
 func (k optionKey) isBufferSize() bool {
 	return k.level == unix.SOL_SOCKET && (k.name == unix.SO_SNDBUF || k.name == unix.SO_RCVBUF)
@@ -118,7 +143,7 @@ func decodeOptions(saved []*vnetpb.Option) optionSet {
 	options := optionSet{}
 	for _, option := range saved {
 		key := optionKey{option.Level, option.Name}
-		if rule, isKnown := optionRules[key]; isKnown && len(option.Value) == len(rule.defaultValue) {
+		if rule, isKnown := optionRules[key]; isKnown && len(option.Value) == len(rule.defaultValue) || slices.Contains(udpOptionKeys, key) {
 			options[key] = option.Value
 		}
 	}

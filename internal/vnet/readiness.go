@@ -17,18 +17,24 @@ const readinessPollTimeout = 10 * time.Millisecond
 // bytes come from the other end, whose agent writes them without waiting for anything.
 func (e *Endpoint) waitUntilReadable(ctx context.Context, r *rewiring) error {
 	for _, saved := range r.streams {
+		if saved.UrgentMark != nil && saved.FileId != 0 {
+			if err := e.waitForEvent(ctx, r, saved, unix.POLLPRI); err != nil {
+				return fmt.Errorf("wait for the out-of-band byte from rank %d: %w", saved.PeerRank, err)
+			}
+		}
 		// A finished stream has its bytes already, and takeReplacements repeats a read shutdown.
-		if !saved.WasReadable || saved.Finished || saved.ReadShutdown || saved.FileId == 0 {
+		if !saved.WasReadable || saved.Finished || saved.ReadShutdown || saved.FileId == 0 || saved.UrgentMark != nil && len(saved.Inbound) == 1 {
 			continue
 		}
-		if err := e.waitForFirstBytes(ctx, r, saved); err != nil {
+		if err := e.waitForEvent(ctx, r, saved, unix.POLLIN); err != nil {
 			return fmt.Errorf("wait for the bytes in flight from rank %d: %w", saved.PeerRank, err)
 		}
 	}
 	return nil
 }
 
-func (e *Endpoint) waitForFirstBytes(ctx context.Context, r *rewiring, saved *vnetpb.Stream) error {
+// waitForEvent also receives an out-of-band byte that the guest had received.
+func (e *Endpoint) waitForEvent(ctx context.Context, r *rewiring, saved *vnetpb.Stream, event int16) error {
 	e.mu.Lock()
 	descriptor, err := e.sockets.duplicate(r.replacements[saved.FileId])
 	e.mu.Unlock()
@@ -36,10 +42,13 @@ func (e *Endpoint) waitForFirstBytes(ctx context.Context, r *rewiring, saved *vn
 		return err
 	}
 	defer closeDescriptors(descriptor)
-	for pollDescriptor(descriptor, unix.POLLIN, readinessPollTimeout) == 0 {
+	for pollDescriptor(descriptor, event, readinessPollTimeout) == 0 {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
-	return nil
+	if event == unix.POLLPRI && saved.UrgentMark.IsRead {
+		_, _, err = unix.Recvfrom(descriptor, []byte{0}, unix.MSG_OOB|unix.MSG_DONTWAIT)
+	}
+	return err
 }

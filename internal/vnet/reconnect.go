@@ -146,19 +146,19 @@ func (e *Endpoint) replaceFinishedStream(ctx context.Context, r *rewiring, saved
 		return err
 	}
 	defer closeDescriptors(pair[1].descriptor)
-	if err := e.job.host.buffers.preload(ctx, pair[1].descriptor, saved.Inbound); err != nil {
+	if err := e.job.host.buffers.preloadInbound(ctx, pair[1].descriptor, getInboundData(saved)); err != nil {
 		closeDescriptors(pair[0].descriptor)
 		return fmt.Errorf("stream from rank %d: %w", saved.PeerRank, err)
 	}
-	var unread []byte
+	var unread inboundData
 	if saved.ResetPending { // Closing a socket with unread data resets its peer.
-		unread = []byte{0}
+		unread.bytes = []byte{0}
 	}
 	return e.adoptSocket(ctx, r, saved, pair[0], unread)
 }
 
 func (e *Endpoint) requestReconnection(ctx context.Context, r *rewiring, saved *vnetpb.Stream) error {
-	reconnect := &vnetpb.ReconnectRequest{StreamId: saved.End.StreamId, Operation: r.operation, Preload: saved.Inbound}
+	reconnect := &vnetpb.ReconnectRequest{StreamId: saved.End.StreamId, Operation: r.operation, Preload: saved.Inbound, UrgentMark: saved.UrgentMark}
 	request := &vnetpb.Request{Rank: saved.PeerRank, Kind: &vnetpb.Request_Reconnect{Reconnect: reconnect}}
 	opened, err := e.openSocket(ctx, request, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
 		return peer.admitReconnection(reconnect, takeSocket)
@@ -177,9 +177,9 @@ func (e *Endpoint) admitReconnection(reconnect *vnetpb.ReconnectRequest, takeSoc
 	if status != vnetpb.Status_STATUS_OK {
 		return status, nil
 	}
-	kernelSocket, err := takeSocket(saved.Inbound)
+	kernelSocket, err := takeSocket(getInboundData(saved))
 	if err == nil {
-		err = e.adoptSocket(e.ctx, r, saved, kernelSocket, reconnect.Preload)
+		err = e.adoptSocket(e.ctx, r, saved, kernelSocket, inboundData{reconnect.Preload, reconnect.UrgentMark})
 	}
 	r.admitted <- err
 	return status, err
@@ -205,7 +205,7 @@ func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*rewi
 
 // adoptSocket writes outbound to kernelSocket and makes it carry the saved stream. It takes
 // ownership of kernelSocket.
-func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.Stream, kernelSocket *socket, outbound []byte) error {
+func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
 	err := e.job.host.prepareSocket(ctx, saved, kernelSocket, outbound)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -222,8 +222,8 @@ func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.S
 	return nil
 }
 
-func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSocket *socket, outbound []byte) error {
-	err := h.buffers.preload(ctx, kernelSocket.descriptor, outbound)
+func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
+	err := h.buffers.preloadInbound(ctx, kernelSocket.descriptor, outbound)
 	// The other guest may already run and have closed the stream. The monitor reports a real reset.
 	if err != nil && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.ECONNRESET) {
 		return err

@@ -110,7 +110,7 @@ func (e *Endpoint) executeSyscall(n *notification) (int, error) {
 		e.otherSyscallCount.Add(1)
 		return 0, errRunNatively
 	}
-	descriptor, err := n.fetchFirstArgument()
+	descriptor, err := n.fetchCallerDescriptor(n.getIntArgument(0))
 	if errors.Is(err, unix.EBADF) {
 		return 0, unix.EBADF
 	}
@@ -205,6 +205,8 @@ func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
 	switch {
 	case !isInetStream && call.number == unix.SYS_CONNECT:
 		return e.connectNatively(call, family)
+	case call.number == unix.SYS_SETSOCKOPT && isUDPSocket(call.descriptor) && !isSavedOnUDPSocket(call.getOptionKey()):
+		return unix.ENOPROTOOPT
 	case !isInetStream:
 		return errRunNatively
 	case family == unix.AF_INET6:

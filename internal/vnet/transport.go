@@ -35,7 +35,7 @@ type connectionEnd struct {
 
 // socketSource accepts a set-up request: it delivers preload to the requesting end, and returns the
 // socket for the requested end.
-type socketSource func(preload []byte) (*socket, error)
+type socketSource func(preload inboundData) (*socket, error)
 
 // admitFunc is the requested end's handler of a set-up request. It calls takeSocket at most once.
 type admitFunc func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error)
@@ -44,7 +44,7 @@ type admitFunc func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, err
 type openedSocket struct {
 	status  vnetpb.Status
 	socket  *socket
-	preload []byte
+	preload inboundData
 }
 
 // openSocket sends a set-up request to request.Rank, and repeats it until that rank is ready. If
@@ -76,7 +76,7 @@ func (j *Job) openLocalSocket(rank int, admit admitFunc) (result openedSocket, e
 	if peer == nil {
 		return openedSocket{status: vnetpb.Status_STATUS_NOT_READY}, nil
 	}
-	result.status, err = admit(peer, func(preload []byte) (*socket, error) {
+	result.status, err = admit(peer, func(preload inboundData) (*socket, error) {
 		pair, err := j.host.createSocketPair()
 		result.socket, result.preload = pair[0], preload
 		return pair[1], err
@@ -103,7 +103,7 @@ func (j *Job) openRemoteSocket(ctx context.Context, location Location, request *
 			if err != nil {
 				return fmt.Errorf("request a stream to rank %d from host %s: %w", request.Rank, location.Host, err)
 			}
-			if result.status, result.preload = response.Status, response.Preload; result.status != vnetpb.Status_STATUS_NOT_READY {
+			if result.status, result.preload = response.Status, (inboundData{response.Preload, response.UrgentMark}); result.status != vnetpb.Status_STATUS_NOT_READY {
 				return nil
 			}
 			if err := retry.wait(ctx); err != nil {
@@ -117,10 +117,10 @@ func (j *Job) openRemoteSocket(ctx context.Context, location Location, request *
 	return result, err
 }
 
-func (j *Job) acceptSocket(s *session, request *vnetpb.Request, preload []byte) (*socket, error) {
+func (j *Job) acceptSocket(s *session, request *vnetpb.Request, preload inboundData) (*socket, error) {
 	defer s.conn.Close()
 	return j.convertSession(s, request.ConnectionId, request.Host, func() error {
-		return s.send(&vnetpb.Response{Status: vnetpb.Status_STATUS_OK, Preload: preload})
+		return s.send(&vnetpb.Response{Status: vnetpb.Status_STATUS_OK, Preload: preload.bytes, UrgentMark: preload.mark})
 	})
 }
 

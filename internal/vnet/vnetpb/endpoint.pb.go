@@ -365,7 +365,8 @@ type Stream struct {
 	// True if a finished end reports ECONNRESET after inbound.
 	ResetPending bool `protobuf:"varint,11,opt,name=reset_pending,json=resetPending,proto3" json:"reset_pending,omitempty"`
 	// True if a read would not have blocked. The guest may already know that from a poll.
-	WasReadable   bool `protobuf:"varint,12,opt,name=was_readable,json=wasReadable,proto3" json:"was_readable,omitempty"`
+	WasReadable   bool        `protobuf:"varint,12,opt,name=was_readable,json=wasReadable,proto3" json:"was_readable,omitempty"`
+	UrgentMark    *UrgentMark `protobuf:"bytes,13,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +485,68 @@ func (x *Stream) GetWasReadable() bool {
 	return false
 }
 
+func (x *Stream) GetUrgentMark() *UrgentMark {
+	if x != nil {
+		return x.UrgentMark
+	}
+	return nil
+}
+
+// UrgentMark identifies the byte of a stream that was sent with MSG_OOB.
+type UrgentMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index in the inbound bytes.
+	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// True if the guest has received the byte, so that only the mark remains.
+	IsRead        bool `protobuf:"varint,2,opt,name=is_read,json=isRead,proto3" json:"is_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UrgentMark) Reset() {
+	*x = UrgentMark{}
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UrgentMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UrgentMark) ProtoMessage() {}
+
+func (x *UrgentMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UrgentMark.ProtoReflect.Descriptor instead.
+func (*UrgentMark) Descriptor() ([]byte, []int) {
+	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UrgentMark) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *UrgentMark) GetIsRead() bool {
+	if x != nil {
+		return x.IsRead
+	}
+	return false
+}
+
 // NativeSocket is a UDP socket, an idle TCP socket or an IPv6-only listener. It lives
 // in the guest's own network namespace.
 type NativeSocket struct {
@@ -494,16 +557,21 @@ type NativeSocket struct {
 	// Unset if the socket is not bound.
 	LocalAddress *Address `protobuf:"bytes,4,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
 	// Unset if the socket is not connected.
-	PeerAddress   *Address  `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	Options       []*Option `protobuf:"bytes,6,rep,name=options,proto3" json:"options,omitempty"`
-	IsListening   bool      `protobuf:"varint,7,opt,name=is_listening,json=isListening,proto3" json:"is_listening,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerAddress *Address  `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Options     []*Option `protobuf:"bytes,6,rep,name=options,proto3" json:"options,omitempty"`
+	IsListening bool      `protobuf:"varint,7,opt,name=is_listening,json=isListening,proto3" json:"is_listening,omitempty"`
+	// The unread datagrams, oldest first.
+	Datagrams []*Datagram `protobuf:"bytes,8,rep,name=datagrams,proto3" json:"datagrams,omitempty"`
+	// True if the next call reports ECONNREFUSED.
+	IsRefused      bool `protobuf:"varint,9,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsReadShutdown bool `protobuf:"varint,10,opt,name=is_read_shutdown,json=isReadShutdown,proto3" json:"is_read_shutdown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NativeSocket) Reset() {
 	*x = NativeSocket{}
-	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[6]
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +583,7 @@ func (x *NativeSocket) String() string {
 func (*NativeSocket) ProtoMessage() {}
 
 func (x *NativeSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[6]
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +596,7 @@ func (x *NativeSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeSocket.ProtoReflect.Descriptor instead.
 func (*NativeSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{6}
+	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NativeSocket) GetFileId() uint64 {
@@ -580,6 +648,79 @@ func (x *NativeSocket) GetIsListening() bool {
 	return false
 }
 
+func (x *NativeSocket) GetDatagrams() []*Datagram {
+	if x != nil {
+		return x.Datagrams
+	}
+	return nil
+}
+
+func (x *NativeSocket) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *NativeSocket) GetIsReadShutdown() bool {
+	if x != nil {
+		return x.IsReadShutdown
+	}
+	return false
+}
+
+type Datagram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *Address               `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Datagram) Reset() {
+	*x = Datagram{}
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Datagram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Datagram) ProtoMessage() {}
+
+func (x *Datagram) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Datagram.ProtoReflect.Descriptor instead.
+func (*Datagram) Descriptor() ([]byte, []int) {
+	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Datagram) GetSource() *Address {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Datagram) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 // StreamCounters is what one end of a stream observed at a cut.
 type StreamCounters struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -597,7 +738,7 @@ type StreamCounters struct {
 
 func (x *StreamCounters) Reset() {
 	*x = StreamCounters{}
-	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[7]
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +750,7 @@ func (x *StreamCounters) String() string {
 func (*StreamCounters) ProtoMessage() {}
 
 func (x *StreamCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[7]
+	mi := &file_internal_vnet_vnetpb_endpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +763,7 @@ func (x *StreamCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCounters.ProtoReflect.Descriptor instead.
 func (*StreamCounters) Descriptor() ([]byte, []int) {
-	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{7}
+	return file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamCounters) GetEnd() *StreamEnd {
@@ -701,7 +842,7 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"isShutDown\"K\n" +
 	"\tStreamEnd\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
-	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xd9\x03\n" +
+	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\x94\x04\n" +
 	"\x06Stream\x12)\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -715,7 +856,13 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"\bfinished\x18\n" +
 	" \x01(\bR\bfinished\x12#\n" +
 	"\rreset_pending\x18\v \x01(\bR\fresetPending\x12!\n" +
-	"\fwas_readable\x18\f \x01(\bR\vwasReadable\"\x9c\x02\n" +
+	"\fwas_readable\x18\f \x01(\bR\vwasReadable\x129\n" +
+	"\vurgent_mark\x18\r \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
+	"urgentMark\"=\n" +
+	"\n" +
+	"UrgentMark\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
+	"\ais_read\x18\x02 \x01(\bR\x06isRead\"\x9b\x03\n" +
 	"\fNativeSocket\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x05R\x06family\x12\x12\n" +
@@ -723,7 +870,15 @@ const file_internal_vnet_vnetpb_endpoint_proto_rawDesc = "" +
 	"\rlocal_address\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\flocalAddress\x128\n" +
 	"\fpeer_address\x18\x05 \x01(\v2\x15.gang.vnet.v1.AddressR\vpeerAddress\x12.\n" +
 	"\aoptions\x18\x06 \x03(\v2\x14.gang.vnet.v1.OptionR\aoptions\x12!\n" +
-	"\fis_listening\x18\a \x01(\bR\visListening\"\x86\x02\n" +
+	"\fis_listening\x18\a \x01(\bR\visListening\x124\n" +
+	"\tdatagrams\x18\b \x03(\v2\x16.gang.vnet.v1.DatagramR\tdatagrams\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\t \x01(\bR\tisRefused\x12(\n" +
+	"\x10is_read_shutdown\x18\n" +
+	" \x01(\bR\x0eisReadShutdown\"S\n" +
+	"\bDatagram\x12-\n" +
+	"\x06source\x18\x01 \x01(\v2\x15.gang.vnet.v1.AddressR\x06source\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x86\x02\n" +
 	"\x0eStreamCounters\x12)\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x1a\n" +
@@ -745,7 +900,7 @@ func file_internal_vnet_vnetpb_endpoint_proto_rawDescGZIP() []byte {
 	return file_internal_vnet_vnetpb_endpoint_proto_rawDescData
 }
 
-var file_internal_vnet_vnetpb_endpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_vnet_vnetpb_endpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_vnet_vnetpb_endpoint_proto_goTypes = []any{
 	(*Endpoint)(nil),       // 0: gang.vnet.v1.Endpoint
 	(*Address)(nil),        // 1: gang.vnet.v1.Address
@@ -753,28 +908,33 @@ var file_internal_vnet_vnetpb_endpoint_proto_goTypes = []any{
 	(*Listener)(nil),       // 3: gang.vnet.v1.Listener
 	(*StreamEnd)(nil),      // 4: gang.vnet.v1.StreamEnd
 	(*Stream)(nil),         // 5: gang.vnet.v1.Stream
-	(*NativeSocket)(nil),   // 6: gang.vnet.v1.NativeSocket
-	(*StreamCounters)(nil), // 7: gang.vnet.v1.StreamCounters
+	(*UrgentMark)(nil),     // 6: gang.vnet.v1.UrgentMark
+	(*NativeSocket)(nil),   // 7: gang.vnet.v1.NativeSocket
+	(*Datagram)(nil),       // 8: gang.vnet.v1.Datagram
+	(*StreamCounters)(nil), // 9: gang.vnet.v1.StreamCounters
 }
 var file_internal_vnet_vnetpb_endpoint_proto_depIdxs = []int32{
 	3,  // 0: gang.vnet.v1.Endpoint.listeners:type_name -> gang.vnet.v1.Listener
 	5,  // 1: gang.vnet.v1.Endpoint.streams:type_name -> gang.vnet.v1.Stream
-	6,  // 2: gang.vnet.v1.Endpoint.native_sockets:type_name -> gang.vnet.v1.NativeSocket
+	7,  // 2: gang.vnet.v1.Endpoint.native_sockets:type_name -> gang.vnet.v1.NativeSocket
 	1,  // 3: gang.vnet.v1.Listener.address:type_name -> gang.vnet.v1.Address
 	2,  // 4: gang.vnet.v1.Listener.options:type_name -> gang.vnet.v1.Option
 	4,  // 5: gang.vnet.v1.Stream.end:type_name -> gang.vnet.v1.StreamEnd
 	1,  // 6: gang.vnet.v1.Stream.local_address:type_name -> gang.vnet.v1.Address
 	1,  // 7: gang.vnet.v1.Stream.peer_address:type_name -> gang.vnet.v1.Address
 	2,  // 8: gang.vnet.v1.Stream.options:type_name -> gang.vnet.v1.Option
-	1,  // 9: gang.vnet.v1.NativeSocket.local_address:type_name -> gang.vnet.v1.Address
-	1,  // 10: gang.vnet.v1.NativeSocket.peer_address:type_name -> gang.vnet.v1.Address
-	2,  // 11: gang.vnet.v1.NativeSocket.options:type_name -> gang.vnet.v1.Option
-	4,  // 12: gang.vnet.v1.StreamCounters.end:type_name -> gang.vnet.v1.StreamEnd
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 9: gang.vnet.v1.Stream.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
+	1,  // 10: gang.vnet.v1.NativeSocket.local_address:type_name -> gang.vnet.v1.Address
+	1,  // 11: gang.vnet.v1.NativeSocket.peer_address:type_name -> gang.vnet.v1.Address
+	2,  // 12: gang.vnet.v1.NativeSocket.options:type_name -> gang.vnet.v1.Option
+	8,  // 13: gang.vnet.v1.NativeSocket.datagrams:type_name -> gang.vnet.v1.Datagram
+	1,  // 14: gang.vnet.v1.Datagram.source:type_name -> gang.vnet.v1.Address
+	4,  // 15: gang.vnet.v1.StreamCounters.end:type_name -> gang.vnet.v1.StreamEnd
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_vnet_vnetpb_endpoint_proto_init() }
@@ -788,7 +948,7 @@ func file_internal_vnet_vnetpb_endpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vnet_vnetpb_endpoint_proto_rawDesc), len(file_internal_vnet_vnetpb_endpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -379,7 +379,8 @@ type ReconnectRequest struct {
 	StreamId  uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	Operation uint64                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The bytes that the callee must write to the new connection first.
-	Preload       []byte `protobuf:"bytes,3,opt,name=preload,proto3" json:"preload,omitempty"`
+	Preload       []byte      `protobuf:"bytes,3,opt,name=preload,proto3" json:"preload,omitempty"`
+	UrgentMark    *UrgentMark `protobuf:"bytes,4,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +432,13 @@ func (x *ReconnectRequest) GetOperation() uint64 {
 func (x *ReconnectRequest) GetPreload() []byte {
 	if x != nil {
 		return x.Preload
+	}
+	return nil
+}
+
+func (x *ReconnectRequest) GetUrgentMark() *UrgentMark {
+	if x != nil {
+		return x.UrgentMark
 	}
 	return nil
 }
@@ -635,7 +643,8 @@ type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=gang.vnet.v1.Status" json:"status,omitempty"`
 	// For reconnect: the bytes that the caller must write to the new connection first.
-	Preload []byte `protobuf:"bytes,2,opt,name=preload,proto3" json:"preload,omitempty"`
+	Preload    []byte      `protobuf:"bytes,2,opt,name=preload,proto3" json:"preload,omitempty"`
+	UrgentMark *UrgentMark `protobuf:"bytes,13,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
 	// For send_queues: the results for a non-empty prefix of the entries.
 	SendQueues []*SendQueue `protobuf:"bytes,3,rep,name=send_queues,json=sendQueues,proto3" json:"send_queues,omitempty"`
 	// For probe: the requested ends that the callee's guest did not close or shut down first.
@@ -686,6 +695,13 @@ func (x *Response) GetStatus() Status {
 func (x *Response) GetPreload() []byte {
 	if x != nil {
 		return x.Preload
+	}
+	return nil
+}
+
+func (x *Response) GetUrgentMark() *UrgentMark {
+	if x != nil {
+		return x.UrgentMark
 	}
 	return nil
 }
@@ -860,11 +876,13 @@ const file_internal_vnet_vnetpb_session_proto_rawDesc = "" +
 	"\vsource_rank\x18\x02 \x01(\rR\n" +
 	"sourceRank\x12-\n" +
 	"\x06source\x18\x03 \x01(\v2\x15.gang.vnet.v1.AddressR\x06source\x127\n" +
-	"\vdestination\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\vdestination\"g\n" +
+	"\vdestination\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\vdestination\"\xa2\x01\n" +
 	"\x10ReconnectRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12\x18\n" +
-	"\apreload\x18\x03 \x01(\fR\apreload\"\x9a\x01\n" +
+	"\apreload\x18\x03 \x01(\fR\apreload\x129\n" +
+	"\vurgent_mark\x18\x04 \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
+	"urgentMark\"\x9a\x01\n" +
 	"\x10SendQueueRequest\x12>\n" +
 	"\aentries\x18\x01 \x03(\v2$.gang.vnet.v1.SendQueueRequest.EntryR\aentries\x1aF\n" +
 	"\x05Entry\x12\x12\n" +
@@ -877,10 +895,12 @@ const file_internal_vnet_vnetpb_session_proto_rawDesc = "" +
 	"\x0eremote_address\x18\x02 \x01(\tR\rremoteAddress\"Q\n" +
 	"\rConnectionEnd\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x1b\n" +
-	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xe9\x01\n" +
+	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xa4\x02\n" +
 	"\bResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x14.gang.vnet.v1.StatusR\x06status\x12\x18\n" +
-	"\apreload\x18\x02 \x01(\fR\apreload\x128\n" +
+	"\apreload\x18\x02 \x01(\fR\apreload\x129\n" +
+	"\vurgent_mark\x18\r \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
+	"urgentMark\x128\n" +
 	"\vsend_queues\x18\x03 \x03(\v2\x17.gang.vnet.v1.SendQueueR\n" +
 	"sendQueues\x12<\n" +
 	"\vfailed_ends\x18\x04 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\n" +
@@ -927,7 +947,8 @@ var file_internal_vnet_vnetpb_session_proto_goTypes = []any{
 	(*SendQueue)(nil),              // 10: gang.vnet.v1.SendQueue
 	(*SendQueueRequest_Entry)(nil), // 11: gang.vnet.v1.SendQueueRequest.Entry
 	(*Address)(nil),                // 12: gang.vnet.v1.Address
-	(*StreamEnd)(nil),              // 13: gang.vnet.v1.StreamEnd
+	(*UrgentMark)(nil),             // 13: gang.vnet.v1.UrgentMark
+	(*StreamEnd)(nil),              // 14: gang.vnet.v1.StreamEnd
 }
 var file_internal_vnet_vnetpb_session_proto_depIdxs = []int32{
 	3,  // 0: gang.vnet.v1.Request.connect:type_name -> gang.vnet.v1.ConnectRequest
@@ -937,17 +958,19 @@ var file_internal_vnet_vnetpb_session_proto_depIdxs = []int32{
 	7,  // 4: gang.vnet.v1.Request.socket_state:type_name -> gang.vnet.v1.SocketStateRequest
 	12, // 5: gang.vnet.v1.ConnectRequest.source:type_name -> gang.vnet.v1.Address
 	12, // 6: gang.vnet.v1.ConnectRequest.destination:type_name -> gang.vnet.v1.Address
-	11, // 7: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
-	8,  // 8: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
-	0,  // 9: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
-	10, // 10: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
-	8,  // 11: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
-	13, // 12: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 7: gang.vnet.v1.ReconnectRequest.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
+	11, // 8: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
+	8,  // 9: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
+	0,  // 10: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
+	13, // 11: gang.vnet.v1.Response.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
+	10, // 12: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
+	8,  // 13: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
+	14, // 14: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_vnet_vnetpb_session_proto_init() }
