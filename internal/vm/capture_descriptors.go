@@ -1,11 +1,9 @@
 package vm
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -28,17 +26,8 @@ type descriptorCapture struct {
 	indexByID    map[FileID]uint32 // of external files and sockets, which have one description each
 	epollSets    map[uint32]*epollSet
 	inodes       map[*vmpb.Descriptor]uint64
-}
-
-// epollSet holds the registrations of an epoll description, and the descriptors that refer to it.
-type epollSet struct {
-	entries []procfs.EpollEntry
-	holders []epollHolder
-}
-
-type epollHolder struct {
-	process    *vmpb.Process
-	descriptor *vmpb.Descriptor
+	// unknownCounters holds the eventfds whose mode fdinfo does not show.
+	unknownCounters []eventCounterHolder
 }
 
 func captureDescriptors(ctx context.Context, parent *capture, unixSockets map[FileID]*unixSocketInfo) error {
@@ -56,9 +45,29 @@ func captureDescriptors(ctx context.Context, parent *capture, unixSockets map[Fi
 	}
 	for _, set := range c.epollSets {
 		for _, entry := range set.entries {
-			if err := c.assignEpollEntry(set.holders, entry); err != nil {
+			if err := c.assignEpollEntry(set, entry); err != nil {
 				return err
 			}
+		}
+	}
+	return c.captureEdges(c.detectSemaphores)
+}
+
+// eventCounterHolder is a descriptor of an eventfd.
+type eventCounterHolder struct {
+	pid, number int
+	saved       *vmpb.EventCounter
+}
+
+func (c *descriptorCapture) detectSemaphores() error {
+	for _, counter := range c.unknownCounters {
+		file, err := fetchDescriptor(counter.pid, counter.number)
+		if err != nil {
+			return err
+		}
+		counter.saved.IsSemaphore, err = detectSemaphore(file, counter.saved.Count)
+		if file.close(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -75,6 +84,7 @@ func (c *descriptorCapture) addProcess(ctx context.Context, p *capturedProcess) 
 	}
 	for index, d := range p.descriptors {
 		saved := &vmpb.Descriptor{Number: int32(d.number), CloseOnExec: queries[index].isCloseOnExec()}
+		saved.SignalOwner, saved.OwnerSignal = queries[index].getSignalOwner()
 		p.saved.Descriptors = append(p.saved.Descriptors, saved)
 		flags := queries[index].getStatusFlags()
 		var err error
@@ -124,7 +134,7 @@ func (c *descriptorCapture) addInternal(ctx context.Context, p *capturedProcess,
 			c.epollSets[saved.Description] = &epollSet{entries: info.EpollEntries}
 		}
 		set := c.epollSets[saved.Description]
-		set.holders = append(set.holders, epollHolder{p.saved, saved})
+		set.holders = append(set.holders, epollHolder{p, saved})
 	}
 	if isShared {
 		return nil
@@ -149,9 +159,13 @@ func (c *descriptorCapture) describeObject(ctx context.Context, pid int, d descr
 		return err
 	case d.link == epollLink:
 		description.Object = &vmpb.Description_Epoll{Epoll: &vmpb.Epoll{}}
-	case d.link == "anon_inode:[eventfd]":
-		description.Object = &vmpb.Description_EventCounter{EventCounter: &vmpb.EventCounter{Count: info.EventCount, IsSemaphore: info.IsSemaphore}}
-	case d.link == "anon_inode:[signalfd]":
+	case d.link == eventCounterLink:
+		counter := &vmpb.EventCounter{Count: info.EventCount, IsSemaphore: info.IsSemaphore}
+		if !info.ShowsSemaphore {
+			c.unknownCounters = append(c.unknownCounters, eventCounterHolder{pid, d.number, counter})
+		}
+		description.Object = &vmpb.Description_EventCounter{EventCounter: counter}
+	case d.link == signalFileLink:
 		description.Object = &vmpb.Description_SignalFile{SignalFile: &vmpb.SignalFile{Mask: info.SignalMask}}
 	case d.link == "anon_inode:[timerfd]":
 		timer, err := captureTimerFile(pid, d.number, info)
@@ -178,8 +192,12 @@ func (c *descriptorCapture) captureOpenFile(ctx context.Context, pid, number int
 	if reference.mode&unix.S_IFMT != unix.S_IFIFO || reference.isPathOnly {
 		return file, c.files.addFingerprint(reference, file)
 	}
-	if inode := c.snapshot.state.Inodes[file.Inode]; inode.PipeCapacity == 0 {
+	inode := c.snapshot.state.Inodes[file.Inode]
+	if inode.PipeCapacity == 0 {
 		err = capturePipe(reference, inode)
+	}
+	if err == nil && flags&unix.O_DIRECT != 0 && len(inode.PipeContents) > 0 {
+		err = newTransientError("unread packets in a pipe with O_DIRECT")
 	}
 	return file, err
 }
@@ -203,21 +221,4 @@ func captureTimerFile(pid, number int, info procfs.DescriptorInfo) (*vmpb.TimerF
 		}
 	}
 	return &vmpb.TimerFile{ClockId: int32(info.ClockID), ExpirationCount: info.Ticks, Setting: encodeTimerSetting(setting)}, err
-}
-
-// assignEpollEntry gives a registration to a process that can repeat it: one that has both the
-// epoll set and, under the registered number, the target.
-func (c *descriptorCapture) assignEpollEntry(holders []epollHolder, entry procfs.EpollEntry) error {
-	for _, holder := range holders {
-		descriptors := holder.process.Descriptors
-		index, found := slices.BinarySearchFunc(descriptors, entry.Descriptor, func(d *vmpb.Descriptor, number int) int {
-			return cmp.Compare(int(d.Number), number)
-		})
-		if found && c.inodes[descriptors[index]] == entry.Inode {
-			holder.descriptor.EpollEntries = append(holder.descriptor.EpollEntries,
-				&vmpb.EpollEntry{Descriptor_: int32(entry.Descriptor), Events: entry.Events, Data: entry.Data})
-			return nil
-		}
-	}
-	return newTransientError("an epoll registration of descriptor %d, which process %d has closed", entry.Descriptor, holders[0].process.Pid)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,7 @@ const (
 	queryPersonality           = 0xffffffff
 	getMembarrierRegistrations = 1 << 9
 	maxTimerReadCount          = 100
+	aioRingPath                = "/[aio] (deleted)"
 )
 
 // checkResourceSharing verifies that a process is what fork and pthread_create make.
@@ -53,6 +55,12 @@ func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err e
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
 		return newExternalError("a main process that a signal has stopped")
 	}
+	if slices.ContainsFunc(p.mappings, func(mapping procfs.Mapping) bool { return mapping.Path == aioRingPath }) {
+		return newTransientError("a Linux AIO context (io_setup) of process %d", p.saved.Pid)
+	}
+	if p.saved.Settings, err = readProcessSettings(p.pid); err != nil {
+		return err
+	}
 	if p.saved.WorkingDirectory, err = c.files.describeLink(ctx, p.pid, "cwd"); err != nil {
 		return err
 	}
@@ -85,7 +93,7 @@ func (c *capture) captureAttributes(p *capturedProcess) error {
 	}
 	subreaper, features := batch.Allocate(8), batch.AddGetRegisterFeatures()
 	batch.Add("get the subreaper attribute", unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper.Address)
-	usage := addUsageQuery(&batch, false)
+	usage, childrenUsage := addUsageQuery(&batch, unix.RUSAGE_SELF), addUsageQuery(&batch, unix.RUSAGE_CHILDREN)
 	heapEnd := batch.Add("get the end of the heap", unix.SYS_BRK, 0)
 	dumpable := batch.Add("get the dumpable attribute", unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
 	hugePageMode := batch.Add("get the huge page mode", unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE)
@@ -98,7 +106,7 @@ func (c *capture) captureAttributes(p *capturedProcess) error {
 	saved.MemoryLayout[heapEndIndex] = heapEnd.Result
 	saved.IsSubreaper, saved.IsDumpable = subreaper.GetWord(0) != 0, dumpable.Result == 1
 	saved.HugePageMode, saved.PermittedRegisterFeatures = hugePageMode.Result, features.GetWord(0)
-	saved.CpuTime = c.vm.computeCPUTime(saved.Pid, usage)
+	saved.CpuTime, saved.ChildrenCpuTime = c.computeCPUTime(saved.Pid, usage), c.computeCPUTime(saved.Pid, childrenUsage)
 	if membarrier.GetError() == nil {
 		saved.MembarrierRegistrations = uint32(membarrier.Result)
 	}
@@ -132,7 +140,7 @@ func (c *capture) captureThread(thread *ptrace.Thread) (*vmpb.Thread, error) {
 	batch.Add("get the thread name", unix.SYS_PRCTL, unix.PR_GET_NAME, name.Address)
 	personality := batch.Add("get the personality", unix.SYS_PERSONALITY, queryPersonality)
 	timerSlack := batch.Add("get the timer slack", unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
-	usage := addUsageQuery(&batch, true)
+	usage, decodeAttributes := addUsageQuery(&batch, unix.RUSAGE_THREAD), addThreadAttributeQuery(&batch)
 	cpu, cpuError := thread.GetCPUState()
 	rseq, rseqError := thread.GetRseq()
 	if err := errors.Join(cpuError, rseqError, thread.Run(&batch)); err != nil {
@@ -145,7 +153,7 @@ func (c *capture) captureThread(thread *ptrace.Thread) (*vmpb.Thread, error) {
 		ClearTidAddress: words.GetWord(0), RobustListAddress: words.GetWord(1), RobustListSize: words.GetWord(2),
 		RseqAddress: rseq.Address, RseqSize: rseq.Size, RseqSignature: rseq.Signature,
 		Personality: uint32(personality.Result), TimerSlackNanoseconds: timerSlack.Result,
-		CpuTime: c.vm.computeCPUTime(int32(status.GuestTID), usage),
+		CpuTime: c.computeCPUTime(int32(status.GuestTID), usage), Attributes: decodeAttributes(),
 	}, nil
 }
 
@@ -253,8 +261,11 @@ func (q clockQuery) getNanoseconds() (monotonic, boottime int64) {
 	return int64(q.GetWord(0)*uint64(time.Second) + q.GetWord(1)), int64(q.GetWord(2)*uint64(time.Second) + q.GetWord(3))
 }
 
-// captureNamespaces saves the clocks, and verifies that the IPC namespace is empty.
-func (c *capture) captureNamespaces() error {
+// captureNamespaces saves the last PID and the clocks, and verifies that the IPC namespace is empty.
+func (c *capture) captureNamespaces() (err error) {
+	if c.snapshot.state.LastPid, err = captureLastPID(c.processes[0].process); err != nil {
+		return err
+	}
 	const shmInfo, semInfo, msgInfo, infoSize, semaphoreCountOffset = 14, 19, 12, 64, 28
 	var batch ptrace.Batch
 	clocks := addClockQuery(&batch)

@@ -26,7 +26,11 @@ type ExternalFile struct {
 	IsSocket        bool
 }
 
-const epollLink = "anon_inode:[eventpoll]"
+const (
+	epollLink        = "anon_inode:[eventpoll]"
+	eventCounterLink = "anon_inode:[eventfd]"
+	signalFileLink   = "anon_inode:[signalfd]"
+)
 
 // descriptor is an open descriptor of a frozen process.
 type descriptor struct {
@@ -134,10 +138,17 @@ func (f *Frozen) ListExternalFiles() ([]ExternalFile, error) {
 }
 
 // flagQuery asks the guest for the flags of a descriptor, which is far cheaper than reading fdinfo.
-type flagQuery struct{ statusFlags, descriptorFlags *ptrace.Call }
+type flagQuery struct {
+	statusFlags, descriptorFlags, ownerSignal *ptrace.Call
+	owner                                     ptrace.Buffer
+}
 
 func addFlagQuery(batch *ptrace.Batch, number int) flagQuery {
+	owner := batch.Allocate(8)
+	batch.Add("get the owner", unix.SYS_FCNTL, uint64(number), unix.F_GETOWN_EX, owner.Address).AllowFailure() // O_PATH has none.
 	return flagQuery{
+		owner:           owner,
+		ownerSignal:     batch.Add("get the owner's signal", unix.SYS_FCNTL, uint64(number), unix.F_GETSIG).AllowFailure(),
 		statusFlags:     batch.Add("get status flags", unix.SYS_FCNTL, uint64(number), unix.F_GETFL),
 		descriptorFlags: batch.Add("get descriptor flags", unix.SYS_FCNTL, uint64(number), unix.F_GETFD),
 	}
@@ -145,6 +156,17 @@ func addFlagQuery(batch *ptrace.Batch, number int) flagQuery {
 
 func (q flagQuery) getStatusFlags() uint32 { return uint32(q.statusFlags.Result) }
 func (q flagQuery) isCloseOnExec() bool    { return q.descriptorFlags.Result&unix.FD_CLOEXEC != 0 }
+
+// getSignalOwner returns the struct f_owner_ex and the signal, each 0 if it is not set.
+func (q flagQuery) getSignalOwner() (owner uint64, signal uint32) {
+	if q.ownerSignal.GetError() != nil {
+		return 0, 0
+	}
+	if owner = q.owner.GetWord(0); owner>>32 == 0 {
+		owner = 0
+	}
+	return owner, uint32(q.ownerSignal.Result)
+}
 
 // ReplaceFiles makes every descriptor that refers to a key of files refer to its value instead,
 // with the same flags and epoll registrations. The caller closes its copies. After an error the
@@ -218,6 +240,8 @@ func (p *process) replaceFiles(files map[FileID]*os.File) error {
 		if err := j.addExternalFile(files[d.id], d.number, queries[index].getStatusFlags(), queries[index].isCloseOnExec()); err != nil {
 			return err
 		}
+		owner, signal := queries[index].getSignalOwner()
+		j.addSignalOwner(d.number, owner, signal)
 		for _, r := range registrations[registrationKey{d.number, d.id}] {
 			j.addEpollControl(r.epoll, unix.EPOLL_CTL_ADD, d.number, r.Events, r.Data)
 		}

@@ -35,7 +35,7 @@ func (r *rank) trySnapshot() error {
 }
 
 func TestUnsupportedStateIsNamedAndGuestRunsOn(t *testing.T) {
-	for _, kind := range []string{"inotify", "netlink", "System V", "O_ASYNC", "reserved range", "seccomp filter", "main thread"} {
+	for _, kind := range []string{"inotify", "netlink", "System V", "O_ASYNC", "reserved range", "seccomp filter", "main thread", "AIO", "out-of-band", "O_DIRECT", "pidfd"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			r := launchRank(t, newConfig(t), compileGuest(t, "unsupported.c"), kind)

@@ -97,6 +97,16 @@ func (j *injector) addStatusFlags(number int, flags uint32) {
 	j.Add("set status flags", unix.SYS_FCNTL, uint64(number), unix.F_SETFL, uint64(flags))
 }
 
+// addSignalOwner selects the receiver of SIGURG and SIGIO. owner is a struct f_owner_ex.
+func (j *injector) addSignalOwner(number int, owner uint64, signal uint32) {
+	if owner != 0 {
+		j.Add("set the owner", unix.SYS_FCNTL, uint64(number), unix.F_SETOWN_EX, j.PutWords(owner)).AllowFailure() // It may be a zombie thread.
+	}
+	if signal != 0 {
+		j.Add("set the owner's signal", unix.SYS_FCNTL, uint64(number), unix.F_SETSIG, uint64(signal))
+	}
+}
+
 // addEpollControl changes an epoll set. The guest must do so itself, because a registration is
 // keyed by the descriptor number of the caller.
 func (j *injector) addEpollControl(epoll, operation, target int, events uint32, data uint64) {

@@ -63,6 +63,7 @@ type restorer struct {
 
 // PrepareRestore starts a sandbox with a restorer for the main process. ctx bounds only this call.
 func PrepareRestore(ctx context.Context, config Config) (*Restoration, error) {
+	config.Sandbox.IsRestorable = true
 	box, err := sandbox.Start(ctx, config.Sandbox)
 	if err != nil {
 		return nil, err

@@ -319,9 +319,8 @@ func (p *restorer) addDescriptorState(j *injector) {
 			j.Add("close the placeholders", unix.SYS_CLOSE_RANGE, firstFree, number-1)
 		}
 		firstFree = uint64(d.Number) + 1
-		for _, entry := range d.EpollEntries {
-			j.addEpollControl(int(d.Number), unix.EPOLL_CTL_ADD, int(entry.Descriptor_), entry.Events, entry.Data)
-		}
+		addOtherEntries(j, d)
+		j.addSignalOwner(int(d.Number), d.SignalOwner, d.OwnerSignal)
 		addLockAdoption(j.Batch, d)
 		for _, lock := range d.Locks {
 			addLock(j, uint64(d.Number), lock)

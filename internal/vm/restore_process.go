@@ -38,8 +38,10 @@ func (r *Restoration) finishProcesses(files map[FileID]*os.File) error {
 	}{
 		{r.restorers, (*restorer).terminateIfZombie},
 		{live, r.createThreads},
+		{live[:1], r.restoreLastPID},
 		{live, r.restoreSignalsAndThreads},
 		{live, installDescriptors},
+		{live, r.restoreReportedEntries},
 		{live, r.finishProcess},
 	} {
 		for _, p := range step.restorers {
@@ -132,6 +134,9 @@ func (r *Restoration) finishProcess(p *restorer) error {
 		return err
 	}
 	if err := errors.Join(p.threads[0].InstallTrampoline(p.vdso), r.forwarders[p.saved.Pid].install(p.pid), p.restoreResourceLimits()); err != nil {
+		return err
+	}
+	if err := restoreProcessSettings(p.pid, p.saved.Settings); err != nil {
 		return err
 	}
 	if !p.saved.IsDumpable {
@@ -227,6 +232,7 @@ func restoreThread(thread *ptrace.Thread, pid int32, saved *vmpb.Thread) error {
 	batch.Add("set the thread name", unix.SYS_PRCTL, unix.PR_SET_NAME, batch.PutBytes(saved.Name))
 	batch.Add("set the personality", unix.SYS_PERSONALITY, uint64(saved.Personality))
 	batch.Add("set the parent death signal", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(saved.ParentDeathSignal))
+	addThreadAttributes(&batch, saved.Attributes)
 	batch.Add("set the timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, saved.TimerSlackNanoseconds)
 	if saved.RseqAddress != 0 {
 		batch.Add("register rseq", unix.SYS_RSEQ, saved.RseqAddress, uint64(saved.RseqSize), 0, uint64(saved.RseqSignature))

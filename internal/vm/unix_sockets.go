@@ -41,6 +41,9 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 		return nil, err
 	}
 	defer socket.close()
+	if count, _, _ := unix.Recvfrom(int(socket), []byte{0}, unix.MSG_OOB|unix.MSG_PEEK|unix.MSG_DONTWAIT); count > 0 {
+		return nil, newTransientError("an unread out-of-band byte on an AF_UNIX socket")
+	}
 	if saved.Options, err = captureSocketOptions(socket, unix.SOL_SOCKET, unixSocketOptions); err != nil {
 		return nil, err
 	}

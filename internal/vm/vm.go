@@ -126,6 +126,7 @@ type VM struct {
 // Launch starts command in a new sandbox. onListener, which may be nil, receives the seccomp
 // listener before any guest code runs. The pipes and sockets of command.Files are external files.
 func Launch(ctx context.Context, config Config, command sandbox.Command, onListener func(*os.File)) (*VM, error) {
+	config.Sandbox.IsRestorable = true
 	box, err := sandbox.Start(ctx, config.Sandbox)
 	if err != nil {
 		return nil, err

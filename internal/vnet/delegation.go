@@ -29,7 +29,9 @@ func (c DelegatedCall) GetRequest() (threadID, number int, arguments [6]uint64) 
 }
 
 // FetchFirstArgument duplicates the descriptor that is the call's first argument.
-func (c DelegatedCall) FetchFirstArgument() (int, error) { return c.n.fetchFirstArgument() }
+func (c DelegatedCall) FetchFirstArgument() (int, error) {
+	return c.n.fetchCallerDescriptor(c.n.getIntArgument(0))
+}
 
 // WriteMemory writes data to the guest at address.
 func (c DelegatedCall) WriteMemory(address uint64, data []byte) error {

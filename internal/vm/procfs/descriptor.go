@@ -13,12 +13,13 @@ type DescriptorInfo struct {
 	Inode  uint64
 	Locks  []Lock
 
-	EpollEntries []EpollEntry
-	EventCount   uint64 // eventfd
-	IsSemaphore  bool   // eventfd
-	SignalMask   uint64 // signalfd
-	ClockID      int    // timerfd
-	Ticks        uint64 // timerfd
+	EpollEntries   []EpollEntry
+	EventCount     uint64 // eventfd
+	IsSemaphore    bool   // eventfd
+	ShowsSemaphore bool   // eventfd; false before Linux 6.5
+	SignalMask     uint64 // signalfd
+	ClockID        int    // timerfd
+	Ticks          uint64 // timerfd
 	// QueuedFileCount is the number of SCM_RIGHTS files in the queue of an AF_UNIX socket.
 	QueuedFileCount uint64
 }
@@ -58,7 +59,7 @@ func parseDescriptorInfo(text string) (DescriptorInfo, error) {
 		case "eventfd-count":
 			info.EventCount = parser.parseUnsigned(value, 16)
 		case "eventfd-semaphore":
-			info.IsSemaphore = value == "1"
+			info.IsSemaphore, info.ShowsSemaphore = value == "1", true
 		case "sigmask":
 			info.SignalMask = parser.parseUnsigned(value, 16)
 		case "clockid":

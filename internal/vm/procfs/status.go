@@ -10,6 +10,7 @@ import (
 // of the thread.
 type Status struct {
 	IsZombie           bool
+	PID                int
 	TracerTID          int
 	ThreadCount        int
 	GuestTID           int
@@ -35,6 +36,8 @@ func parseStatus(text string) (Status, error) {
 		switch key, value := cutField(line); key {
 		case "State":
 			status.IsZombie = strings.HasPrefix(value, "Z") || strings.HasPrefix(value, "X")
+		case "Tgid":
+			status.PID = parseLastWord(value)
 		case "TracerPid":
 			status.TracerTID = parseLastWord(value)
 		case "Threads":

@@ -1,5 +1,10 @@
 package ptrace
 
+import (
+	"slices"
+	"unsafe"
+)
+
 var syscallInstruction = []byte{0x0f, 0x05}
 
 // batchCode runs the calls in the table [rbx, rbp) and then sends SIGSTOP to its own thread. It
@@ -33,12 +38,30 @@ var batchCode = []byte{
 	0xeb, 0xe9, // jmp stop
 }
 
+// tileCode uses an AMX register with the configuration at rbp, and continues with batchCode.
+var tileCode = []byte{
+	0xc4, 0xe2, 0x78, 0x49, 0x45, 0x00, // ldtilecfg [rbp]
+	0xc4, 0xe2, 0x7b, 0x49, 0xc0, // tilezero tmm0
+	0xb8, WorkAreaStart & 0xff, WorkAreaStart >> 8 & 0xff, WorkAreaStart >> 16 & 0xff, WorkAreaStart >> 24, // mov eax, WorkAreaStart
+	0xff, 0xe0, // jmp rax
+}
+
 // batchEndAddress is where a thread stops after a batch: at the last instruction of batchCode.
 var batchEndAddress = WorkAreaStart + uint64(len(batchCode)) - 2
 
-// trampolineCode makes a system call with modified arguments, then pops a trampolineFrame and
+var trampolineCode = slices.Concat(wideEntryCode, narrowEntryCode)
+
+// wideEntryCode is the entry for a call whose fifth or sixth argument is modified.
+var wideEntryCode = []byte{
+	0x0f, 0x05, // syscall
+	0x4c, 0x8b, 0x84, 0x24, byte(unsafe.Offsetof(trampolineFrame{}.R8)), 0, 0, 0, // mov r8, [rsp+R8]
+	0x4c, 0x8b, 0x8c, 0x24, byte(unsafe.Offsetof(trampolineFrame{}.R9)), 0, 0, 0, // mov r9, [rsp+R9]
+	0xeb, 0x02, // jmp over the system call of narrowEntryCode
+}
+
+// narrowEntryCode makes a system call with modified arguments, then pops a trampolineFrame and
 // returns to the instruction after the original call. It changes rcx, as every system call does.
-var trampolineCode = []byte{
+var narrowEntryCode = []byte{
 	0x0f, 0x05, // syscall
 	0x48, 0x8b, 0x4c, 0x24, 0x20, // mov rcx, [rsp+0x20]
 	0xe3, 0x0a, // jrcxz done

@@ -24,14 +24,17 @@ import (
 // Results of an interrupted system call, as they appear in rax.
 const (
 	resultInterrupted      = ^uint64(unix.EINTR) + 1
+	resultWouldBlock       = ^uint64(unix.EAGAIN) + 1
+	resultRestartSystem    = 1<<64 - 512 // restart, or fail with EINTR if a handler without SA_RESTART runs
 	resultRestartNoHandler = 1<<64 - 514 // restart, or fail with EINTR if a handler runs
 	resultRestartBlock     = 1<<64 - 516 // the same, but with state that only the kernel has
 )
 
 const (
-	redZoneSize      = 128
-	futexCommandMask = 0x7f
-	futexWait        = 0
+	redZoneSize       = 128
+	futexCommandMask  = 0x7f
+	futexWait         = 0
+	maxTimeoutSeconds = int64(math.MaxInt64 / time.Second)
 )
 
 // trampolineFrame lies on the thread's stack. The vectors of a transfer lie between it and the red zone.
@@ -44,6 +47,7 @@ type trampolineFrame struct {
 	Deadline           time.Duration
 	Timeout            unix.Timespec
 	Message            messageHeader
+	R8, R9             uint64 // restored only by wideEntryCode
 }
 
 const frameSize = uint64(unsafe.Sizeof(trampolineFrame{}))
@@ -119,6 +123,12 @@ func (t *Thread) Normalize(vdso VDSO, previous Wait) (Wait, error) {
 			registers.Orig_rax, deadline = previous.number, previous.deadline
 		}
 	}
+	if _, isSocketCall := socketTimeoutOptions[registers.Orig_rax]; isSocketCall {
+		if t.wait.deadline = t.applySocketTimeout(deadline); t.wait.deadline != 0 {
+			return Wait{}, nil // The trampoline's frame holds the deadline.
+		}
+		deadline = 0
+	}
 	switch {
 	case registers.Rax == resultInterrupted && failsWhenStopped[registers.Orig_rax]:
 		registers.Rax = resultRestartNoHandler
@@ -138,8 +148,9 @@ func (t *Thread) Normalize(vdso VDSO, previous Wait) (Wait, error) {
 // the deadline of that call.
 func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
 	registers := &t.registers
-	isBeforeCall := registers.Rip == vdso.getTrampolineAddress()
-	if !isBeforeCall && registers.Rip != vdso.getTrampolineAddress()+uint64(len(syscallInstruction)) {
+	isWide := registers.Rip < vdso.getTrampolineEntry(false)
+	isBeforeCall := registers.Rip == vdso.getTrampolineEntry(isWide)
+	if !isBeforeCall && registers.Rip != vdso.getTrampolineEntry(isWide)+uint64(len(syscallInstruction)) {
 		return 0, nil
 	}
 	var frame trampolineFrame
@@ -156,6 +167,9 @@ func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
 		registers.Rax = frame.TransferredBytes + uint64(max(int64(registers.Rax), 0))
 	}
 	registers.Rdi, registers.Rsi, registers.Rdx, registers.R10 = frame.Rdi, frame.Rsi, frame.Rdx, frame.R10
+	if isWide {
+		registers.R8, registers.R9 = frame.R8, frame.R9
+	}
 	registers.Orig_rax, registers.Rip, registers.Rsp = frame.Number, frame.ReturnAddress, frame.StackPointer
 	return frame.Deadline, nil
 }
@@ -180,7 +194,7 @@ func (t *Thread) estimateDeadline() time.Duration {
 		value = *arguments[argument.remainderIndex]
 	}
 	var timeout unix.Timespec
-	if value == 0 || t.readValue(value, &timeout) != nil || timeout.Sec >= int64(math.MaxInt64/time.Second) {
+	if value == 0 || t.readValue(value, &timeout) != nil || timeout.Sec >= maxTimeoutSeconds {
 		return 0
 	}
 	return computeDeadline(time.Duration(timeout.Nano()))
@@ -209,7 +223,7 @@ func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
 	}
 	registers := t.registers
 	frame := trampolineFrame{
-		Rdi: registers.Rdi, Rsi: registers.Rsi, Rdx: registers.Rdx, R10: registers.R10,
+		Rdi: registers.Rdi, Rsi: registers.Rsi, Rdx: registers.Rdx, R10: registers.R10, R8: registers.R8, R9: registers.R9,
 		ReturnAddress: registers.Rip, StackPointer: registers.Rsp, Number: registers.Orig_rax, Deadline: t.wait.deadline,
 	}
 	registers.Rsp -= redZoneSize + frameSize + uint64(binary.Size(rest))
@@ -221,13 +235,18 @@ func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
 	if t.InstallTrampoline(vdso) != nil || t.writeValues(registers.Rsp, frame, rest) != nil {
 		return t.registers // The stack is full. A full timeout or a short count is still valid.
 	}
-	registers.Rip, registers.Rax = vdso.getTrampolineAddress()+uint64(len(syscallInstruction)), resultRestartNoHandler
+	isWide := registers.R8 != frame.R8 || registers.R9 != frame.R9
+	registers.Rip, registers.Rax = vdso.getTrampolineEntry(isWide)+uint64(len(syscallInstruction)), resultRestartNoHandler
 	return registers
 }
 
 // reduceTimeout sets the timeout of the call in registers to what remains of it.
 func (w Wait) reduceTimeout(registers *unix.PtraceRegs, frame *trampolineFrame) {
-	remaining, argument := w.getRemainingTimeout(), timeoutArguments[registers.Orig_rax]
+	argument, found := timeoutArguments[registers.Orig_rax]
+	if !found {
+		return // The timeout is a socket's.
+	}
+	remaining := w.getRemainingTimeout()
 	frame.Timeout = unix.NsecToTimespec(remaining.Nanoseconds())
 	value := registers.Rsp + uint64(unsafe.Offsetof(frame.Timeout))
 	if argument.isMilliseconds {

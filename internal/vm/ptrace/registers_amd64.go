@@ -1,6 +1,8 @@
 package ptrace
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -84,9 +86,35 @@ func (t *Thread) SetCPUState(state CPUState) error {
 	if t.wait = (Wait{}); state.RemainingTimeout != nil {
 		t.wait.deadline = computeDeadline(*state.RemainingTimeout)
 	}
+	if hasTileData(state.ExtendedRegisters) {
+		if err := t.allocateTileState(); err != nil {
+			return fmt.Errorf("allocate the AMX state of thread %d: %w", t.TID, err)
+		}
+	}
 	vector := unix.Iovec{Base: &state.ExtendedRegisters[0], Len: uint64(len(state.ExtendedRegisters))}
 	_, err := t.request(unix.PTRACE_SETREGSET, unix.NT_X86_XSTATE, unsafe.Pointer(&vector))
 	return err
+}
+
+func hasTileData(extended []byte) bool {
+	const componentMaskOffset = 512 // XSTATE_BV
+	return len(extended) >= componentMaskOffset+8 && binary.NativeEndian.Uint64(extended[componentMaskOffset:])&(1<<tileDataFeature) != 0
+}
+
+// allocateTileState makes the thread use a tile. The kernel enlarges its XSAVE buffer only at that
+// first use, and rejects tile data until then. The process must have a work area.
+func (t *Thread) allocateTileState() error {
+	// Palette 1, and tile 0 with 16 rows of 64 bytes.
+	configuration := [64]byte{0: 1, 16: 64, 48: 16}
+	if err := errors.Join(t.writeMemory(WorkAreaStart, batchCode), t.writeValues(dataStart, configuration, tileCode)); err != nil {
+		return err
+	}
+	registers := t.buildBatchRegisters(dataStart, dataStart)
+	registers.Rip = dataStart + uint64(len(configuration))
+	if err := t.setRegisters(registers); err != nil {
+		return err
+	}
+	return t.continueToBatchEnd()
 }
 
 // Operations of arch_prctl.

@@ -84,6 +84,14 @@ func (v VDSO) findSyscallInstruction() (uint64, error) {
 // section headers, and a running program reads neither.
 func (v VDSO) getTrampolineAddress() uint64 { return v.End - uint64(len(trampolineCode)) }
 
+// getTrampolineEntry returns the address of the system call in wideEntryCode or in narrowEntryCode.
+func (v VDSO) getTrampolineEntry(isWide bool) uint64 {
+	if isWide {
+		return v.getTrampolineAddress()
+	}
+	return v.End - uint64(len(narrowEntryCode))
+}
+
 func (v VDSO) containsFunction(address uint64) bool {
 	return v.Start <= address && address < v.getTrampolineAddress()
 }

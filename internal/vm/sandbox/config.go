@@ -61,6 +61,8 @@ type Config struct {
 	// TranslatedSyscalls also go to the listener, unless a restore injects them or the guest library
 	// marks them as calls whose results it translates itself.
 	TranslatedSyscalls []int
+	// IsRestorable disables the kernel features whose state a checkpoint cannot read, and CPU affinity.
+	IsRestorable bool
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes
 	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
 	Attach func(pid int) error

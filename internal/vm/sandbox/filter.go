@@ -56,13 +56,19 @@ func deny(number int, errno unix.Errno, conditions ...condition) rule {
 	return rule{number: number, action: unix.SECCOMP_RET_ERRNO | uint32(errno), conditions: conditions}
 }
 
+// ignore makes a call return 0 without any effect.
+func ignore(number int, conditions ...condition) rule { return deny(number, 0, conditions...) }
+
 func notify(number int, conditions ...condition) rule {
 	return rule{number: number, action: unix.SECCOMP_RET_USER_NOTIF, conditions: conditions}
 }
 
-func listRules(notifiesFlagChanges bool) []rule {
+func listRules(config *Config) []rule {
 	rules := slices.Clone(filterRules)
-	if !notifiesFlagChanges {
+	if config.IsRestorable {
+		rules = append(rules, restorableRules...)
+	}
+	if !config.NotifiesFlagChanges {
 		return rules
 	}
 	for _, flagRule := range flagChangeRules {

@@ -163,7 +163,7 @@ func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	if err := ignoreSignals(); err != nil {
 		return nil, err
 	}
-	return installFilter(append(listRules(config.NotifiesFlagChanges), listTranslationRules(config.TranslatedSyscalls)...), config.NotifySyscalls)
+	return installFilter(append(listRules(config), listTranslationRules(config.TranslatedSyscalls)...), config.NotifySyscalls)
 }
 
 // restrictNamespaces forbids nested user namespaces, which a seccomp filter cannot do for clone3,

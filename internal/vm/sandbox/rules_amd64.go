@@ -87,9 +87,24 @@ var filterRules = []rule{
 	deny(unix.SYS_VHANGUP, unix.EPERM),
 }
 
+// restorableRules apply with Config.IsRestorable. Each errno is that of a host without the feature.
+var restorableRules = []rule{
+	// CPU numbers that a guest has read are invalid after a move, so the agent alone selects its CPUs.
+	// Intel's OpenMP runtime expects EFAULT for a null mask.
+	ignore(unix.SYS_SCHED_SETAFFINITY, condition{2, bpf.JumpNotEqual, 0}),
+
+	deny(unix.SYS_MQ_OPEN, unix.ENOSYS),
+	deny(unix.SYS_LANDLOCK_CREATE_RULESET, unix.ENOSYS),
+	deny(unix.SYS_PKEY_ALLOC, unix.ENOSPC),
+	deny(unix.SYS_FCNTL, unix.EINVAL, condition{1, bpf.JumpEqual, unix.F_NOTIFY}),
+	// These two would also reject the system calls that a checkpoint injects.
+	deny(unix.SYS_PRCTL, unix.EINVAL, condition{0, bpf.JumpEqual, unix.PR_SET_MDWE}),
+	deny(unix.SYS_PRCTL, unix.EINVAL, condition{0, bpf.JumpEqual, unix.PR_SET_SYSCALL_USER_DISPATCH}),
+}
+
 // flagChangeRules select the calls for Config.NotifiesFlagChanges. mseal is above maxReviewedSyscall.
 var flagChangeRules = []rule{
-	notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsSet, unix.MAP_GROWSDOWN | unix.MAP_LOCKED}),
+	notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsSet, unix.MAP_GROWSDOWN | unix.MAP_LOCKED | unix.MAP_DROPPABLE}),
 	notify(unix.SYS_MADVISE, condition{2, bpf.JumpGreaterOrEqual, unix.MADV_DONTFORK}, condition{2, bpf.JumpLessOrEqual, unix.MADV_KEEPONFORK}),
 	notify(unix.SYS_PROCESS_MADVISE),
 	notify(unix.SYS_MLOCK),

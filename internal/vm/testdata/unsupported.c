@@ -25,6 +25,11 @@ int main(int argument_count, char **arguments) {
   if (!strcmp(kind, "reserved range")) CHECK(mmap((void *)0x200000, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
   if (!strcmp(kind, "seccomp filter"))
     CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &(struct sock_filter)BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}));
+  int ends[2];
+  if (!strcmp(kind, "AIO")) CHECK(syscall(SYS_io_setup, 1, &(long){0}));
+  if (!strcmp(kind, "pidfd")) CHECK(syscall(SYS_pidfd_open, getpid(), 0));
+  if (!strcmp(kind, "out-of-band")) CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), CHECK(send(ends[0], "!", 1, MSG_OOB));
+  if (!strcmp(kind, "O_DIRECT")) CHECK(pipe2(ends, O_DIRECT)), CHECK(write(ends[1], "packet", 6));
   if (!strcmp(kind, "main thread")) {
     pthread_t thread;
     pthread_create(&thread, 0, wait_and_exit, 0);

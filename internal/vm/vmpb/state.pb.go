@@ -77,7 +77,7 @@ func (x File_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use File_Kind.Descriptor instead.
 func (File_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Lock_Kind int32
@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -151,7 +151,9 @@ type State struct {
 	// The mount points come first.
 	PathIdentities []*PathIdentity `protobuf:"bytes,60,rep,name=path_identities,json=pathIdentities,proto3" json:"path_identities,omitempty"`
 	// The contents of the vDSO, as the kernel provides it.
-	Vdso          []byte `protobuf:"bytes,10,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	Vdso []byte `protobuf:"bytes,10,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	// The ID that the PID namespace has allocated last.
+	LastPid       int32 `protobuf:"varint,160,opt,name=last_pid,json=lastPid,proto3" json:"last_pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *State) GetVdso() []byte {
 	return nil
 }
 
+func (x *State) GetLastPid() int32 {
+	if x != nil {
+		return x.LastPid
+	}
+	return 0
+}
+
 type Process struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Pid       int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
@@ -312,8 +321,12 @@ type Process struct {
 	MembarrierRegistrations   uint32   `protobuf:"varint,26,opt,name=membarrier_registrations,json=membarrierRegistrations,proto3" json:"membarrier_registrations,omitempty"`
 	PermittedRegisterFeatures uint64   `protobuf:"varint,27,opt,name=permitted_register_features,json=permittedRegisterFeatures,proto3" json:"permitted_register_features,omitempty"`
 	CpuTime                   *CPUTime `protobuf:"bytes,29,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The time of the children that the process has waited for.
+	ChildrenCpuTime *CPUTime `protobuf:"bytes,160,opt,name=children_cpu_time,json=childrenCpuTime,proto3" json:"children_cpu_time,omitempty"`
+	// The contents of writable files in /proc/PID, by name.
+	Settings      map[string]string `protobuf:"bytes,161,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -577,6 +590,20 @@ func (x *Process) GetCpuTime() *CPUTime {
 	return nil
 }
 
+func (x *Process) GetChildrenCpuTime() *CPUTime {
+	if x != nil {
+		return x.ChildrenCpuTime
+	}
+	return nil
+}
+
+func (x *Process) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type Thread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tid   int32                  `protobuf:"varint,1,opt,name=tid,proto3" json:"tid,omitempty"`
@@ -584,21 +611,22 @@ type Thread struct {
 	Registers         []uint64 `protobuf:"varint,2,rep,packed,name=registers,proto3" json:"registers,omitempty"`
 	ExtendedRegisters []byte   `protobuf:"bytes,3,opt,name=extended_registers,json=extendedRegisters,proto3" json:"extended_registers,omitempty"`
 	// What remains of the relative timeout of the interrupted system call, if it has one.
-	RemainingTimeoutNanoseconds *int64   `protobuf:"varint,4,opt,name=remaining_timeout_nanoseconds,json=remainingTimeoutNanoseconds,proto3,oneof" json:"remaining_timeout_nanoseconds,omitempty"`
-	SignalMask                  uint64   `protobuf:"varint,5,opt,name=signal_mask,json=signalMask,proto3" json:"signal_mask,omitempty"`
-	PendingSignals              [][]byte `protobuf:"bytes,6,rep,name=pending_signals,json=pendingSignals,proto3" json:"pending_signals,omitempty"`
-	SignalStack                 []byte   `protobuf:"bytes,7,opt,name=signal_stack,json=signalStack,proto3" json:"signal_stack,omitempty"`
-	ClearTidAddress             uint64   `protobuf:"varint,8,opt,name=clear_tid_address,json=clearTidAddress,proto3" json:"clear_tid_address,omitempty"`
-	RobustListAddress           uint64   `protobuf:"varint,9,opt,name=robust_list_address,json=robustListAddress,proto3" json:"robust_list_address,omitempty"`
-	RobustListSize              uint64   `protobuf:"varint,10,opt,name=robust_list_size,json=robustListSize,proto3" json:"robust_list_size,omitempty"`
-	RseqAddress                 uint64   `protobuf:"varint,11,opt,name=rseq_address,json=rseqAddress,proto3" json:"rseq_address,omitempty"`
-	RseqSize                    uint32   `protobuf:"varint,12,opt,name=rseq_size,json=rseqSize,proto3" json:"rseq_size,omitempty"`
-	RseqSignature               uint32   `protobuf:"varint,13,opt,name=rseq_signature,json=rseqSignature,proto3" json:"rseq_signature,omitempty"`
-	Name                        []byte   `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
-	Personality                 uint32   `protobuf:"varint,15,opt,name=personality,proto3" json:"personality,omitempty"`
-	ParentDeathSignal           uint32   `protobuf:"varint,16,opt,name=parent_death_signal,json=parentDeathSignal,proto3" json:"parent_death_signal,omitempty"`
-	TimerSlackNanoseconds       uint64   `protobuf:"varint,17,opt,name=timer_slack_nanoseconds,json=timerSlackNanoseconds,proto3" json:"timer_slack_nanoseconds,omitempty"`
-	CpuTime                     *CPUTime `protobuf:"bytes,18,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	RemainingTimeoutNanoseconds *int64            `protobuf:"varint,4,opt,name=remaining_timeout_nanoseconds,json=remainingTimeoutNanoseconds,proto3,oneof" json:"remaining_timeout_nanoseconds,omitempty"`
+	SignalMask                  uint64            `protobuf:"varint,5,opt,name=signal_mask,json=signalMask,proto3" json:"signal_mask,omitempty"`
+	PendingSignals              [][]byte          `protobuf:"bytes,6,rep,name=pending_signals,json=pendingSignals,proto3" json:"pending_signals,omitempty"`
+	SignalStack                 []byte            `protobuf:"bytes,7,opt,name=signal_stack,json=signalStack,proto3" json:"signal_stack,omitempty"`
+	ClearTidAddress             uint64            `protobuf:"varint,8,opt,name=clear_tid_address,json=clearTidAddress,proto3" json:"clear_tid_address,omitempty"`
+	RobustListAddress           uint64            `protobuf:"varint,9,opt,name=robust_list_address,json=robustListAddress,proto3" json:"robust_list_address,omitempty"`
+	RobustListSize              uint64            `protobuf:"varint,10,opt,name=robust_list_size,json=robustListSize,proto3" json:"robust_list_size,omitempty"`
+	RseqAddress                 uint64            `protobuf:"varint,11,opt,name=rseq_address,json=rseqAddress,proto3" json:"rseq_address,omitempty"`
+	RseqSize                    uint32            `protobuf:"varint,12,opt,name=rseq_size,json=rseqSize,proto3" json:"rseq_size,omitempty"`
+	RseqSignature               uint32            `protobuf:"varint,13,opt,name=rseq_signature,json=rseqSignature,proto3" json:"rseq_signature,omitempty"`
+	Name                        []byte            `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Personality                 uint32            `protobuf:"varint,15,opt,name=personality,proto3" json:"personality,omitempty"`
+	ParentDeathSignal           uint32            `protobuf:"varint,16,opt,name=parent_death_signal,json=parentDeathSignal,proto3" json:"parent_death_signal,omitempty"`
+	TimerSlackNanoseconds       uint64            `protobuf:"varint,17,opt,name=timer_slack_nanoseconds,json=timerSlackNanoseconds,proto3" json:"timer_slack_nanoseconds,omitempty"`
+	CpuTime                     *CPUTime          `protobuf:"bytes,18,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	Attributes                  *ThreadAttributes `protobuf:"bytes,160,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -759,6 +787,98 @@ func (x *Thread) GetCpuTime() *CPUTime {
 	return nil
 }
 
+func (x *Thread) GetAttributes() *ThreadAttributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type ThreadAttributes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The results of the getters in threadAttributes, by name.
+	Values               map[string]uint64 `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SchedulingPolicy     uint32            `protobuf:"varint,2,opt,name=scheduling_policy,json=schedulingPolicy,proto3" json:"scheduling_policy,omitempty"`
+	SchedulingPriority   uint32            `protobuf:"varint,3,opt,name=scheduling_priority,json=schedulingPriority,proto3" json:"scheduling_priority,omitempty"`
+	TimeStampCounterMode uint32            `protobuf:"varint,4,opt,name=time_stamp_counter_mode,json=timeStampCounterMode,proto3" json:"time_stamp_counter_mode,omitempty"`
+	MemoryPolicy         uint32            `protobuf:"varint,5,opt,name=memory_policy,json=memoryPolicy,proto3" json:"memory_policy,omitempty"`
+	MemoryNodeMask       []byte            `protobuf:"bytes,6,opt,name=memory_node_mask,json=memoryNodeMask,proto3" json:"memory_node_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ThreadAttributes) Reset() {
+	*x = ThreadAttributes{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ThreadAttributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ThreadAttributes) ProtoMessage() {}
+
+func (x *ThreadAttributes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ThreadAttributes.ProtoReflect.Descriptor instead.
+func (*ThreadAttributes) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ThreadAttributes) GetValues() map[string]uint64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *ThreadAttributes) GetSchedulingPolicy() uint32 {
+	if x != nil {
+		return x.SchedulingPolicy
+	}
+	return 0
+}
+
+func (x *ThreadAttributes) GetSchedulingPriority() uint32 {
+	if x != nil {
+		return x.SchedulingPriority
+	}
+	return 0
+}
+
+func (x *ThreadAttributes) GetTimeStampCounterMode() uint32 {
+	if x != nil {
+		return x.TimeStampCounterMode
+	}
+	return 0
+}
+
+func (x *ThreadAttributes) GetMemoryPolicy() uint32 {
+	if x != nil {
+		return x.MemoryPolicy
+	}
+	return 0
+}
+
+func (x *ThreadAttributes) GetMemoryNodeMask() []byte {
+	if x != nil {
+		return x.MemoryNodeMask
+	}
+	return nil
+}
+
 // CPUTime includes the time before earlier restores.
 type CPUTime struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -770,7 +890,7 @@ type CPUTime struct {
 
 func (x *CPUTime) Reset() {
 	*x = CPUTime{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +902,7 @@ func (x *CPUTime) String() string {
 func (*CPUTime) ProtoMessage() {}
 
 func (x *CPUTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[3]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +915,7 @@ func (x *CPUTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CPUTime.ProtoReflect.Descriptor instead.
 func (*CPUTime) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CPUTime) GetUserNanoseconds() int64 {
@@ -827,7 +947,7 @@ type PosixTimer struct {
 
 func (x *PosixTimer) Reset() {
 	*x = PosixTimer{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +959,7 @@ func (x *PosixTimer) String() string {
 func (*PosixTimer) ProtoMessage() {}
 
 func (x *PosixTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[4]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +972,7 @@ func (x *PosixTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PosixTimer.ProtoReflect.Descriptor instead.
 func (*PosixTimer) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PosixTimer) GetId() int32 {
@@ -914,7 +1034,7 @@ type TimerSetting struct {
 
 func (x *TimerSetting) Reset() {
 	*x = TimerSetting{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1046,7 @@ func (x *TimerSetting) String() string {
 func (*TimerSetting) ProtoMessage() {}
 
 func (x *TimerSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[5]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1059,7 @@ func (x *TimerSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerSetting.ProtoReflect.Descriptor instead.
 func (*TimerSetting) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimerSetting) GetValueNanoseconds() int64 {
@@ -966,7 +1086,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1098,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[6]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1111,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -1019,7 +1139,7 @@ type BorrowedPages struct {
 
 func (x *BorrowedPages) Reset() {
 	*x = BorrowedPages{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1151,7 @@ func (x *BorrowedPages) String() string {
 func (*BorrowedPages) ProtoMessage() {}
 
 func (x *BorrowedPages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[7]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1164,7 @@ func (x *BorrowedPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowedPages.ProtoReflect.Descriptor instead.
 func (*BorrowedPages) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BorrowedPages) GetRegion() int32 {
@@ -1085,7 +1205,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1217,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[8]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1230,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mapping) GetStart() uint64 {
@@ -1204,7 +1324,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1336,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[9]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1349,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *File) GetKind() File_Kind {
@@ -1274,7 +1394,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1406,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[10]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1419,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fingerprint) GetSize() int64 {
@@ -1346,7 +1466,7 @@ type HostFile struct {
 
 func (x *HostFile) Reset() {
 	*x = HostFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1478,7 @@ func (x *HostFile) String() string {
 func (*HostFile) ProtoMessage() {}
 
 func (x *HostFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[11]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1491,7 @@ func (x *HostFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFile.ProtoReflect.Descriptor instead.
 func (*HostFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostFile) GetPath() []byte {
@@ -1423,7 +1543,7 @@ type FileIdentity struct {
 
 func (x *FileIdentity) Reset() {
 	*x = FileIdentity{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1555,7 @@ func (x *FileIdentity) String() string {
 func (*FileIdentity) ProtoMessage() {}
 
 func (x *FileIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[12]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1568,7 @@ func (x *FileIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileIdentity.ProtoReflect.Descriptor instead.
 func (*FileIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileIdentity) GetDevice() uint64 {
@@ -1490,7 +1610,7 @@ type PathIdentity struct {
 
 func (x *PathIdentity) Reset() {
 	*x = PathIdentity{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1622,7 @@ func (x *PathIdentity) String() string {
 func (*PathIdentity) ProtoMessage() {}
 
 func (x *PathIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[13]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1635,7 @@ func (x *PathIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathIdentity.ProtoReflect.Descriptor instead.
 func (*PathIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PathIdentity) GetPath() []byte {
@@ -1545,7 +1665,7 @@ type DirectoryListing struct {
 
 func (x *DirectoryListing) Reset() {
 	*x = DirectoryListing{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1677,7 @@ func (x *DirectoryListing) String() string {
 func (*DirectoryListing) ProtoMessage() {}
 
 func (x *DirectoryListing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[14]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1690,7 @@ func (x *DirectoryListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryListing.ProtoReflect.Descriptor instead.
 func (*DirectoryListing) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectoryListing) GetEntries() []*DirectoryListing_Entry {
@@ -1619,7 +1739,7 @@ type Inode struct {
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1751,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[15]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1764,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Inode) GetMode() uint32 {
@@ -1741,7 +1861,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1873,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[16]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1886,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1792,6 +1912,9 @@ type Descriptor struct {
 	Locks       []*Lock `protobuf:"bytes,4,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The registrations of an epoll set whose descriptor numbers are those of this process.
 	EpollEntries []*EpollEntry `protobuf:"bytes,5,rep,name=epoll_entries,json=epollEntries,proto3" json:"epoll_entries,omitempty"`
+	// The struct f_owner_ex of F_GETOWN_EX, and the result of F_GETSIG.
+	SignalOwner uint64 `protobuf:"varint,160,opt,name=signal_owner,json=signalOwner,proto3" json:"signal_owner,omitempty"`
+	OwnerSignal uint32 `protobuf:"varint,161,opt,name=owner_signal,json=ownerSignal,proto3" json:"owner_signal,omitempty"`
 	// In the job directory: the owner of the process's POSIX locks, and that of the description's
 	// flock and OFD locks. See package lockowner.
 	ProcessLockOwner     uint64 `protobuf:"varint,60,opt,name=process_lock_owner,json=processLockOwner,proto3" json:"process_lock_owner,omitempty"`
@@ -1802,7 +1925,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1937,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1950,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -1865,6 +1988,20 @@ func (x *Descriptor) GetEpollEntries() []*EpollEntry {
 	return nil
 }
 
+func (x *Descriptor) GetSignalOwner() uint64 {
+	if x != nil {
+		return x.SignalOwner
+	}
+	return 0
+}
+
+func (x *Descriptor) GetOwnerSignal() uint32 {
+	if x != nil {
+		return x.OwnerSignal
+	}
+	return 0
+}
+
 func (x *Descriptor) GetProcessLockOwner() uint64 {
 	if x != nil {
 		return x.ProcessLockOwner
@@ -1892,7 +2029,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2041,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2054,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -1949,17 +2086,19 @@ func (x *Lock) GetLength() int64 {
 }
 
 type EpollEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Descriptor_   int32                  `protobuf:"varint,1,opt,name=descriptor,proto3" json:"descriptor,omitempty"`
-	Events        uint32                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
-	Data          uint64                 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Descriptor_ int32                  `protobuf:"varint,1,opt,name=descriptor,proto3" json:"descriptor,omitempty"`
+	Events      uint32                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
+	Data        uint64                 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The registration is edge-triggered and has reported its last edge.
+	HasNoEdge     bool `protobuf:"varint,4,opt,name=has_no_edge,json=hasNoEdge,proto3" json:"has_no_edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2110,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2123,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -2006,6 +2145,13 @@ func (x *EpollEntry) GetData() uint64 {
 		return x.Data
 	}
 	return 0
+}
+
+func (x *EpollEntry) GetHasNoEdge() bool {
+	if x != nil {
+		return x.HasNoEdge
+	}
+	return false
 }
 
 // Description is an open file description.
@@ -2033,7 +2179,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2191,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2204,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2242,7 +2388,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2400,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2413,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2357,7 +2503,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2515,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2528,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2435,7 +2581,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2593,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2606,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 type EventCounter struct {
@@ -2473,7 +2619,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2631,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2644,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2526,7 +2672,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2684,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2697,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2584,7 +2730,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2742,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2755,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2630,7 +2776,7 @@ type DirectoryListing_Entry struct {
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2788,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2801,7 @@ func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryListing_Entry.ProtoReflect.Descriptor instead.
 func (*DirectoryListing_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *DirectoryListing_Entry) GetName() []byte {
@@ -2677,7 +2823,7 @@ var File_internal_vm_vmpb_state_proto protoreflect.FileDescriptor
 const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/vm/vmpb/state.proto\x12\n" +
-	"gang.vm.v1\"\xfa\x03\n" +
+	"gang.vm.v1\"\x96\x04\n" +
 	"\x05State\x12\x1b\n" +
 	"\tcpu_class\x18\x01 \x01(\tR\bcpuClass\x12\x1d\n" +
 	"\n" +
@@ -2692,7 +2838,8 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12A\n" +
 	"\x0fpath_identities\x18< \x03(\v2\x18.gang.vm.v1.PathIdentityR\x0epathIdentities\x12\x12\n" +
 	"\x04vdso\x18\n" +
-	" \x01(\fR\x04vdso\"\x9b\v\n" +
+	" \x01(\fR\x04vdso\x12\x1a\n" +
+	"\blast_pid\x18\xa0\x01 \x01(\x05R\alastPid\"\xda\f\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x1d\n" +
 	"\n" +
@@ -2734,7 +2881,12 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x0ehuge_page_mode\x18\x19 \x01(\x04R\fhugePageMode\x129\n" +
 	"\x18membarrier_registrations\x18\x1a \x01(\rR\x17membarrierRegistrations\x12>\n" +
 	"\x1bpermitted_register_features\x18\x1b \x01(\x04R\x19permittedRegisterFeatures\x12.\n" +
-	"\bcpu_time\x18\x1d \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTime\"\xfa\x05\n" +
+	"\bcpu_time\x18\x1d \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTime\x12@\n" +
+	"\x11children_cpu_time\x18\xa0\x01 \x01(\v2\x13.gang.vm.v1.CPUTimeR\x0fchildrenCpuTime\x12>\n" +
+	"\bsettings\x18\xa1\x01 \x03(\v2!.gang.vm.v1.Process.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x06\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x1c\n" +
 	"\tregisters\x18\x02 \x03(\x04R\tregisters\x12-\n" +
@@ -2755,8 +2907,21 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\vpersonality\x18\x0f \x01(\rR\vpersonality\x12.\n" +
 	"\x13parent_death_signal\x18\x10 \x01(\rR\x11parentDeathSignal\x126\n" +
 	"\x17timer_slack_nanoseconds\x18\x11 \x01(\x04R\x15timerSlackNanoseconds\x12.\n" +
-	"\bcpu_time\x18\x12 \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTimeB \n" +
-	"\x1e_remaining_timeout_nanoseconds\"c\n" +
+	"\bcpu_time\x18\x12 \x01(\v2\x13.gang.vm.v1.CPUTimeR\acpuTime\x12=\n" +
+	"\n" +
+	"attributes\x18\xa0\x01 \x01(\v2\x1c.gang.vm.v1.ThreadAttributesR\n" +
+	"attributesB \n" +
+	"\x1e_remaining_timeout_nanoseconds\"\xf3\x02\n" +
+	"\x10ThreadAttributes\x12@\n" +
+	"\x06values\x18\x01 \x03(\v2(.gang.vm.v1.ThreadAttributes.ValuesEntryR\x06values\x12+\n" +
+	"\x11scheduling_policy\x18\x02 \x01(\rR\x10schedulingPolicy\x12/\n" +
+	"\x13scheduling_priority\x18\x03 \x01(\rR\x12schedulingPriority\x125\n" +
+	"\x17time_stamp_counter_mode\x18\x04 \x01(\rR\x14timeStampCounterMode\x12#\n" +
+	"\rmemory_policy\x18\x05 \x01(\rR\fmemoryPolicy\x12(\n" +
+	"\x10memory_node_mask\x18\x06 \x01(\fR\x0ememoryNodeMask\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"c\n" +
 	"\aCPUTime\x12)\n" +
 	"\x10user_nanoseconds\x18\x01 \x01(\x03R\x0fuserNanoseconds\x12-\n" +
 	"\x12system_nanoseconds\x18\x02 \x01(\x03R\x11systemNanoseconds\"\xd0\x01\n" +
@@ -2851,14 +3016,16 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"0\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xb3\x02\n" +
+	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xfb\x02\n" +
 	"\n" +
 	"Descriptor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12 \n" +
 	"\vdescription\x18\x02 \x01(\rR\vdescription\x12\"\n" +
 	"\rclose_on_exec\x18\x03 \x01(\bR\vcloseOnExec\x12&\n" +
 	"\x05locks\x18\x04 \x03(\v2\x10.gang.vm.v1.LockR\x05locks\x12;\n" +
-	"\repoll_entries\x18\x05 \x03(\v2\x16.gang.vm.v1.EpollEntryR\fepollEntries\x12,\n" +
+	"\repoll_entries\x18\x05 \x03(\v2\x16.gang.vm.v1.EpollEntryR\fepollEntries\x12\"\n" +
+	"\fsignal_owner\x18\xa0\x01 \x01(\x04R\vsignalOwner\x12\"\n" +
+	"\fowner_signal\x18\xa1\x01 \x01(\rR\vownerSignal\x12,\n" +
 	"\x12process_lock_owner\x18< \x01(\x04R\x10processLockOwner\x124\n" +
 	"\x16description_lock_owner\x18= \x01(\x04R\x14descriptionLockOwner\"\xd4\x01\n" +
 	"\x04Lock\x12)\n" +
@@ -2872,14 +3039,15 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"KIND_POSIX\x10\x01\x12\x12\n" +
 	"\x0eKIND_OPEN_FILE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_FLOCK\x10\x03\"X\n" +
+	"KIND_FLOCK\x10\x03\"x\n" +
 	"\n" +
 	"EpollEntry\x12\x1e\n" +
 	"\n" +
 	"descriptor\x18\x01 \x01(\x05R\n" +
 	"descriptor\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\rR\x06events\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\x04R\x04data\"\xdc\x04\n" +
+	"\x04data\x18\x03 \x01(\x04R\x04data\x12\x1e\n" +
+	"\vhas_no_edge\x18\x04 \x01(\bR\thasNoEdge\"\xdc\x04\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x124\n" +
@@ -2954,93 +3122,100 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
 	(*State)(nil),                  // 2: gang.vm.v1.State
 	(*Process)(nil),                // 3: gang.vm.v1.Process
 	(*Thread)(nil),                 // 4: gang.vm.v1.Thread
-	(*CPUTime)(nil),                // 5: gang.vm.v1.CPUTime
-	(*PosixTimer)(nil),             // 6: gang.vm.v1.PosixTimer
-	(*TimerSetting)(nil),           // 7: gang.vm.v1.TimerSetting
-	(*Extent)(nil),                 // 8: gang.vm.v1.Extent
-	(*BorrowedPages)(nil),          // 9: gang.vm.v1.BorrowedPages
-	(*Mapping)(nil),                // 10: gang.vm.v1.Mapping
-	(*File)(nil),                   // 11: gang.vm.v1.File
-	(*Fingerprint)(nil),            // 12: gang.vm.v1.Fingerprint
-	(*HostFile)(nil),               // 13: gang.vm.v1.HostFile
-	(*FileIdentity)(nil),           // 14: gang.vm.v1.FileIdentity
-	(*PathIdentity)(nil),           // 15: gang.vm.v1.PathIdentity
-	(*DirectoryListing)(nil),       // 16: gang.vm.v1.DirectoryListing
-	(*Inode)(nil),                  // 17: gang.vm.v1.Inode
-	(*Link)(nil),                   // 18: gang.vm.v1.Link
-	(*Descriptor)(nil),             // 19: gang.vm.v1.Descriptor
-	(*Lock)(nil),                   // 20: gang.vm.v1.Lock
-	(*EpollEntry)(nil),             // 21: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 22: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 23: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 24: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 25: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 26: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 27: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 28: gang.vm.v1.SignalFile
-	(*DirectoryListing_Entry)(nil), // 29: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 30: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 31: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 32: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*ThreadAttributes)(nil),       // 5: gang.vm.v1.ThreadAttributes
+	(*CPUTime)(nil),                // 6: gang.vm.v1.CPUTime
+	(*PosixTimer)(nil),             // 7: gang.vm.v1.PosixTimer
+	(*TimerSetting)(nil),           // 8: gang.vm.v1.TimerSetting
+	(*Extent)(nil),                 // 9: gang.vm.v1.Extent
+	(*BorrowedPages)(nil),          // 10: gang.vm.v1.BorrowedPages
+	(*Mapping)(nil),                // 11: gang.vm.v1.Mapping
+	(*File)(nil),                   // 12: gang.vm.v1.File
+	(*Fingerprint)(nil),            // 13: gang.vm.v1.Fingerprint
+	(*HostFile)(nil),               // 14: gang.vm.v1.HostFile
+	(*FileIdentity)(nil),           // 15: gang.vm.v1.FileIdentity
+	(*PathIdentity)(nil),           // 16: gang.vm.v1.PathIdentity
+	(*DirectoryListing)(nil),       // 17: gang.vm.v1.DirectoryListing
+	(*Inode)(nil),                  // 18: gang.vm.v1.Inode
+	(*Link)(nil),                   // 19: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 20: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 21: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 22: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 23: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 24: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 25: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 26: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 27: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 28: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 29: gang.vm.v1.SignalFile
+	nil,                            // 30: gang.vm.v1.Process.SettingsEntry
+	nil,                            // 31: gang.vm.v1.ThreadAttributes.ValuesEntry
+	(*DirectoryListing_Entry)(nil), // 32: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 33: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 34: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 35: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	22, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	17, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	18, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	13, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	15, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
-	10, // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
-	8,  // 7: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
-	8,  // 8: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	8,  // 9: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	9,  // 10: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
-	8,  // 11: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
-	11, // 12: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	11, // 13: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	19, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	23, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	18, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	19, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	14, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	16, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
+	11, // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	9,  // 7: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
+	9,  // 8: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
+	9,  // 9: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	10, // 10: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
+	9,  // 11: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
+	12, // 12: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	12, // 13: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	20, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
 	4,  // 15: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	6,  // 16: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	5,  // 17: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	5,  // 18: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	7,  // 19: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	8,  // 20: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
-	11, // 21: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 22: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	12, // 23: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	14, // 24: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
-	14, // 25: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	14, // 26: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	29, // 27: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	14, // 28: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	20, // 29: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	21, // 30: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 31: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	14, // 32: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	16, // 33: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	11, // 34: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	23, // 35: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	25, // 36: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	26, // 37: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	27, // 38: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	28, // 39: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	24, // 40: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	30, // 41: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	31, // 42: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	32, // 43: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	7,  // 44: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	7,  // 16: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	6,  // 17: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	6,  // 18: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
+	30, // 19: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	6,  // 20: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	5,  // 21: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
+	31, // 22: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	8,  // 23: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	9,  // 24: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
+	12, // 25: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 26: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	13, // 27: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	15, // 28: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
+	15, // 29: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	15, // 30: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	32, // 31: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	15, // 32: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	21, // 33: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	22, // 34: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 35: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	15, // 36: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	17, // 37: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	12, // 38: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	24, // 39: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	26, // 40: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	27, // 41: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	28, // 42: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	29, // 43: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	25, // 44: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	33, // 45: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	34, // 46: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	35, // 47: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	8,  // 48: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -3049,7 +3224,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[21].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -3059,14 +3234,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
