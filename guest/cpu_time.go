@@ -10,13 +10,19 @@ import (
 const (
 	earlierTimesOffset  = pageBytes / 2
 	maxEarlierTimeCount = 85
+	threadTimeKind      = 1
+	childrenTimeKind    = 2
 )
 
 // CPUTime is the CPU time that a process or thread of a VM used before its last restore.
 type CPUTime struct {
 	// ID is the guest's PID or TID.
-	ID           int32
-	IsThread     bool
+	ID       int32
+	IsThread bool
+	// IsChildren marks the time of the children that the process had waited for.
+	IsChildren bool
+	// ParentID, if not 0, marks time that counts for the children of that process once ID is gone.
+	ParentID     int32
 	User, System time.Duration
 }
 
@@ -25,10 +31,13 @@ type CPUTime struct {
 func (p *TimingPage) SetEarlierCPUTimes(times []CPUTime) error {
 	var table []byte
 	for _, entry := range times[:min(len(times), maxEarlierTimeCount)] {
-		key := uint64(uint32(entry.ID))
+		kind := uint64(entry.ParentID)
 		if entry.IsThread {
-			key |= 1 << 32
+			kind = threadTimeKind
+		} else if entry.IsChildren {
+			kind = childrenTimeKind
 		}
+		key := uint64(uint32(entry.ID)) | kind<<32
 		for _, word := range []uint64{key, uint64(entry.User.Microseconds()), uint64(entry.System.Microseconds())} {
 			table = binary.LittleEndian.AppendUint64(table, word)
 		}

@@ -2,36 +2,61 @@
 //
 // The kernel starts them at zero in a restored process, and has no call that sets them. The agent
 // lists what each process and thread had used before, and these wrappers add it.
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/times.h>
 #include <time.h>
 #include <unistd.h>
 
+#include "kernel_amd64.h"
 #include "library.h"
 
 enum { MICROSECONDS_PER_SECOND = 1000000, MICROSECONDS_PER_CLOCK_TICK = 10000 };
+// The fields of a clock from clock_getcpuclockid or pthread_getcpuclockid.
+enum { CLOCK_TYPE_MASK = 3, CLOCK_TYPE_SCHEDULER = 2, CLOCK_THREAD_BIT = 4, CLOCK_ID_SHIFT = 3 };
 
-static struct cpu_time find_earlier_time(bool is_thread) {
-  if (timing_page->earlier_times[0].id == 0) return (struct cpu_time){0};
-  uint32_t id = is_thread ? gettid() : getpid();
-  for (int index = 0; index < MAX_EARLIER_TIME_COUNT && timing_page->earlier_times[index].id != 0; index++) {
-    struct cpu_time entry = timing_page->earlier_times[index];
-    if (entry.id == id && entry.is_thread == is_thread) return entry;
+// Any process may read its clocks, while only the MPI process maps timing_page.
+static const volatile struct timing_page *map_earlier_times(void) {
+  static const struct timing_page empty_page;
+  static const volatile struct timing_page *_Atomic page;
+  if (page) return page;
+  const char *path = getenv("GANG_TIMING_PAGE");
+  long descriptor = path ? call_kernel(SYS_open, (long)path, O_RDONLY | O_CLOEXEC, 0, 0, 0, 0) : -1;
+  if (descriptor < 0) return timing_page->earlier_times[0].id != 0 ? timing_page : &empty_page;
+  long address = call_kernel(SYS_mmap, 0, sizeof *page, PROT_READ, MAP_SHARED, descriptor, 0);
+  call_kernel(SYS_close, descriptor, 0, 0, 0, 0, 0);
+  return page = address < 0 ? &empty_page : (void *)address;
+}
+
+// An id of 0 selects the caller.
+static struct cpu_time find_earlier_time(enum cpu_time_kind kind, uint32_t id) {
+  const volatile struct cpu_time *entries = map_earlier_times()->earlier_times;
+  struct cpu_time sum = {0};
+  if (entries[0].id == 0) return sum;
+  if (id == 0) id = kind == TIME_OF_THREAD ? gettid() : getpid();
+  for (int index = 0; index < MAX_EARLIER_TIME_COUNT && entries[index].id != 0; index++) {
+    struct cpu_time entry = entries[index];
+    bool is_reaped = kind == TIME_OF_CHILDREN && entry.kind == id && call_kernel(SYS_kill, entry.id, 0, 0, 0, 0, 0) == -ESRCH;
+    if (is_reaped || (entry.id == id && entry.kind == kind)) {
+      sum.user_microseconds += entry.user_microseconds, sum.system_microseconds += entry.system_microseconds;
+    }
   }
-  return (struct cpu_time){0};
+  return sum;
 }
 
 static uint64_t sum_microseconds(struct cpu_time time) { return time.user_microseconds + time.system_microseconds; }
 
 // Evaluates reading, again if a restore came meanwhile, and returns the time that the reading lacks.
-#define READ_CLOCK(is_thread, reading)                                                       \
+#define READ_CLOCK(kind, id, reading)                                                        \
   ({                                                                                         \
     struct cpu_time earlier;                                                                 \
     do {                                                                                     \
-      earlier = find_earlier_time(is_thread);                                                \
+      earlier = find_earlier_time(kind, id);                                                 \
       reading;                                                                               \
-    } while (sum_microseconds(find_earlier_time(is_thread)) != sum_microseconds(earlier));   \
+    } while (sum_microseconds(find_earlier_time(kind, id)) != sum_microseconds(earlier));    \
     earlier;                                                                                 \
   })
 
@@ -42,8 +67,9 @@ static void add_microseconds(struct timeval *time, uint64_t microseconds) {
 
 EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
   int result;
-  struct cpu_time earlier = READ_CLOCK(who == RUSAGE_THREAD, result = syscall(SYS_getrusage, who, usage));
-  if (result == 0 && who != RUSAGE_CHILDREN) {
+  enum cpu_time_kind kind = who == RUSAGE_THREAD ? TIME_OF_THREAD : who == RUSAGE_CHILDREN ? TIME_OF_CHILDREN : TIME_OF_PROCESS;
+  struct cpu_time earlier = READ_CLOCK(kind, 0, result = syscall(SYS_getrusage, who, usage));
+  if (result == 0) {
     add_microseconds(&usage->ru_utime, earlier.user_microseconds);
     add_microseconds(&usage->ru_stime, earlier.system_microseconds);
   }
@@ -52,12 +78,14 @@ EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
 
 EXPORT clock_t times(struct tms *usage) {
   clock_t result;
-  struct cpu_time earlier = READ_CLOCK(false, result = syscall(SYS_times, usage));
+  struct cpu_time children, earlier = READ_CLOCK(TIME_OF_PROCESS, 0, (children = find_earlier_time(TIME_OF_CHILDREN, 0), result = syscall(SYS_times, usage)));
   // glibc declares the argument as not null, but the kernel accepts a null pointer.
   struct tms *volatile checked = usage;
   if (result != -1 && checked) {
     usage->tms_utime += earlier.user_microseconds / MICROSECONDS_PER_CLOCK_TICK;
     usage->tms_stime += earlier.system_microseconds / MICROSECONDS_PER_CLOCK_TICK;
+    usage->tms_cutime += children.user_microseconds / MICROSECONDS_PER_CLOCK_TICK;
+    usage->tms_cstime += children.system_microseconds / MICROSECONDS_PER_CLOCK_TICK;
   }
   return result;
 }
@@ -71,7 +99,9 @@ __attribute__((constructor)) static void resolve_clock(void) { next_clock_gettim
 
 static __attribute__((noinline)) int read_cpu_clock(clockid_t clock, struct timespec *time) {
   int result;
-  uint64_t microseconds = sum_microseconds(READ_CLOCK(clock == CLOCK_THREAD_CPUTIME_ID, result = read_kernel_clock(clock, time)));
+  bool is_thread = clock == CLOCK_THREAD_CPUTIME_ID || (clock < 0 && clock & CLOCK_THREAD_BIT);
+  uint32_t id = clock < 0 ? ~(clock >> CLOCK_ID_SHIFT) : 0;
+  uint64_t microseconds = sum_microseconds(READ_CLOCK(is_thread ? TIME_OF_THREAD : TIME_OF_PROCESS, id, result = read_kernel_clock(clock, time)));
   if (result != 0) return result;
   uint64_t nanoseconds = time->tv_nsec + microseconds * 1000;
   *time = (struct timespec){time->tv_sec + nanoseconds / 1000000000, nanoseconds % 1000000000};
@@ -79,7 +109,7 @@ static __attribute__((noinline)) int read_cpu_clock(clockid_t clock, struct time
 }
 
 EXPORT int clock_gettime(clockid_t clock, struct timespec *time) {
-  bool is_cpu_clock = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+  bool is_cpu_clock = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID || (clock < 0 && (clock & CLOCK_TYPE_MASK) == CLOCK_TYPE_SCHEDULER);
   return is_cpu_clock ? read_cpu_clock(clock, time) : next_clock_gettime(clock, time);
 }
 

@@ -33,9 +33,11 @@ char *get_rank_count_entry(void);
 // current ticks.
 typedef uint64_t stopwatch;
 
+enum cpu_time_kind { TIME_OF_PROCESS, TIME_OF_THREAD, TIME_OF_CHILDREN };
+
 // The CPU time that a process or thread used before its last restore.
 struct cpu_time {
-  uint32_t id, is_thread;
+  uint32_t id, kind;  // An enum cpu_time_kind, or the PID of the parent that gets this time when it reaps id.
   uint64_t user_microseconds, system_microseconds;
 };
 

@@ -61,17 +61,14 @@ func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer spars
 	case r.frozen == nil:
 		return errors.New("the VM is neither frozen nor exited")
 	default:
-		err := r.captureFrozen(ctx, scope, writer)
-		if err == nil && writer != nil {
-			r.unsupportedCount = 0
-		}
-		return r.classifyCaptureError(err)
+		return r.classifyCaptureError(r.captureFrozen(ctx, scope, writer))
 	}
 }
 
 // classifyCaptureError makes state that is usually transient fatal once it has persisted.
 func (r *Rank) classifyCaptureError(err error) error {
-	if unsupported, ok := errors.AsType[*vm.UnsupportedError](err); ok && unsupported.Transient && !unsupported.External {
+	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
+	if ok && unsupported.Transient && !unsupported.External || errors.Is(err, vnet.ErrTransientState) {
 		if r.unsupportedCount++; r.unsupportedCount >= maxUnsupportedCount {
 			return workerpb.NewFailure(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
 		}
@@ -117,8 +114,9 @@ func (r *Rank) FinishCapture(ctx context.Context) (worker.Snapshot, []*vnetpb.St
 	endpoint, counters, err := r.endpoint.Capture(ctx)
 	saved := r.capture.snapshot
 	if err != nil || saved == nil {
-		return nil, counters, classifyError(err)
+		return nil, counters, r.classifyCaptureError(err)
 	}
+	r.unsupportedCount = 0
 	saved.state.Endpoint, r.capture.snapshot = endpoint, nil
 	return saved, counters, nil
 }

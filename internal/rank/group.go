@@ -120,7 +120,7 @@ func classifyError(err error) error {
 		return workerpb.NewFailure(workerpb.Broken, err)
 	case errors.Is(err, vnet.ErrUnsupported) || isPermanentlyUnsupported(err):
 		return workerpb.NewFailure(workerpb.Fatal, err)
-	case errors.Is(err, vnet.ErrTransient) || errors.As(err, new(*vm.UnsupportedError)):
+	case errors.Is(err, vnet.ErrTransient) || errors.Is(err, vnet.ErrTransientState) || errors.As(err, new(*vm.UnsupportedError)):
 		return &workerpb.Failure{Kind: workerpb.Transient, Message: err.Error(), IsMomentary: true}
 	default:
 		return err

@@ -46,8 +46,8 @@ func captureDatagrams(pid, descriptor int, saved *vnetpb.NativeSocket) error {
 	if err == nil && saved.IsRefused {
 		err = queueRefusal(pid, descriptor, decodeAddress(saved.PeerAddress))
 	}
-	if err != nil { // The guest's socket may have changed.
-		return fmt.Errorf("capture the datagrams of a UDP socket: %w: %w", err, ErrPoisoned)
+	if err != nil { // The guest's socket may have changed, and a restart would lead to the same state.
+		return fmt.Errorf("capture the datagrams of a UDP socket: %w: %w", err, ErrUnsupported)
 	}
 	return nil
 }

@@ -129,3 +129,15 @@ func TestUnsavableDatagramIsNamed(t *testing.T) {
 		return errors.Is(err, ErrTransientState) && strings.Contains(err.Error(), "SO_REUSEPORT")
 	})
 }
+
+func TestDatagramToAnotherRankFails(t *testing.T) {
+	c := newCluster(t, 1, 0, 0)
+	socket, peer := c.guests[0].mustCall(unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM), formatRankSockaddr(1, testPort)
+	c.guests[0].expectErrno(unix.ENETUNREACH, unix.SYS_SENDTO, socket, []byte{1}, 1, 0, peer, len(peer))
+	c.guests[0].mustCall(unix.SYS_CONNECT, socket, peer, len(peer))
+	c.guests[0].expectErrno(unix.ENETUNREACH, unix.SYS_WRITE, socket, []byte{1}, 1)
+	c.restart(0, 0)
+	if actual := c.guests[0].getAddress(unix.SYS_GETSOCKNAME, socket).Addr(); actual != GetRankAddress(0) {
+		t.Errorf("the local address is %s, expected %s", actual, GetRankAddress(0))
+	}
+}

@@ -22,13 +22,24 @@ func (e *Endpoint) connectNatively(call socketCall, family int) error {
 		return err
 	}
 	switch family {
-	case unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK: // Datagram sockets, which do not block.
+	case unix.AF_INET, unix.AF_INET6: // Datagram sockets, which do not block.
+		return runWithRouteToRanks(call.descriptor, func() error { return connectRaw(call.descriptor, address) })
+	case unix.AF_NETLINK:
 		return connectRaw(call.descriptor, address)
 	case unix.AF_UNIX:
 		return e.connectUnix(call, address)
 	default:
 		return unix.EAFNOSUPPORT
 	}
+}
+
+// runWithRouteToRanks exempts connect from the sandbox's rule against UDP to other ranks, because
+// programs connect a UDP socket to learn their own address. It returns the error of connect unwrapped.
+func runWithRouteToRanks(descriptor int, connect func() error) (err error) {
+	if markError := runWithOption(descriptor, unix.SO_MARK, 1, func() error { err = connect(); return nil }); markError != nil {
+		return markError
+	}
+	return err
 }
 
 func (e *Endpoint) connectUnix(call socketCall, address []byte) error {

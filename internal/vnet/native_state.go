@@ -72,7 +72,7 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 		err = queueDatagrams(guestPID, descriptor, saved.Datagrams)
 	}
 	if err == nil && saved.PeerAddress != nil {
-		err = unix.Connect(descriptor, convertToSockaddr(decodeAddress(saved.PeerAddress)))
+		err = runWithRouteToRanks(descriptor, func() error { return unix.Connect(descriptor, convertToSockaddr(decodeAddress(saved.PeerAddress))) })
 	}
 	if err == nil && saved.IsRefused {
 		err = queueRefusal(guestPID, descriptor, decodeAddress(saved.PeerAddress))

@@ -52,7 +52,22 @@ func configureNetwork(config *Config) error {
 	if err := setLinkUp(socket, interfaceName); err != nil {
 		return err
 	}
+	if err := rejectOutgoingDatagrams(); err != nil {
+		return err
+	}
 	return waitUntilRunning(socket)
+}
+
+// rejectOutgoingDatagrams makes UDP to another rank fail with ENETUNREACH, since eth0 would discard
+// it. The kernel's rule for local addresses comes first. Only the agent can set a mark, which exempts a socket.
+func rejectOutgoingDatagrams() error {
+	header := []byte{0: unix.AF_INET, 7: unix.FR_ACT_UNREACHABLE, 11: 0} // struct fib_rule_hdr
+	err := sendRouteRequest(unix.RTM_NEWRULE, unix.NLM_F_CREATE, slices.Concat(header,
+		encodeAttribute(unix.FRA_IP_PROTO, []byte{unix.IPPROTO_UDP}), encodeAttribute(unix.FRA_FWMASK, []byte{0xff, 0xff, 0xff, 0xff})))
+	if err != nil {
+		return fmt.Errorf("add a routing rule for UDP (needs CONFIG_IP_MULTIPLE_TABLES): %w", err)
+	}
+	return nil
 }
 
 // createInterface creates eth0 as a dummy link or, if the kernel has none, as a veth.
@@ -73,12 +88,16 @@ func createLink(kind string, data []byte) error {
 
 // requestLink sends a netlink request about eth0, and returns the error in the reply, if any.
 func requestLink(messageType, flags uint16, attributes []byte) error {
+	return sendRouteRequest(messageType, flags, slices.Concat(encodeLink(interfaceName), attributes))
+}
+
+func sendRouteRequest(messageType, flags uint16, payload []byte) error {
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(socket)
-	message := slices.Concat(make([]byte, unix.SizeofNlMsghdr), encodeLink(interfaceName), attributes)
+	message := slices.Concat(make([]byte, unix.SizeofNlMsghdr), payload)
 	binary.NativeEndian.PutUint32(message, uint32(len(message)))
 	binary.NativeEndian.PutUint16(message[4:], messageType)
 	binary.NativeEndian.PutUint16(message[6:], unix.NLM_F_REQUEST|unix.NLM_F_ACK|flags)

@@ -31,18 +31,23 @@ static double read_monotonic_clock(void) {
 
 // Each step uses CPU time, so a clock that starts again after a restore falls below its last reading.
 static void check_cpu_clocks(void) {
-  static double previous[5];
+  static double previous[8];
   for (clock_t start = clock(); clock() - start < CLOCKS_PER_SEC / 200;) continue;
-  struct timespec process, thread;
-  struct rusage usage;
+  clockid_t thread_clock;
+  struct timespec process, thread, thread_by_id;
+  struct rusage usage, children;
+  CHECK(pthread_getcpuclockid(pthread_self(), &thread_clock) == 0 && clock_gettime(thread_clock, &thread_by_id) == 0);
+  CHECK(getrusage(RUSAGE_CHILDREN, &children) == 0);
   struct tms ticks;
   CHECK(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &process) == 0 && clock_gettime(CLOCK_THREAD_CPUTIME_ID, &thread) == 0);
   CHECK(getrusage(RUSAGE_SELF, &usage) == 0 && times(&ticks) != -1);
   double current[] = {
       process.tv_sec + process.tv_nsec * 1e-9, thread.tv_sec + thread.tv_nsec * 1e-9, clock(), ticks.tms_utime + ticks.tms_stime,
       usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * 1e-6,
+      thread_by_id.tv_sec + thread_by_id.tv_nsec * 1e-9, ticks.tms_cutime + ticks.tms_cstime,
+      children.ru_utime.tv_sec + children.ru_stime.tv_sec + (children.ru_utime.tv_usec + children.ru_stime.tv_usec) * 1e-6,
   };
-  for (int index = 0; index < 5; index++) {
+  for (int index = 0; index < 8; index++) {
     CHECK(current[index] >= previous[index]);
     previous[index] = current[index];
   }
@@ -105,6 +110,7 @@ static long sum_in_thread_pool(int step) {
 }
 
 int main(void) {
+  CHECK(system("i=0; while [ $i -lt 20000 ]; do i=$((i + 1)); done") == 0);  // The children's CPU time is not 0.
   initialize_mpi(MPI_THREAD_FUNNELED);
   int signals[] = {SIGALRM, SIGUSR1, SIGUSR2, SIGRTMIN};
   for (int index = 0; index < 4; index++) signal(signals[index], count_signal);

@@ -1,0 +1,125 @@
+// Repeats the calls that seccomp sends to the agent when a signal interrupts them.
+//
+// Until the agent has received such a call, a handler without SA_RESTART makes it fail with EINTR,
+// even if the call never blocks in Linux. It has had no effect by then.
+#include <fcntl.h>
+#include <poll.h>
+#include <stdarg.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "affinity.h"
+#include "kernel_amd64.h"
+#include "library.h"
+
+static bool is_blocking(int socket) { return !(fcntl(socket, F_GETFL) & O_NONBLOCK); }
+
+// Reports whether accept waits, in which case Linux also lets a signal interrupt it.
+static bool would_accept_block(int socket) {
+  return is_blocking(socket) && call_kernel(SYS_poll, (long)&(struct pollfd){.fd = socket, .events = POLLIN}, 1, 0, 0, 0, 0) != 1;
+}
+
+// Completes an interrupted connect, unless it waits for room in the backlog of an AF_UNIX listener.
+static int repeat_connect(int socket, const struct sockaddr *address, socklen_t length) {
+  int flags = fcntl(socket, F_GETFL);
+  bool may_block = length >= sizeof address->sa_family && address->sa_family == AF_UNIX && !(flags & O_NONBLOCK);
+  if (may_block) fcntl(socket, F_SETFL, flags | O_NONBLOCK);
+  long result;
+  while ((result = call_kernel(SYS_connect, socket, (long)address, length, 0, 0, 0)) == -EINTR) continue;
+  if (may_block) fcntl(socket, F_SETFL, flags);
+  return convert_to_errno(may_block && result == -EAGAIN ? -EINTR : result);
+}
+
+static bool must_repeat(long number, int first_argument) {
+  switch (number) {
+    case SYS_accept: case SYS_accept4:
+      return !would_accept_block(first_argument);
+    case SYS_bind: case SYS_listen: case SYS_shutdown: case SYS_getsockname: case SYS_getpeername: case SYS_getsockopt: case SYS_setsockopt:
+    case SYS_mmap: case SYS_madvise: case SYS_process_madvise: case SYS_mlock: case SYS_mlock2: case SYS_mlockall: case SYS_pkey_mprotect:
+    case SYS_stat: case SYS_fstat: case SYS_lstat: case SYS_newfstatat: case SYS_statx: case SYS_getdents: case SYS_getdents64:
+      return true;
+    default:
+      return false;
+  }
+}
+
+EXPORT long syscall(long number, ...) {
+  long arguments[6], result;
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < 6; index++) arguments[index] = va_arg(list, long);
+  va_end(list);
+  if (number == SYS_sched_getaffinity) return convert_to_errno(get_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
+  if (number == SYS_sched_setaffinity) return convert_to_errno(set_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
+  do {
+    result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+  } while (result == -EINTR && must_repeat(number, arguments[0]));
+  return result == -EINTR && number == SYS_connect ? repeat_connect(arguments[0], (void *)arguments[1], arguments[2]) : convert_to_errno(result);
+}
+
+// Calls the hidden function, which may be a cancellation point or a hook of the MPI library.
+#define RETURN_REPEATED(function, first_argument, ...)                                                        \
+  for (int previous_errno = errno;; errno = previous_errno) {                                                 \
+    int result = NEXT(function)(first_argument, ##__VA_ARGS__);                                               \
+    if (result != -1 || errno != EINTR || !must_repeat(SYS_##function, (long)first_argument)) return result;  \
+  }
+
+EXPORT int accept(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(accept, socket, address, length) }
+EXPORT int accept4(int socket, __SOCKADDR_ARG address, socklen_t *length, int flags) { RETURN_REPEATED(accept4, socket, address, length, flags) }
+EXPORT int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) { RETURN_REPEATED(bind, socket, address, length) }
+EXPORT int listen(int socket, int backlog) { RETURN_REPEATED(listen, socket, backlog) }
+EXPORT int shutdown(int socket, int how) { RETURN_REPEATED(shutdown, socket, how) }
+EXPORT int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(getsockname, socket, address, length) }
+EXPORT int getpeername(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(getpeername, socket, address, length) }
+
+EXPORT int getsockopt(int socket, int level, int name, void *value, socklen_t *length) {
+  RETURN_REPEATED(getsockopt, socket, level, name, value, length)
+}
+
+EXPORT int setsockopt(int socket, int level, int name, const void *value, socklen_t length) {
+  RETURN_REPEATED(setsockopt, socket, level, name, value, length)
+}
+
+EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  int result = NEXT(connect)(socket, address, length);
+  return result == -1 && errno == EINTR ? repeat_connect(socket, address.__sockaddr__, length) : result;
+}
+
+// Allocators call the next functions while they start, and dlsym may allocate, so only the
+// constructor looks up the hidden ones. MPI libraries patch those to observe the address space.
+static void *map_in_kernel(void *address, size_t length, int protection, int flags, int descriptor, off_t offset) {
+  return (void *)syscall(SYS_mmap, address, length, protection, flags, descriptor, offset);
+}
+
+static int advise_in_kernel(void *address, size_t length, int advice) { return syscall(SYS_madvise, address, length, advice); }
+
+static __typeof__(mmap) *next_mmap = map_in_kernel;
+static __typeof__(madvise) *next_madvise = advise_in_kernel;
+
+__attribute__((constructor)) static void resolve_memory_calls(void) {
+  next_mmap = find_hidden_symbol("mmap"), next_madvise = find_hidden_symbol("madvise");
+}
+
+EXPORT void *mmap(void *address, size_t length, int protection, int flags, int descriptor, off_t offset) {
+  void *result;
+  while ((result = next_mmap(address, length, protection, flags, descriptor, offset)) == MAP_FAILED && errno == EINTR) continue;
+  return result;
+}
+
+EXPORT __typeof__(mmap64) mmap64 __attribute__((alias("mmap")));
+
+EXPORT int madvise(void *address, size_t length, int advice) {
+  int result;
+  while ((result = next_madvise(address, length, advice)) == -1 && errno == EINTR) continue;
+  return result;
+}
+
+EXPORT int mlock(const void *address, size_t length) { return syscall(SYS_mlock, address, length); }
+EXPORT int mlock2(const void *address, size_t length, unsigned flags) { return syscall(SYS_mlock2, address, length, flags); }
+EXPORT int mlockall(int flags) { return syscall(SYS_mlockall, flags); }
+
+EXPORT int pkey_mprotect(void *address, size_t length, int protection, int key) {
+  return syscall(SYS_pkey_mprotect, address, length, protection, key);
+}
