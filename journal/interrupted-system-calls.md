@@ -37,7 +37,12 @@ failed in 8 of 10 runs of 2,000 freezes. A thread is now taken to be restarting 
 
 - Unless the kernel reports the remaining time, the deadline is counted from the first interruption. Such a wait ends late once,
   by less than its timeout, and never early.
-- A call with more than 128 vectors left, `recvmsg` with a control buffer, `splice` and `copy_file_range` can return a short count, as after
-  `SIGSTOP`. `sendfile` is continued unless its target is a pipe: there it is short in an undisturbed run too, as `splice` is, and
-  a continuation could wait for a reader that is the caller itself. The timeouts of `SO_RCVTIMEO`, `SO_SNDTIMEO` and `io_getevents` start again.
+- A call with more than 128 vectors left is continued only on the thread's own stack, whose size is known. On a coroutine's stack it
+  returns a short count, as do `sendmmsg`, and `recvmsg` with a control buffer.
+- `sendfile` and `splice` are continued unless the target is a pipe: there they are short in an undisturbed run too, and a continuation could
+  wait for a reader that is the caller itself. `splice` and `copy_file_range` have their count in `r8`, so they use a second entry of the
+  trampoline; the first keeps its address, to which signal handlers in older images return. `getrandom` and reads of `/dev/urandom` and
+  `/dev/zero` also end early at a stop, and are continued.
+- `SO_RCVTIMEO` and `SO_SNDTIMEO` belong to the socket, so a continuation cannot shorten them. The frame holds the deadline, and the first
+  stop after it ends the call.
 - If something else stopped the thread first, only `restart_syscall` is visible, and a restored thread gets `EINTR`.

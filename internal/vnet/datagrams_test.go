@@ -19,7 +19,7 @@ func (g *guest) createUDPSocket(address netip.AddrPort) int {
 	}
 	number, err := g.call(unix.SYS_SOCKET, family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK)
 	if err != nil {
-		g.t.Skipf("the kernel lacks address family %d: %v", family, err)
+		g.t.Skipf("the kernel has no IPv6: %v", err)
 	}
 	g.useSocket(number, func(descriptor int) { checkNoError(g.t, unix.Bind(descriptor, convertToSockaddr(address))) })
 	return number
