@@ -17,6 +17,7 @@ const (
 	// peerName is the other end of eth0 if that is a veth. It has no address, so MPI libraries skip it.
 	peerName     = "void0"
 	vethInfoPeer = 1 // VETH_INFO_PEER
+	maxRulePort  = 0xfffe
 	// linkTimeout is generous, because all network namespaces of a machine share one lock.
 	linkTimeout = 2 * time.Minute
 )
@@ -62,7 +63,9 @@ func configureNetwork(config *Config) error {
 // it. The kernel's rule for local addresses comes first. Only the agent can set a mark, which exempts a socket.
 func rejectOutgoingDatagrams() error {
 	header := []byte{0: unix.AF_INET, 7: unix.FR_ACT_UNREACHABLE, 11: 0} // struct fib_rule_hdr
-	err := sendRouteRequest(unix.RTM_NEWRULE, unix.NLM_F_CREATE, slices.Concat(header,
+	// A route query, with which Open MPI 5 tests reachability, counts as UDP from port 0.
+	sourcePorts := binary.NativeEndian.AppendUint16(binary.NativeEndian.AppendUint16(nil, 1), maxRulePort)
+	err := sendRouteRequest(unix.RTM_NEWRULE, unix.NLM_F_CREATE, slices.Concat(header, encodeAttribute(unix.FRA_SPORT_RANGE, sourcePorts),
 		encodeAttribute(unix.FRA_IP_PROTO, []byte{unix.IPPROTO_UDP}), encodeAttribute(unix.FRA_FWMASK, []byte{0xff, 0xff, 0xff, 0xff})))
 	if err != nil {
 		return fmt.Errorf("add a routing rule for UDP (needs CONFIG_IP_MULTIPLE_TABLES): %w", err)
