@@ -26,6 +26,13 @@ func TestWarningSignalForms(t *testing.T) {
 	}
 }
 
+func TestJobFileHasAWarningSignal(t *testing.T) {
+	jobs, err := parseJobs([]byte("jobs:\n  - command: ./ocean\n    signal: B:USR1@5m\n"))
+	if expected := (WarningSignal{syscall.SIGUSR1, Duration(5 * time.Minute)}); err != nil || jobs[0].WarningSignal != expected {
+		t.Errorf("jobs are %v with error %v, expected one with signal %v", jobs, err, expected)
+	}
+}
+
 func FuzzWarningSignal(f *testing.F) {
 	f.Add("B:USR1@90")
 	f.Add("40@1h")
