@@ -31,9 +31,12 @@ replaces another is synced before the rename.
 **Problem.** The printer skipped as many lines of a replay as it had printed. A program that prints progress by the clock printed fewer
 lines in its replay, and its result was among the skipped ones.
 
-Comparing at the end would report the difference, but still hide the line. The printer now keeps a running checksum at each line's end, and
-prints a replay from the first line that differs. The price is that a program that prints timings shows the repeated steps twice, which is
-also what it ran. Keeping a mark for every line would grow with the log, so marks before the last 8,192 lines are thinned to one in 16 KiB.
+Comparing at the end would report the difference, but still hide the line. The printer now keeps a running checksum at each line's end.
+The first attempt printed a replay from its first differing line. That failed `TestScaLAPACKSurvives`: most real programs print timings, so
+each restart repeated rows of their tables. A line that differs only in its numbers now stands, and its new version goes to standard error.
+Such a line can also be a result, so one among the last five is printed again at the end. Any other difference prints the replay from there.
+
+Keeping a mark for every line would grow with the log, so marks before the last 8,192 lines are thinned to one in 16 KiB.
 
 ## Stream errors
 

@@ -26,6 +26,9 @@ type LogOptions struct {
 	// OnDivergence, if set, is called when output that a rank replays after a restart differs from
 	// what was printed. The replay is then printed from the first line that differs.
 	OnDivergence func(rank int)
+	// OnRevision, if set, receives replayed lines that differ from the printed ones only in their
+	// numbers, such as timings. They are printed again only at the very end of the output.
+	OnRevision func(rank int, lines []byte)
 }
 
 // ReadLogs prints what the job has written so far.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -115,6 +116,10 @@ func (a *application) forwardSignals(ctx context.Context, interrupted <-chan str
 func (a *application) getLogOptions(label bool) client.LogOptions {
 	return client.LogOptions{Stdout: a.stdout, Stderr: a.stderr, Label: label, OnDivergence: func(rank int) {
 		a.printMessage("the output that rank %d replayed after a restart differs from what was printed, and follows from the first difference; `gang logs` has only the saved version", rank)
+	}, OnRevision: func(rank int, lines []byte) {
+		for line := range strings.Lines(string(lines)) {
+			a.printMessage("after a restart, a line of rank %d differs and now reads: %s", rank, replaceControlCharacters(strings.TrimSuffix(line, "\n")))
+		}
 	}}
 }
 

@@ -17,6 +17,8 @@ const (
 	// found to the line. Before them it is found to within markSpacingBytes, which bounds the memory.
 	recentLineCount  = 8 << 10
 	markSpacingBytes = 16 << 10
+	// exactTailLineCount is the number of last lines of a stream in which no outdated number may stand.
+	exactTailLineCount = 5
 )
 
 var checksumTable = crc64.MakeTable(crc64.ECMA)
@@ -31,11 +33,14 @@ type PrinterConfig struct {
 	Label bool
 	// OnDivergence, if set, is called before a replay that differs from what was printed is printed.
 	OnDivergence func(rank int)
+	// OnRevision, if set, receives replayed lines that differ from the printed ones only in their numbers.
+	OnRevision func(rank int, lines []byte)
 }
 
 // Printer prints each line of each rank once, although every reading of a log starts at its
-// beginning and a restart replays output. If a replay differs, it prints the replay from the first
-// line that differs, so the output always ends with that of the history that survived.
+// beginning and a restart replays output. A replayed line that differs only in its numbers,
+// such as a timing report, goes to OnRevision. After any other difference it prints the replay from
+// that line on. The output always ends with that of the history that survived.
 type Printer struct {
 	config  PrinterConfig
 	streams map[streamKey]*printedStream
@@ -44,10 +49,19 @@ type Printer struct {
 // position is a point in a stream, with a checksum of the bytes before it.
 type position struct {
 	offset, line, column, checksum uint64
+	// textChecksum omits numbers and their padding.
+	textChecksum uint64
+}
+
+func isNumberOrPadding(character rune) bool {
+	return '0' <= character && character <= '9' || character == '.' || character == '+' || character == '-' || character == ' '
 }
 
 func (p *position) advance(segment []byte) {
 	p.checksum = crc64.Update(p.checksum, checksumTable, segment)
+	for text := range bytes.FieldsFuncSeq(segment, isNumberOrPadding) {
+		p.textChecksum = crc64.Update(p.textChecksum, checksumTable, text)
+	}
 	p.offset += uint64(len(segment))
 	p.column += uint64(len(segment))
 	if bytes.HasSuffix(segment, []byte{'\n'}) {
@@ -55,9 +69,15 @@ func (p *position) advance(segment []byte) {
 	}
 }
 
-// hasReached reports whether p is at or past mark, in bytes or in lines.
+// hasReached reports whether p is at or past mark in lines, or too far past it in bytes to match.
 func (p *position) hasReached(mark position) bool {
-	return p.offset >= mark.offset || cmp.Or(cmp.Compare(p.line, mark.line), cmp.Compare(p.column, mark.column)) >= 0
+	return p.offset > mark.offset+maxLineLength || cmp.Or(cmp.Compare(p.line, mark.line), cmp.Compare(p.column, mark.column)) >= 0
+}
+
+// tailLine is one of the last lines of the current reading.
+type tailLine struct {
+	data      []byte
+	isRevised bool
 }
 
 type printedStream struct {
@@ -67,38 +87,62 @@ type printedStream struct {
 	sparseCount int
 	// isWithinLine means that the last byte that was printed is not a newline.
 	isWithinLine bool
+	// revisions holds the checksum of each revision that was reported, by the line of its mark.
+	revisions map[uint64]uint64
 
 	// The current reading has matched marks[:matchedCount]. unmatched holds its bytes from there to
 	// read, and lastMatched those between the two marks before.
 	read                   position
 	matchedCount           int
 	unmatched, lastMatched []byte
+	// revisedTail is empty, or begins with a revised line among the last exactTailLineCount.
+	revisedTail []tailLine
 }
 
 func (s *printedStream) rewind() {
-	s.read, s.matchedCount, s.unmatched, s.lastMatched = position{}, 1, nil, nil
+	s.read, s.matchedCount, s.unmatched, s.lastMatched, s.revisedTail = position{}, 1, nil, nil, nil
 }
 
 func (s *printedStream) isReplaying() bool { return s.matchedCount < len(s.marks) }
 
 // skipReplayed returns the part of data that follows the printed output, or the first difference from it.
-func (s *printedStream) skipReplayed(data []byte) (rest []byte, hasDiverged bool) {
+func (s *printedStream) skipReplayed(data []byte, reportRevision func(lines []byte)) (rest []byte, hasDiverged bool) {
 	for s.isReplaying() && len(data) > 0 {
-		mark := s.marks[s.matchedCount]
-		segment := data[:min(uint64(len(data)), mark.offset-s.read.offset)]
+		mark, segment := s.marks[s.matchedCount], data
 		if index := bytes.IndexByte(segment, '\n'); index >= 0 {
 			segment = segment[:index+1]
 		}
+		if s.read.line == mark.line {
+			segment = segment[:min(uint64(len(segment)), mark.column-s.read.column)]
+		}
 		s.read.advance(segment)
 		s.unmatched, data = append(s.unmatched, segment...), data[len(segment):]
-		if s.read == mark {
-			s.matchedCount++
-			s.lastMatched, s.unmatched = s.unmatched, s.lastMatched[:0]
-		} else if s.read.hasReached(mark) {
+		if !s.read.hasReached(mark) {
+			continue
+		}
+		isRevised := s.read != mark
+		if isRevised && (mark.column > 0 || s.read.column > 0 || s.read.line != mark.line || s.read.textChecksum != mark.textChecksum) {
 			return append(s.dropUnmatchedMarks(), data...), true
 		}
+		if isRevised && s.revisions[mark.line] != s.read.checksum {
+			s.revisions[mark.line] = s.read.checksum
+			reportRevision(s.unmatched)
+		}
+		s.extendTail(s.unmatched, isRevised)
+		// The later marks continue the checksums of what was printed.
+		s.read, s.lastMatched, s.unmatched = mark, s.unmatched, s.lastMatched[:0]
+		s.matchedCount++
 	}
 	return data, false
+}
+
+func (s *printedStream) extendTail(data []byte, isRevised bool) {
+	if isRevised || len(s.revisedTail) > 0 {
+		s.revisedTail = append(s.revisedTail, tailLine{bytes.Clone(data), isRevised})
+	}
+	for len(s.revisedTail) > exactTailLineCount || len(s.revisedTail) > 0 && !s.revisedTail[0].isRevised {
+		s.revisedTail = s.revisedTail[1:]
+	}
 }
 
 // dropUnmatchedMarks forgets the output after the last match, and returns what was read in its place.
@@ -112,6 +156,7 @@ func (s *printedStream) dropUnmatchedMarks() []byte {
 // addMark records that segment, which is at most one line, was printed.
 func (s *printedStream) addMark(segment []byte) {
 	s.read.advance(segment)
+	s.extendTail(segment, false)
 	s.marks, s.isWithinLine = append(s.marks, s.read), s.read.column > 0
 	if recentIndex := len(s.marks) - recentLineCount; recentIndex-s.sparseCount >= recentLineCount {
 		for _, mark := range s.marks[s.sparseCount:recentIndex] {
@@ -142,28 +187,37 @@ func (p *Printer) Print(record *gangpb.LogRecord) error {
 	key := streamKey{record.Rank, record.Stream}
 	stream := p.streams[key]
 	if stream == nil {
-		stream = &printedStream{marks: []position{{}}, sparseCount: 1}
+		stream = &printedStream{marks: []position{{}}, sparseCount: 1, revisions: map[uint64]uint64{}}
 		p.streams[key] = stream
 	}
 	if record.Offset == 0 {
 		stream.rewind()
 	}
-	data, hasDiverged := stream.skipReplayed(record.Data)
+	reportRevision := func(lines []byte) {
+		if p.config.OnRevision != nil {
+			p.config.OnRevision(int(record.Rank), lines)
+		}
+	}
+	data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)
 	return p.printData(key, data, hasDiverged)
 }
 
-// Finish ends a reading of the job's final log. A stream that is shorter there than what was printed
-// has diverged. If all of it was printed before, its last line is printed again.
+// Finish ends the last reading, which is of the job's final log. It prints the end of each stream
+// that is shorter there than what was printed, or whose last lines were revised.
 func (p *Printer) Finish() error {
 	for _, key := range slices.SortedFunc(maps.Keys(p.streams), compareStreamKeys) {
 		stream := p.streams[key]
-		if !stream.isReplaying() {
+		if !stream.isReplaying() && len(stream.revisedTail) == 0 {
 			continue
 		}
-		if len(stream.unmatched) == 0 && stream.matchedCount > 1 {
-			stream.matchedCount, stream.unmatched = stream.matchedCount-1, stream.lastMatched
+		var end []byte
+		for _, line := range stream.revisedTail {
+			end = append(end, line.data...)
 		}
-		if err := p.printData(key, stream.dropUnmatchedMarks(), true); err != nil {
+		if end = append(end, stream.dropUnmatchedMarks()...); len(end) == 0 {
+			end = stream.lastMatched
+		}
+		if err := p.printData(key, end, true); err != nil {
 			return err
 		}
 	}

@@ -10,10 +10,13 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// printReadings prints readings of one stream, of which the last is final. A divergence appears as "!".
+// printReadings prints readings of one stream, of which the last is final. A divergence appears as "!", and a
+// revision in parentheses.
 func printReadings(t rapid.TB, label bool, readings ...string) string {
 	var output strings.Builder
-	printer := NewPrinter(PrinterConfig{Stdout: &output, Label: label, OnDivergence: func(int) { output.WriteString("!") }})
+	printer := NewPrinter(PrinterConfig{Stdout: &output, Label: label, OnDivergence: func(int) { output.WriteString("!") },
+		OnRevision: func(_ int, lines []byte) { fmt.Fprintf(&output, "(%s)", strings.TrimSpace(string(lines))) },
+	})
 	for _, reading := range readings {
 		printer.Rewind()
 		offset := 0
@@ -35,7 +38,9 @@ func TestPrinterPrintsAReplayFromItsFirstDifference(t *testing.T) {
 		{"equal", "a\nb\n", "a\nb\nresult\n", "a\nb\nresult\n"},
 		{"fewer lines", "a\nb\nb\nb\n", "a\nb\nresult\n", "a\nb\nb\nb\n!result\n"},
 		{"result within the printed lines", "a\nb\nb\n", "a\nresult\nc\nd\n", "a\nb\nb\n!result\nc\nd\n"},
-		{"same length", "a\nx=1\n", "a\nx=2\n", "a\nx=1\n!x=2\n"},
+		{"other numbers at the end", "a\nx=1\n", "a\nx=2\nend\n", "a\nx=1\n(x=2)end\n!x=2\nend\n"},
+		{"other numbers earlier", "t=  9\na\n", "t=1.5\na\nb\nc\nd\ne\n", "t=  9\na\n(t=1.5)b\nc\nd\ne\n"},
+		{"only numbers", "1\n2\n3\n", "1\n42\n", "1\n2\n3\n(42)!42\n"},
 		{"prefix", "x=1\nx=2\nx=3\n", "x=1\nx=2\n", "x=1\nx=2\nx=3\n!x=2\n"},
 		{"no final newline", "a\nprogress\n", "a\n42", "a\nprogress\n!42"},
 		{"after an incomplete line", "a\n41", "a\n42\n", "a\n41!\n42\n"},
@@ -45,8 +50,8 @@ func TestPrinterPrintsAReplayFromItsFirstDifference(t *testing.T) {
 			t.Errorf("%s: output %q, expected %q", test.name, actual, test.expected)
 		}
 	}
-	expected := "[3] took 9 ms\n![3] took 1000 ms\n[3] step 2\n"
-	if actual := printReadings(t, true, "took 9 ms\n", "took 1000 ms\nstep 2\n"); actual != expected {
+	expected := "[3] took 9 ms\n![3] took 1 s\n[3] step 2\n"
+	if actual := printReadings(t, true, "took 9 ms\n", "took 1 s\nstep 2\n"); actual != expected {
 		t.Errorf("labeled output %q, expected %q", actual, expected)
 	}
 }

@@ -85,7 +85,7 @@ var defects = []defect{
 	}, restartAfterMoreSteps, PromiseOutput},
 
 	{"replayed output printed twice", []mutation.Substitution{
-		{File: "internal/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data)", New: "data, hasDiverged := record.Data, false"},
+		{File: "internal/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)", New: "data, hasDiverged, _ := record.Data, false, reportRevision"},
 	}, restartAfterMoreSteps, PromiseOutput},
 
 	{"restart from the input", []mutation.Substitution{
