@@ -185,14 +185,14 @@ func (c *fileCapture) addTree(ctx context.Context, file handle, path string) err
 	if state.Inodes[index].Mode&unix.S_IFMT != unix.S_IFDIR {
 		return nil
 	}
-	entries, err := os.ReadDir(file.getProcPath())
+	names, err := listNames(file.getProcPath())
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		child, err := file.openBelow(entry.Name(), unix.O_PATH, unix.RESOLVE_NO_XDEV)
+	for _, name := range names {
+		child, err := file.openBelow(name, unix.O_PATH, unix.RESOLVE_NO_XDEV)
 		if err == nil {
-			err = c.addTree(ctx, child, path+"/"+entry.Name())
+			err = c.addTree(ctx, child, path+"/"+name)
 		}
 		if err != nil && !errors.Is(err, unix.EXDEV) {
 			return err
@@ -214,6 +214,9 @@ func (c *fileCapture) addInode(ctx context.Context, file handle) (uint32, error)
 		return 0, err
 	}
 	inode.Identity = c.vm.view.GetTable().Translate(native).Encode()
+	if inode.ExtendedAttributes, err = readExtendedAttributes(file); err != nil {
+		return 0, err
+	}
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		inode.Size, inode.Slot = uint64(stat.Size), c.assignSlot(key)
@@ -246,7 +249,7 @@ func (c *fileCapture) addContents(ctx context.Context, pathHandle handle, inode 
 	if inode.Size > slotSize || uint64(inode.Slot) >= fileArea.Length/slotSize {
 		return newUnsupportedError("temporary file number %d, of %d bytes", inode.Slot, inode.Size)
 	}
-	file, err := pathHandle.reopen(unix.O_RDONLY)
+	file, err := pathHandle.reopen(unix.O_RDONLY | unix.O_NOATIME)
 	if err != nil {
 		return err
 	}

@@ -100,7 +100,11 @@ func runAsGuest(pid int, root handle, function func() error) error {
 }
 
 func (r *fileRestore) createEmptyFiles() error {
-	for _, link := range r.state.Links {
+	links, err := orderLinks(r.state.Links)
+	if err != nil {
+		return fmt.Errorf("find the order of directory entries: %w", err)
+	}
+	for _, link := range links {
 		if err := r.createLink(string(link.Path), link.Inode); err != nil {
 			return fmt.Errorf("create %s: %w", link.Path, err)
 		}
@@ -114,7 +118,7 @@ func (r *fileRestore) createEmptyFiles() error {
 			r.unnamed[uint32(index)] = file
 		}
 	}
-	err := errors.Join(r.createUnixSockets(), r.createNetlinkSockets())
+	err = errors.Join(r.createUnixSockets(), r.createNetlinkSockets())
 	for _, path := range r.unlinkedSocketPaths {
 		err = errors.Join(err, unix.Unlink(path))
 	}
@@ -251,7 +255,7 @@ func (r *fileRestore) applyInodeAttributes(index uint32, inode *vmpb.Inode) erro
 		return err
 	}
 	defer file.close()
-	if inode.Mode&unix.S_IFMT != unix.S_IFLNK {
+	if err = writeExtendedAttributes(file, inode.ExtendedAttributes); err == nil && inode.Mode&unix.S_IFMT != unix.S_IFLNK {
 		err = unix.Chmod(file.getProcPath(), inode.Mode&^unix.S_IFMT)
 	}
 	if inode.Seals != 0 && err == nil {

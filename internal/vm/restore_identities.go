@@ -37,12 +37,21 @@ func (r *Restoration) restoreIdentities() error {
 		}
 		table.AddSubstitute(native, saved.Identity)
 	}
-	if err := r.addDescriptionIdentities(table); err != nil {
+	opened, err := r.listOpenFiles()
+	if err != nil {
 		return err
+	}
+	for _, file := range opened {
+		table.AddFile(file.native, file.description.Identity)
 	}
 	for _, saved := range r.state.PathIdentities {
 		if native, found := pathIdentities[saved]; found {
 			table.AddFile(native, saved.Identity)
+		}
+	}
+	for _, file := range opened {
+		if err := r.restoreListing(table, file); err != nil {
+			return fmt.Errorf("list the open directory %s: %w", file.description.GetFile().GetPath(), err)
 		}
 	}
 	for _, device := range r.listDevices(classTemporary) {
@@ -69,22 +78,43 @@ func (r *Restoration) listDevices(classes ...pathClass) (devices []uint64) {
 	return devices
 }
 
-func (r *Restoration) addDescriptionIdentities(table *fileview.Table) error {
+// openFile is a restored descriptor whose description has a saved identity.
+type openFile struct {
+	pid         int
+	number      int32
+	description *vmpb.Description
+	native      fileview.Identity
+}
+
+func (r *Restoration) listOpenFiles() (files []openFile, err error) {
+	isListed := map[uint32]bool{}
 	for _, p := range r.listLiveRestorers() {
 		for _, d := range p.saved.Descriptors {
-			description := r.state.Descriptions[d.Description]
-			if description.Identity == nil {
+			file := openFile{pid: p.pid, number: d.Number, description: r.state.Descriptions[d.Description]}
+			if file.description.Identity == nil || isListed[d.Description] {
 				continue
 			}
-			native, err := readDescriptorIdentity(p.pid, d.Number)
-			if err != nil {
-				return fmt.Errorf("descriptor %d of process %d: %w", d.Number, p.saved.Pid, err)
+			if file.native, err = readDescriptorIdentity(p.pid, d.Number); err != nil {
+				return nil, fmt.Errorf("descriptor %d of process %d: %w", d.Number, p.saved.Pid, err)
 			}
-			table.AddFile(native, description.Identity)
-			if description.Listing != nil {
-				r.vm.view.RestoreListing(native.Key, description.Listing)
-			}
+			files, isListed[d.Description] = append(files, file), true
 		}
 	}
-	return nil
+	return files, nil
+}
+
+func (r *Restoration) restoreListing(table *fileview.Table, file openFile) error {
+	if file.description.Listing == nil {
+		return nil
+	}
+	r.vm.view.RestoreListing(file.native.Key, file.description.Listing)
+	if file.description.GetFile().GetKind() != vmpb.File_KIND_HOST {
+		return nil // Its entries are in State.inodes.
+	}
+	directory, err := fetchDescriptor(file.pid, int(file.number))
+	if err != nil {
+		return err
+	}
+	defer directory.close()
+	return table.AddEntries(int(directory), file.native.Device, file.description)
 }

@@ -1,6 +1,7 @@
 package fileview
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -32,6 +33,20 @@ func (v *View) RestoreListing(native Key, saved *vmpb.DirectoryListing) {
 	v.listings[native] = newListing(proto.CloneOf(saved))
 }
 
+// AddEntries gives the entries of directory, a restored description, the inode numbers of its listing.
+func (t *Table) AddEntries(directory int, nativeDevice uint64, saved *vmpb.Description) error {
+	records, err := readAllRecords(directory)
+	l := newListing(saved.Listing)
+	for _, entry := range records {
+		if index, found := l.indexByName[entry.name]; found {
+			guest := &vmpb.FileIdentity{Device: saved.Identity.GetDevice(), Inode: saved.Listing.Entries[index].Inode}
+			t.AddFile(Identity{Key: Key{nativeDevice, entry.inode}}, guest)
+		}
+	}
+	_, seekError := unix.Seek(directory, saved.Offset, io.SeekStart)
+	return errors.Join(err, seekError)
+}
+
 // RetainListings returns the directories that are not in isOpen to their native offsets.
 func (v *View) RetainListings(isOpen map[Key]bool) {
 	v.mu.Lock()
@@ -44,25 +59,33 @@ func (v *View) RetainListings(isOpen map[Key]bool) {
 func (v *View) CaptureListing(directory int, native Key, offset int64) (*vmpb.DirectoryListing, int64, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if l := v.listings[native]; l != nil {
-		return proto.CloneOf(l.saved), offset, nil
-	}
 	// Only the description knows its next entry: before Linux 6.6, an offset of tmpfs is an index,
 	// which a removal outdates.
-	var all []record
-	following, err := readRecords(directory, maxReadSize)
-	if err == nil {
-		all, err = readAllRecords(directory)
-	}
+	following, followingError := readRecords(directory, maxReadSize)
+	all, err := readAllRecords(directory)
 	var saved *vmpb.DirectoryListing
-	if err == nil {
-		saved = encodeListing(all)
-		offset = findCurrentOffset(newListing(saved), following, offset)
+	if err = cmp.Or(followingError, err); err == nil {
+		l := v.listings[native]
+		if l == nil {
+			l = newListing(encodeListing(all))
+			offset = findCurrentOffset(l, following, offset)
+		}
+		l.update(all)
+		saved = proto.CloneOf(l.saved)
+		for _, entry := range saved.Entries {
+			if entry.Inode = l.current[string(entry.Name)].inode; entry.Inode != 0 {
+				entry.Inode = v.translateInode(native.Device, entry.Inode)
+			}
+		}
 	} else if errors.Is(err, unix.ENOENT) {
 		err = nil
 	}
 	_, seekError := unix.Seek(directory, offset, io.SeekStart)
 	return saved, offset, errors.Join(err, seekError)
+}
+
+func (v *View) translateInode(device, inode uint64) uint64 {
+	return v.GetTable().Translate(Identity{Key: Key{device, inode}}).Inode
 }
 
 // findCurrentOffset returns the offset in l of a description at offset whose next entries are following.
@@ -133,7 +156,7 @@ func (v *View) readDirectory(call Call, directory int, native Key) (int, error) 
 	}
 	var buffer []byte
 	for _, entry := range records {
-		entry.inode = v.GetTable().Translate(Identity{Key: Key{native.Device, entry.inode}}).Inode
+		entry.inode = v.translateInode(native.Device, entry.inode)
 		buffer = appendRecord(buffer, number, entry)
 	}
 	return len(buffer), call.WriteMemory(arguments[1], buffer)

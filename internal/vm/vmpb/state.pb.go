@@ -129,7 +129,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -145,7 +145,7 @@ type State struct {
 	Processes    []*Process     `protobuf:"bytes,5,rep,name=processes,proto3" json:"processes,omitempty"`
 	Descriptions []*Description `protobuf:"bytes,6,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
 	Inodes       []*Inode       `protobuf:"bytes,7,rep,name=inodes,proto3" json:"inodes,omitempty"`
-	// The entries of /tmp and /dev/shm. A directory precedes its entries.
+	// The entries of /tmp and /dev/shm. A directory precedes its entries, which are in the order of readdir.
 	Links     []*Link     `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
 	HostFiles []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
 	// The mount points come first.
@@ -1727,14 +1727,15 @@ type Inode struct {
 	LinkTarget []byte `protobuf:"bytes,6,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
 	// For an inode without links: the temporary directory that held it. Empty for a memfd, shared
 	// anonymous memory and a pipe.
-	Directory     []byte        `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
-	MemfdName     []byte        `protobuf:"bytes,8,opt,name=memfd_name,json=memfdName,proto3" json:"memfd_name,omitempty"`
-	Seals         uint32        `protobuf:"varint,9,opt,name=seals,proto3" json:"seals,omitempty"`
-	PipeCapacity  uint32        `protobuf:"varint,10,opt,name=pipe_capacity,json=pipeCapacity,proto3" json:"pipe_capacity,omitempty"`
-	PipeContents  []byte        `protobuf:"bytes,11,opt,name=pipe_contents,json=pipeContents,proto3" json:"pipe_contents,omitempty"`
-	Identity      *FileIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Directory          []byte               `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	MemfdName          []byte               `protobuf:"bytes,8,opt,name=memfd_name,json=memfdName,proto3" json:"memfd_name,omitempty"`
+	Seals              uint32               `protobuf:"varint,9,opt,name=seals,proto3" json:"seals,omitempty"`
+	PipeCapacity       uint32               `protobuf:"varint,10,opt,name=pipe_capacity,json=pipeCapacity,proto3" json:"pipe_capacity,omitempty"`
+	PipeContents       []byte               `protobuf:"bytes,11,opt,name=pipe_contents,json=pipeContents,proto3" json:"pipe_contents,omitempty"`
+	Identity           *FileIdentity        `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	ExtendedAttributes []*ExtendedAttribute `protobuf:"bytes,61,rep,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -1851,6 +1852,65 @@ func (x *Inode) GetIdentity() *FileIdentity {
 	return nil
 }
 
+func (x *Inode) GetExtendedAttributes() []*ExtendedAttribute {
+	if x != nil {
+		return x.ExtendedAttributes
+	}
+	return nil
+}
+
+type ExtendedAttribute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendedAttribute) Reset() {
+	*x = ExtendedAttribute{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendedAttribute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendedAttribute) ProtoMessage() {}
+
+func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
+func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ExtendedAttribute) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ExtendedAttribute) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1861,7 +1921,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1933,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1946,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1925,7 +1985,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1997,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2010,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -2029,7 +2089,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2101,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2114,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2098,7 +2158,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2170,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2183,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -2179,7 +2239,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2251,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2264,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2388,7 +2448,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2460,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2473,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2503,7 +2563,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2575,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2588,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2581,7 +2641,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2653,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2666,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 type EventCounter struct {
@@ -2619,7 +2679,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2691,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2704,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2672,7 +2732,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2744,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2757,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2730,7 +2790,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2802,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2815,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2769,14 +2829,16 @@ type DirectoryListing_Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The file offset from which getdents returns this entry first.
-	Offset        int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// d_ino as the guest sees it, or 0 if the entry was removed.
+	Inode         uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[30]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2850,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[30]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,6 +2876,13 @@ func (x *DirectoryListing_Entry) GetName() []byte {
 func (x *DirectoryListing_Entry) GetOffset() int64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *DirectoryListing_Entry) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
 	}
 	return 0
 }
@@ -2989,15 +3058,16 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\x16birth_time_nanoseconds\x18\x04 \x01(\x03R\x14birthTimeNanoseconds\"X\n" +
 	"\fPathIdentity\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x124\n" +
-	"\bidentity\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"\xc9\x01\n" +
+	"\bidentity\x18\x02 \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"\xdf\x01\n" +
 	"\x10DirectoryListing\x12<\n" +
 	"\aentries\x18\x01 \x03(\v2\".gang.vm.v1.DirectoryListing.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\x03R\tendOffset\x12#\n" +
-	"\ris_descending\x18\x03 \x01(\bR\fisDescending\x1a3\n" +
+	"\ris_descending\x18\x03 \x01(\bR\fisDescending\x1aI\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xb3\x03\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\x83\x04\n" +
 	"\x05Inode\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x126\n" +
@@ -3013,7 +3083,11 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\rpipe_capacity\x18\n" +
 	" \x01(\rR\fpipeCapacity\x12#\n" +
 	"\rpipe_contents\x18\v \x01(\fR\fpipeContents\x124\n" +
-	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\"0\n" +
+	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\x12N\n" +
+	"\x13extended_attributes\x18= \x03(\v2\x1d.gang.vm.v1.ExtendedAttributeR\x12extendedAttributes\"=\n" +
+	"\x11ExtendedAttribute\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"0\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xfb\x02\n" +
@@ -3122,7 +3196,7 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
@@ -3143,29 +3217,30 @@ var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(*PathIdentity)(nil),           // 16: gang.vm.v1.PathIdentity
 	(*DirectoryListing)(nil),       // 17: gang.vm.v1.DirectoryListing
 	(*Inode)(nil),                  // 18: gang.vm.v1.Inode
-	(*Link)(nil),                   // 19: gang.vm.v1.Link
-	(*Descriptor)(nil),             // 20: gang.vm.v1.Descriptor
-	(*Lock)(nil),                   // 21: gang.vm.v1.Lock
-	(*EpollEntry)(nil),             // 22: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 23: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 24: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 25: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 26: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 27: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 28: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 29: gang.vm.v1.SignalFile
-	nil,                            // 30: gang.vm.v1.Process.SettingsEntry
-	nil,                            // 31: gang.vm.v1.ThreadAttributes.ValuesEntry
-	(*DirectoryListing_Entry)(nil), // 32: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 33: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 34: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 35: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*ExtendedAttribute)(nil),      // 19: gang.vm.v1.ExtendedAttribute
+	(*Link)(nil),                   // 20: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 21: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 22: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 23: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 24: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 25: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 26: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 27: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 28: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 29: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 30: gang.vm.v1.SignalFile
+	nil,                            // 31: gang.vm.v1.Process.SettingsEntry
+	nil,                            // 32: gang.vm.v1.ThreadAttributes.ValuesEntry
+	(*DirectoryListing_Entry)(nil), // 33: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 34: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 35: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 36: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	23, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	24, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
 	18, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	19, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	20, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
 	14, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
 	16, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
 	11, // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
@@ -3176,15 +3251,15 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	9,  // 11: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
 	12, // 12: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
 	12, // 13: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	20, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	21, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
 	4,  // 15: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
 	7,  // 16: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
 	6,  // 17: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
 	6,  // 18: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
-	30, // 19: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	31, // 19: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
 	6,  // 20: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
 	5,  // 21: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
-	31, // 22: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	32, // 22: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
 	8,  // 23: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
 	9,  // 24: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
 	12, // 25: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
@@ -3193,29 +3268,30 @@ var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
 	15, // 28: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
 	15, // 29: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
 	15, // 30: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	32, // 31: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	33, // 31: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
 	15, // 32: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	21, // 33: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	22, // 34: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 35: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	15, // 36: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	17, // 37: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	12, // 38: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	24, // 39: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	26, // 40: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	27, // 41: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	28, // 42: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	29, // 43: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	25, // 44: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	33, // 45: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	34, // 46: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	35, // 47: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	8,  // 48: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	19, // 33: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
+	22, // 34: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	23, // 35: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 36: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	15, // 37: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	17, // 38: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	12, // 39: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	25, // 40: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	27, // 41: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	28, // 42: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	29, // 43: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	30, // 44: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	26, // 45: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	34, // 46: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	35, // 47: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	36, // 48: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	8,  // 49: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -3224,7 +3300,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[21].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[22].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -3234,14 +3310,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

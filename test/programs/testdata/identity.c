@@ -17,7 +17,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/time.h>
-#include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "steps.h"
@@ -38,6 +38,7 @@ static struct file {
   struct statx_timestamp birth_time;
 } files[MAX_FILE_COUNT];
 static int file_count;
+static bool has_attribute;
 
 static void add_file(const char *path, int descriptor, bool is_temporary) {
   struct file *file = &files[file_count++];
@@ -57,6 +58,7 @@ static void verify_status(const struct file *file, long result, const struct sta
   CHECK(result == 0 && is_same_file(status, expected));
   if (!file->is_temporary) return;
   CHECK(status->st_mode == expected->st_mode && status->st_nlink == expected->st_nlink);
+  CHECK(memcmp(&status->st_atim, &expected->st_atim, sizeof status->st_atim) == 0);
   CHECK(memcmp(&status->st_mtim, &expected->st_mtim, sizeof status->st_mtim) == 0);
   CHECK(memcmp(&status->st_ctim, &expected->st_ctim, sizeof status->st_ctim) == 0);
 }
@@ -138,12 +140,22 @@ static void verify_offsets(struct directory *directory) {
   for (int index = ENTRY_COUNT + 1; index >= 0; index -= 7) {
     const struct dirent *expected = &directory->entries[index];
     struct stat status;
-    if (*expected->d_name == '.' || fstatat(directory->cursor, expected->d_name, &status, 0) != 0) continue;
+    bool is_replaced = !directory->is_writable && (strcmp(expected->d_name, "entry1") == 0 || strcmp(expected->d_name, "entry2") == 0);
+    if (is_replaced || *expected->d_name == '.' || fstatat(directory->cursor, expected->d_name, &status, 0) != 0) continue;
     seekdir(directory->stream, directory->offsets[index]);
     struct dirent *entry = readdir(directory->stream);
-    CHECK(entry && strcmp(entry->d_name, expected->d_name) == 0 && entry->d_ino == status.st_ino);
-    CHECK(!directory->is_writable || entry->d_ino == expected->d_ino);
+    CHECK(entry && strcmp(entry->d_name, expected->d_name) == 0);
+    CHECK(entry->d_ino == status.st_ino && entry->d_ino == expected->d_ino);
   }
+}
+
+// Returns a hash of the order in which a new description lists path.
+static uint64_t hash_listing(const char *path) {
+  uint64_t hash = 0;
+  DIR *stream = opendir(path);
+  for (struct dirent *entry; (entry = readdir(stream));) hash = mix_hash(hash, entry->d_ino);
+  CHECK(closedir(stream) == 0);
+  return hash;
 }
 
 static int open_lock_file(const char *kind) {
@@ -186,7 +198,10 @@ static void *verify_continuously(void *argument) {
 static void add_files(const char *host_directory) {
   char path[PATH_SIZE];
   for (int index = 0; index < 50; index++) close(open("/tmp", O_TMPFILE | O_RDWR, 0600));
-  add_file("/tmp/open", creat("/tmp/open", 0640), true);
+  int descriptor = creat("/tmp/open", 0640);
+  CHECK(write(descriptor, "data", 4) == 4);
+  has_attribute = fsetxattr(descriptor, "user.origin", "model", 5, 0) == 0;  // It needs Linux 6.6.
+  add_file("/tmp/open", descriptor, true);
   CHECK(close(creat("/tmp/closed", 0400)) == 0 && link("/tmp/closed", "/tmp/link") == 0);
   add_file("/tmp/closed", -1, true);
   add_file("/tmp/link", -1, true);
@@ -221,6 +236,8 @@ int main(int argument_count, char **arguments) {
   open_directory(&directories[0], "/tmp/entries", true);
   open_directory(&directories[1], "/dev/shm/entries", true);
   open_directory(&directories[2], arguments[1], false);
+  create_entries("/tmp/unopened");
+  uint64_t listing_hash = hash_listing("/tmp/unopened");
   int flock_holder = open_lock_file("flock"), range_holder = open_lock_file("range");
   int process_holder = open_lock_file("process"), other_description = open_lock_file("process");
   int flock_bystander = open_lock_file("flock"), range_bystander = open_lock_file("range");
@@ -234,6 +251,7 @@ int main(int argument_count, char **arguments) {
     for (int index = 0; index < 20; index++) verify_new_file_is_distinct(open("/tmp", O_TMPFILE | O_RDWR, 0600));
     verify_new_file_is_distinct(memfd_create("new", 0));
     for (int index = 0; index < 3; index++) advance_cursor(&directories[index]), verify_offsets(&directories[index]);
+    CHECK(hash_listing("/tmp/unopened") == listing_hash && (!has_attribute || getxattr("/tmp/open", "user.origin", NULL, 0) == 5));
     CHECK(is_locked("flock") && is_locked("range") && !acquire_range(range_bystander, F_SETLK));
     CHECK(!acquire_range(other_description, F_OFD_SETLK));
     verify_calls_are_not_interrupted();
