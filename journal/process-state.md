@@ -45,6 +45,11 @@ socket whose bytes were still in flight would hang the reader.
 `epoll_ctl` instead would slow MPI's progress loop. A registration's key includes the descriptor number, so a thread with a private
 descriptor table moves it.
 
+## CPU time of static programs
+
+A restored sandbox sends unmarked `getrusage`, `times` and CPU-time `clock_gettime` calls to the agent, which adds the earlier time. The guest
+library marks its own calls. The library in an image of the first release does not, so the agent leaves every process that maps it alone.
+
 ## Not verified
 
 The AMX path (one tile instruction before the registers are set) follows the kernel's lazy allocation of the XSAVE buffer. No machine with AMX has run it.

@@ -47,6 +47,13 @@ static struct cpu_time find_earlier_time(enum cpu_time_kind kind, uint32_t id) {
   return sum;
 }
 
+// The mark keeps the call from going to the agent, which serves programs without this library.
+static long read_kernel_time(long number, long first, long second) {
+  long result = call_kernel(number, first, second, 0, 0, 0, TRANSLATED_CALL_MARK);
+  __asm__ volatile("xor %%r9d, %%r9d" ::: "r9");  // A later call must not inherit the mark.
+  return convert_to_errno(result);
+}
+
 static uint64_t sum_microseconds(struct cpu_time time) { return time.user_microseconds + time.system_microseconds; }
 
 // Evaluates reading, again if a restore came meanwhile, and returns the time that the reading lacks.
@@ -68,7 +75,7 @@ static void add_microseconds(struct timeval *time, uint64_t microseconds) {
 EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
   int result;
   enum cpu_time_kind kind = who == RUSAGE_THREAD ? TIME_OF_THREAD : who == RUSAGE_CHILDREN ? TIME_OF_CHILDREN : TIME_OF_PROCESS;
-  struct cpu_time earlier = READ_CLOCK(kind, 0, result = syscall(SYS_getrusage, who, usage));
+  struct cpu_time earlier = READ_CLOCK(kind, 0, result = read_kernel_time(SYS_getrusage, who, (long)usage));
   if (result == 0) {
     add_microseconds(&usage->ru_utime, earlier.user_microseconds);
     add_microseconds(&usage->ru_stime, earlier.system_microseconds);
@@ -78,7 +85,7 @@ EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
 
 EXPORT clock_t times(struct tms *usage) {
   clock_t result;
-  struct cpu_time children, earlier = READ_CLOCK(TIME_OF_PROCESS, 0, (children = find_earlier_time(TIME_OF_CHILDREN, 0), result = syscall(SYS_times, usage)));
+  struct cpu_time children, earlier = READ_CLOCK(TIME_OF_PROCESS, 0, (children = find_earlier_time(TIME_OF_CHILDREN, 0), result = read_kernel_time(SYS_times, (long)usage, 0)));
   // glibc declares the argument as not null, but the kernel accepts a null pointer.
   struct tms *volatile checked = usage;
   if (result != -1 && checked) {
@@ -90,7 +97,7 @@ EXPORT clock_t times(struct tms *usage) {
   return result;
 }
 
-static int read_kernel_clock(clockid_t clock, struct timespec *time) { return syscall(SYS_clock_gettime, clock, time); }
+static int read_kernel_clock(clockid_t clock, struct timespec *time) { return read_kernel_time(SYS_clock_gettime, clock, (long)time); }
 
 // Allocators read the clock while they start, and dlsym may allocate, so only the constructor calls it.
 static __typeof__(clock_gettime) *next_clock_gettime = read_kernel_clock;

@@ -17,8 +17,7 @@
 
 #include "library.h"
 
-// TRANSLATED_CALL_MARK mirrors translatedCallMark in internal/vm/sandbox.
-enum { TABLE_SIZE = 4 << 20, PAGE_BYTES = 4096, TRANSLATED_CALL_MARK = 0x67616e67, NANOSECONDS_PER_SECOND = 1000000000 };
+enum { TABLE_SIZE = 4 << 20, PAGE_BYTES = 4096, NANOSECONDS_PER_SECOND = 1000000000 };
 
 struct identity {
   uint64_t device, inode;

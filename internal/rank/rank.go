@@ -21,7 +21,6 @@ import (
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vm"
-	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -146,7 +145,7 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
 	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
 	if isRestored {
-		config.TranslatedSyscalls = fileview.ListSyscalls()
+		config.TranslatedSyscalls = vm.ListTranslatedSyscalls()
 	}
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},

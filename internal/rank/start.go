@@ -13,7 +13,6 @@ import (
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm"
-	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -128,7 +127,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 		return err
 	}
 	restoration := r.restoration
-	r.endpoint.Delegate(fileview.ListSyscalls(), func(call vnet.DelegatedCall) { restoration.ServeFileSyscall(call) })
+	r.endpoint.Delegate(vm.ListTranslatedSyscalls(), func(call vnet.DelegatedCall) { restoration.ServeTranslatedSyscall(call) })
 	r.endpoint.Serve(r.restoration.GetListener())
 	r.endpoint.SetGuestPID(r.restoration.GetPID())
 	return r.endpoint.ReconnectAndInstall(ctx, operation, func(sockets map[uint64]*os.File) error {

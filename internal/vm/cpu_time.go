@@ -25,7 +25,11 @@ type CPUTime struct {
 
 // ListEarlierCPUTimes returns what the processes, their children, and then the threads had used
 // before the VM was restored. The kernel's clocks lack that time, and no system call sets them.
-func (vm *VM) ListEarlierCPUTimes() []CPUTime { return vm.earlierCPUTimes }
+func (vm *VM) ListEarlierCPUTimes() []CPUTime {
+	vm.mu.Lock()
+	defer vm.mu.Unlock()
+	return vm.earlierCPUTimes
+}
 
 func (t CPUTime) add(saved *vmpb.CPUTime) CPUTime {
 	t.User += time.Duration(saved.GetUserNanoseconds())
@@ -70,15 +74,20 @@ func (c *capture) computeCPUTime(id int32, query usageQuery) *vmpb.CPUTime {
 	decode := func(index int) time.Duration {
 		return time.Duration(query.usage.GetWord(index))*time.Second + time.Duration(query.usage.GetWord(index+1))*time.Microsecond
 	}
-	user, system := decode(0), decode(2)
-	isChildren := query.who == unix.RUSAGE_CHILDREN
-	for _, earlier := range c.vm.earlierCPUTimes {
-		isOwn := earlier.ParentID == 0 && earlier.ID == id && earlier.IsThread == (query.who == unix.RUSAGE_THREAD) && earlier.IsChildren == isChildren
-		isReaped := isChildren && earlier.ParentID == id &&
-			!slices.ContainsFunc(c.snapshot.state.Processes, func(p *vmpb.Process) bool { return p.Pid == earlier.ID })
-		if isOwn || isReaped {
-			user, system = user+earlier.User, system+earlier.System
+	earlier := c.vm.sumEarlierTimes(query.who, id, func(pid int32) bool {
+		return slices.ContainsFunc(c.snapshot.state.Processes, func(p *vmpb.Process) bool { return p.Pid == pid })
+	})
+	return &vmpb.CPUTime{UserNanoseconds: (earlier.User + decode(0)).Nanoseconds(), SystemNanoseconds: (earlier.System + decode(2)).Nanoseconds()}
+}
+
+// sumEarlierTimes returns the time that getrusage(who) lacks in the process or thread id.
+func (vm *VM) sumEarlierTimes(who int, id int32, hasProcess func(pid int32) bool) (sum CPUTime) {
+	isChildren := who == unix.RUSAGE_CHILDREN
+	for _, earlier := range vm.ListEarlierCPUTimes() {
+		isOwn := earlier.ParentID == 0 && earlier.ID == id && earlier.IsThread == (who == unix.RUSAGE_THREAD) && earlier.IsChildren == isChildren
+		if isOwn || isChildren && earlier.ParentID == id && !hasProcess(earlier.ID) {
+			sum.User, sum.System = sum.User+earlier.User, sum.System+earlier.System
 		}
 	}
-	return &vmpb.CPUTime{UserNanoseconds: user.Nanoseconds(), SystemNanoseconds: system.Nanoseconds()}
+	return sum
 }

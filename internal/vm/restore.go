@@ -276,7 +276,9 @@ func (r *Restoration) Finish(ctx context.Context, files map[FileID]*os.File) (*V
 	if err != nil {
 		return nil, nil, err
 	}
+	r.vm.mu.Lock()
 	r.vm.earlierCPUTimes = listSavedCPUTimes(r.state)
+	r.vm.mu.Unlock()
 	frozen := &Frozen{vm: r.vm, tracer: r.tracer}
 	for _, p := range r.restorers {
 		frozen.processes = append(frozen.processes, p.process)

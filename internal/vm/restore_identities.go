@@ -8,10 +8,6 @@ import (
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
-// ServeFileSyscall answers a call of fileview.ListSyscalls, which the sandbox of a restored VM must
-// send to its listener (sandbox.Config.TranslatedSyscalls). It stays valid after Finish.
-func (r *Restoration) ServeFileSyscall(call fileview.Call) { r.vm.view.Serve(call) }
-
 // restoreIdentities gives the restored files their saved identities and directory offsets. Files that
 // are in use precede those found by a path, at which this host may have a newer file.
 func (r *Restoration) restoreIdentities() error {

@@ -101,7 +101,7 @@ type VM struct {
 	// seccompFilterCount is the number of filters that the guest did not install itself.
 	seccompFilterCount int
 	exited             chan struct{}
-	earlierCPUTimes    []CPUTime // set by the restore
+	earlierCPUTimes    []CPUTime // set by the restore, under mu
 
 	// Only the thread of the current tracer accesses these.
 	waits       map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID

@@ -1,6 +1,8 @@
 package programs
 
 import (
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/gang-cluster/gang/internal/mpitest"
@@ -9,4 +11,21 @@ import (
 func TestSetUpCallsAreNotInterrupted(t *testing.T) {
 	t.Parallel()
 	newScenario(t, mpitest.FindMPICH(t), "set_up_calls.c").compareWithMpirun(t)
+}
+
+// A static helper runs beside each rank, and answers at each step whether its CPU clocks have gone back.
+func TestStaticProgramKeepsCPUTime(t *testing.T) {
+	t.Parallel()
+	mpi := mpitest.FindMPICH(t)
+	helper := filepath.Join(t.TempDir(), "helper")
+	if output, err := exec.Command("cc", "-static", "-o", helper, "testdata/static_clocks.c").CombinedOutput(); err != nil {
+		t.Fatalf("compile the helper: %v\n%s", err, output)
+	}
+	s := newScenario(t, mpi, "helper_client.c")
+	prepare := s.prepare
+	s.prepare = func(root tree) {
+		prepare(root)
+		root.copyFile("run/helper", helper)
+	}
+	s.compareWithMpirun(t)
 }

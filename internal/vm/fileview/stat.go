@@ -29,10 +29,15 @@ func (v *View) GuardAttach(threadID int, attach func() error) error {
 	return attach()
 }
 
-// serveStat lets the thread make the call itself, so that paths, permissions and errors are exactly
-// its own. An interrupt stops it on its way back to user mode, where the result is translated.
 func (v *View) serveStat(call Call) {
 	threadID, number, arguments := call.GetRequest()
+	v.RunAndUpdate(call, func() { v.translateBuffer(threadID, number, arguments[statBufferIndexes[number]]) })
+}
+
+// RunAndUpdate lets the thread make the call itself, so that paths, permissions and errors are exactly
+// its own. An interrupt stops it on its way back to user mode, where update changes a successful call's result.
+func (v *View) RunAndUpdate(call Call, update func()) {
+	threadID, _, _ := call.GetRequest()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var isFreezing bool
@@ -57,7 +62,7 @@ func (v *View) serveStat(call Call) {
 	call.RunNatively()
 	isStopped := waitForStop(threadID)
 	if isStopped && hasSucceeded(threadID) {
-		v.translateBuffer(threadID, number, arguments[statBufferIndexes[number]])
+		update()
 	}
 	// The thread may make its next call as soon as it is detached.
 	v.attachMu.Lock()
@@ -90,7 +95,7 @@ func waitForStop(threadID int) bool {
 func (v *View) translateBuffer(threadID, number int, address uint64) {
 	table := v.GetTable()
 	if number == unix.SYS_STATX {
-		updateMemory(threadID, address, func(stat *unix.Statx_t) {
+		UpdateMemory(threadID, address, func(stat *unix.Statx_t) {
 			native := convertStatx(stat)
 			guest := table.Translate(native)
 			stat.Dev_major, stat.Dev_minor, stat.Ino = unix.Major(guest.Device), unix.Minor(guest.Device), guest.Inode
@@ -103,7 +108,7 @@ func (v *View) translateBuffer(threadID, number int, address uint64) {
 		})
 		return
 	}
-	updateMemory(threadID, address, func(stat *unix.Stat_t) {
+	UpdateMemory(threadID, address, func(stat *unix.Stat_t) {
 		guest := table.Translate(Identity{Key: Key{stat.Dev, stat.Ino}, ChangeTime: stat.Ctim.Nano()})
 		if stat.Dev, stat.Ino = guest.Device, guest.Inode; guest.ChangeTime != stat.Ctim.Nano() {
 			stat.Ctim = unix.NsecToTimespec(guest.ChangeTime)
@@ -111,8 +116,8 @@ func (v *View) translateBuffer(threadID, number int, address uint64) {
 	})
 }
 
-// updateMemory does nothing if the thread was killed, or another thread has unmapped address.
-func updateMemory[T unix.Stat_t | unix.Statx_t](threadID int, address uint64, update func(*T)) {
+// UpdateMemory does nothing if the thread was killed, or another thread has unmapped address.
+func UpdateMemory[T unix.Stat_t | unix.Statx_t | unix.Rusage | unix.Tms | unix.Timespec](threadID int, address uint64, update func(*T)) {
 	value := new(T)
 	size := int(unsafe.Sizeof(*value))
 	local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(value)), Len: uint64(size)}}

@@ -13,6 +13,7 @@ type Status struct {
 	PID                int
 	TracerTID          int
 	ThreadCount        int
+	GuestPID           int
 	GuestTID           int
 	GuestGroupID       int
 	GuestSessionID     int
@@ -42,6 +43,8 @@ func parseStatus(text string) (Status, error) {
 			status.TracerTID = parseLastWord(value)
 		case "Threads":
 			status.ThreadCount = parseLastWord(value)
+		case "NStgid":
+			status.GuestPID = parseLastWord(value)
 		case "NSpid":
 			status.GuestTID = parseLastWord(value)
 		case "NSpgid":

@@ -144,6 +144,10 @@ func (t *Thread) Normalize(vdso VDSO, previous Wait) (Wait, error) {
 	return t.wait, nil
 }
 
+func (t *Thread) isInRestartedCall() bool {
+	return t.registers.Orig_rax != noSyscall && t.registers.Rax == resultRestartSystem
+}
+
 // leaveTrampoline pops the frame of a thread that is in the trampoline's system call, and returns
 // the deadline of that call.
 func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {

@@ -14,8 +14,9 @@ const maxStepCount = 1000
 // LeaveVDSO lets a thread that is in a function of the vDSO return from it. A restored thread would
 // otherwise combine the clock data of two hosts. A function whose data changes faster than the
 // thread steps never returns, and stays at the start of its retry loop, where it holds no such data.
+// Neither does one that has fallen back to a system call, which the agent interrupts during a freeze.
 func (t *Thread) LeaveVDSO(vdso VDSO) error {
-	if !vdso.containsFunction(t.registers.PC()) {
+	if !vdso.containsFunction(t.registers.PC()) || t.isInRestartedCall() {
 		return nil
 	}
 	// A step would reset an ignored SIGTRAP to its default action, and consume a pending one.
@@ -33,7 +34,7 @@ func (t *Thread) LeaveVDSO(vdso VDSO) error {
 		if err := t.step(); err != nil {
 			return err
 		}
-		if next := t.registers.PC(); !vdso.containsFunction(next) || next < previous && isVisited[next] {
+		if next := t.registers.PC(); !vdso.containsFunction(next) || t.isInRestartedCall() || next < previous && isVisited[next] {
 			break
 		}
 	}

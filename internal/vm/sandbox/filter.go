@@ -83,11 +83,15 @@ func allowInjected(number int) rule {
 	return rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isInjected}
 }
 
-// translatedCallMark is the unused sixth argument of a call that guest/src/files.c translates.
+// translatedCallMark is the unused sixth argument of a call that the guest library translates.
 const translatedCallMark = 0x67616e67
 
 func listTranslationRules(numbers []int) (rules []rule) {
 	for _, number := range numbers {
+		if number == unix.SYS_CLOCK_GETTIME { // Only CPU-time clocks, whose IDs are 2, 3 or negative, are translated.
+			isOtherClock := []condition{{0, bpf.JumpNotEqual, unix.CLOCK_PROCESS_CPUTIME_ID}, {0, bpf.JumpNotEqual, unix.CLOCK_THREAD_CPUTIME_ID}, {0, bpf.JumpBitsNotSet, 1 << 31}}
+			rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isOtherClock})
+		}
 		isMarked := []condition{{5, bpf.JumpEqual, translatedCallMark}}
 		rules = append(rules, rule{number: number, action: unix.SECCOMP_RET_ALLOW, conditions: isMarked}, allowInjected(number), notify(number))
 	}
