@@ -96,13 +96,15 @@ func TestOutOfBandByteSurvives(t *testing.T) {
 				}
 				a.getGuest().mustCall(unix.SYS_SENDTO, a.descriptor, []byte(test.before+"!"), len(test.before)+1, unix.MSG_OOB)
 				a.getGuest().mustCall(unix.SYS_WRITE, a.descriptor, []byte(test.after), len(test.after))
+				var peekError error
 				b.getGuest().useSocket(b.descriptor, func(descriptor int) {
+					peekError = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1)
 					waitUntil(t, "the byte has arrived", func() bool { return pollDescriptor(descriptor, unix.POLLPRI, 0) != 0 })
 				})
 				if test.isRead {
 					expectReceived("!", unix.MSG_OOB)
 				}
-				return func() {
+				verify := func() {
 					if test.isRead {
 						b.getGuest().expectErrno(unix.EINVAL, unix.SYS_RECVFROM, b.descriptor, []byte{0}, 1, unix.MSG_OOB)
 					} else {
@@ -112,6 +114,16 @@ func TestOutOfBandByteSurvives(t *testing.T) {
 						expectReceived(expected, 0)
 					}
 				}
+				if peekError == nil || test.before == "" {
+					return verify
+				}
+				// TCP before Linux 6.9 cannot show the bytes behind a mark.
+				if _, err := c.capture(Scope{}); !errors.Is(err, ErrTransientState) {
+					t.Errorf("the cut returned %v, expected %v", err, ErrTransientState)
+				}
+				c.resume()
+				verify()
+				return func() {}
 			})
 		})
 	}
