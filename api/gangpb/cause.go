@@ -36,21 +36,22 @@ func (x *Cause) ListLostImages(checkpointID uint64) []string {
 
 // Short names of the cause kinds.
 const (
-	CauseHostFailed      = CauseKind_CAUSE_KIND_HOST_FAILED
-	CauseHostUnreachable = CauseKind_CAUSE_KIND_HOST_UNREACHABLE
-	CauseConnectionLost  = CauseKind_CAUSE_KIND_CONNECTION_LOST
-	CauseHostError       = CauseKind_CAUSE_KIND_HOST_ERROR
-	CauseDiskFull        = CauseKind_CAUSE_KIND_DISK_FULL
-	CauseImageLost       = CauseKind_CAUSE_KIND_IMAGE_LOST
-	CauseUnexplainedKill = CauseKind_CAUSE_KIND_UNEXPLAINED_KILL
-	CauseRequested       = CauseKind_CAUSE_KIND_REQUESTED
-	CauseDrain           = CauseKind_CAUSE_KIND_DRAIN
-	CauseRankFailed      = CauseKind_CAUSE_KIND_RANK_FAILED
-	CauseCannotRun       = CauseKind_CAUSE_KIND_CANNOT_RUN
-	CauseTimeLimit       = CauseKind_CAUSE_KIND_TIME_LIMIT
-	CauseMemoryLimit     = CauseKind_CAUSE_KIND_MEMORY_LIMIT
-	CauseCanceled        = CauseKind_CAUSE_KIND_CANCELED
-	CauseRefused         = CauseKind_CAUSE_KIND_REFUSED
-	CauseRestartLimit    = CauseKind_CAUSE_KIND_RESTART_LIMIT
-	CauseUploadTimeout   = CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT
+	CauseHostFailed       = CauseKind_CAUSE_KIND_HOST_FAILED
+	CauseHostUnreachable  = CauseKind_CAUSE_KIND_HOST_UNREACHABLE
+	CauseConnectionLost   = CauseKind_CAUSE_KIND_CONNECTION_LOST
+	CauseHostError        = CauseKind_CAUSE_KIND_HOST_ERROR
+	CauseDiskFull         = CauseKind_CAUSE_KIND_DISK_FULL
+	CauseImageLost        = CauseKind_CAUSE_KIND_IMAGE_LOST
+	CauseUnexplainedKill  = CauseKind_CAUSE_KIND_UNEXPLAINED_KILL
+	CauseRequested        = CauseKind_CAUSE_KIND_REQUESTED
+	CauseDrain            = CauseKind_CAUSE_KIND_DRAIN
+	CauseRankFailed       = CauseKind_CAUSE_KIND_RANK_FAILED
+	CauseCannotRun        = CauseKind_CAUSE_KIND_CANNOT_RUN
+	CauseTimeLimit        = CauseKind_CAUSE_KIND_TIME_LIMIT
+	CauseMemoryLimit      = CauseKind_CAUSE_KIND_MEMORY_LIMIT
+	CauseDependencyFailed = CauseKind_CAUSE_KIND_DEPENDENCY_FAILED
+	CauseCanceled         = CauseKind_CAUSE_KIND_CANCELED
+	CauseRefused          = CauseKind_CAUSE_KIND_REFUSED
+	CauseRestartLimit     = CauseKind_CAUSE_KIND_RESTART_LIMIT
+	CauseUploadTimeout    = CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT
 )

@@ -56,6 +56,8 @@ const (
 	CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT CauseKind = 16
 	// A rank was killed for exceeding its memory limit.
 	CauseKind_CAUSE_KIND_MEMORY_LIMIT CauseKind = 30
+	// A job that this one runs after did not succeed. Resuming that job queues this one again.
+	CauseKind_CAUSE_KIND_DEPENDENCY_FAILED CauseKind = 60
 )
 
 // Enum value maps for CauseKind.
@@ -79,26 +81,28 @@ var (
 		15: "CAUSE_KIND_RESTART_LIMIT",
 		16: "CAUSE_KIND_UPLOAD_TIMEOUT",
 		30: "CAUSE_KIND_MEMORY_LIMIT",
+		60: "CAUSE_KIND_DEPENDENCY_FAILED",
 	}
 	CauseKind_value = map[string]int32{
-		"CAUSE_KIND_UNSPECIFIED":      0,
-		"CAUSE_KIND_HOST_FAILED":      1,
-		"CAUSE_KIND_HOST_UNREACHABLE": 2,
-		"CAUSE_KIND_CONNECTION_LOST":  3,
-		"CAUSE_KIND_HOST_ERROR":       4,
-		"CAUSE_KIND_DISK_FULL":        5,
-		"CAUSE_KIND_IMAGE_LOST":       6,
-		"CAUSE_KIND_UNEXPLAINED_KILL": 7,
-		"CAUSE_KIND_REQUESTED":        8,
-		"CAUSE_KIND_DRAIN":            9,
-		"CAUSE_KIND_RANK_FAILED":      10,
-		"CAUSE_KIND_CANNOT_RUN":       11,
-		"CAUSE_KIND_TIME_LIMIT":       12,
-		"CAUSE_KIND_CANCELED":         13,
-		"CAUSE_KIND_REFUSED":          14,
-		"CAUSE_KIND_RESTART_LIMIT":    15,
-		"CAUSE_KIND_UPLOAD_TIMEOUT":   16,
-		"CAUSE_KIND_MEMORY_LIMIT":     30,
+		"CAUSE_KIND_UNSPECIFIED":       0,
+		"CAUSE_KIND_HOST_FAILED":       1,
+		"CAUSE_KIND_HOST_UNREACHABLE":  2,
+		"CAUSE_KIND_CONNECTION_LOST":   3,
+		"CAUSE_KIND_HOST_ERROR":        4,
+		"CAUSE_KIND_DISK_FULL":         5,
+		"CAUSE_KIND_IMAGE_LOST":        6,
+		"CAUSE_KIND_UNEXPLAINED_KILL":  7,
+		"CAUSE_KIND_REQUESTED":         8,
+		"CAUSE_KIND_DRAIN":             9,
+		"CAUSE_KIND_RANK_FAILED":       10,
+		"CAUSE_KIND_CANNOT_RUN":        11,
+		"CAUSE_KIND_TIME_LIMIT":        12,
+		"CAUSE_KIND_CANCELED":          13,
+		"CAUSE_KIND_REFUSED":           14,
+		"CAUSE_KIND_RESTART_LIMIT":     15,
+		"CAUSE_KIND_UPLOAD_TIMEOUT":    16,
+		"CAUSE_KIND_MEMORY_LIMIT":      30,
+		"CAUSE_KIND_DEPENDENCY_FAILED": 60,
 	}
 )
 
@@ -221,7 +225,7 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
 	"\x05image\x18\x03 \x01(\tR\x05image\x12#\n" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
-	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages*\x82\x04\n" +
+	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages*\xa4\x04\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +
@@ -241,7 +245,8 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x12CAUSE_KIND_REFUSED\x10\x0e\x12\x1c\n" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
 	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1b\n" +
-	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1eB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12 \n" +
+	"\x1cCAUSE_KIND_DEPENDENCY_FAILED\x10<B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_cause_proto_rawDescOnce sync.Once

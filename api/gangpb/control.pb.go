@@ -1501,6 +1501,189 @@ func (x *CopyImageRequest) GetAddresses() map[string]*HostAddress {
 	return nil
 }
 
+type OverlayInputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// One for each entry of job.spec.after, with only its ID, checkpoint and addresses.
+	Dependencies []*Job `protobuf:"bytes,2,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	// Of the new input.
+	Generation    *Generation     `protobuf:"bytes,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Plan          *CheckpointPlan `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverlayInputRequest) Reset() {
+	*x = OverlayInputRequest{}
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverlayInputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverlayInputRequest) ProtoMessage() {}
+
+func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
+func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *OverlayInputRequest) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *OverlayInputRequest) GetDependencies() []*Job {
+	if x != nil {
+		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *OverlayInputRequest) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *OverlayInputRequest) GetPlan() *CheckpointPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+type DeliverOutputRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverOutputRequest) Reset() {
+	*x = DeliverOutputRequest{}
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverOutputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverOutputRequest) ProtoMessage() {}
+
+func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
+func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DeliverOutputRequest) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+type DeliverOutputResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Warnings  []string               `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Some change of the job is missing from its path.
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverOutputResponse) Reset() {
+	*x = DeliverOutputResponse{}
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverOutputResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverOutputResponse) ProtoMessage() {}
+
+func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
+func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeliverOutputResponse) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *DeliverOutputResponse) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *DeliverOutputResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *DeliverOutputResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
@@ -1624,7 +1807,24 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\taddresses\x18\x04 \x03(\v2(.gang.v1.CopyImageRequest.AddressesEntryR\taddresses\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01*\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x13OverlayInputRequest\x12\x1e\n" +
+	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x120\n" +
+	"\fdependencies\x18\x02 \x03(\v2\f.gang.v1.JobR\fdependencies\x123\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\v2\x13.gang.v1.GenerationR\n" +
+	"generation\x12+\n" +
+	"\x04plan\x18\x04 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\"6\n" +
+	"\x14DeliverOutputRequest\x12\x1e\n" +
+	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"\x90\x01\n" +
+	"\x15DeliverOutputResponse\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1a\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial*\x85\x01\n" +
 	"\fContinuation\x12\x14\n" +
 	"\x10CONTINUATION_RUN\x10\x00\x12\x18\n" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +
@@ -1642,7 +1842,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06EndJob\x12\x16.gang.v1.EndJobRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x124\n" +
 	"\fReportOutput\x12\f.gang.v1.Job\x1a\x16.google.protobuf.Empty\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xef\x02\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x82\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
 	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
@@ -1650,7 +1850,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"Checkpoint\x12\x1a.gang.v1.CheckpointRequest\x1a\x16.google.protobuf.Empty\x12:\n" +
 	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\x06Signal\x12\x16.gang.v1.SignalRequest\x1a\x16.google.protobuf.Empty\x127\n" +
-	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.HolderB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.Holder\x12A\n" +
+	"\fOverlayInput\x12\x1c.gang.v1.OverlayInputRequest\x1a\x13.gang.v1.Checkpoint\x12N\n" +
+	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponseB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_control_proto_rawDescOnce sync.Once
@@ -1665,7 +1867,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -1690,111 +1892,123 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*MigrateRequest)(nil),           // 20: gang.v1.MigrateRequest
 	(*SignalRequest)(nil),            // 21: gang.v1.SignalRequest
 	(*CopyImageRequest)(nil),         // 22: gang.v1.CopyImageRequest
-	nil,                              // 23: gang.v1.HostReport.ProgressEntry
-	nil,                              // 24: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 25: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 26: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 27: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 28: gang.v1.HostLoad
-	(*Job)(nil),                      // 29: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
-	(*Revocation)(nil),               // 31: gang.v1.Revocation
-	(*Generation)(nil),               // 32: gang.v1.Generation
-	(*Checkpoint)(nil),               // 33: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 34: gang.v1.JobResult
-	(*Migration)(nil),                // 35: gang.v1.Migration
-	(*HostAddress)(nil),              // 36: gang.v1.HostAddress
-	(*Cause)(nil),                    // 37: gang.v1.Cause
-	(*SavedImage)(nil),               // 38: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 39: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 40: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 41: google.protobuf.Empty
-	(*Holder)(nil),                   // 42: gang.v1.Holder
+	(*OverlayInputRequest)(nil),      // 23: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 24: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 25: gang.v1.DeliverOutputResponse
+	nil,                              // 26: gang.v1.HostReport.ProgressEntry
+	nil,                              // 27: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 28: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 29: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 30: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 31: gang.v1.HostLoad
+	(*Job)(nil),                      // 32: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 33: google.protobuf.Duration
+	(*Revocation)(nil),               // 34: gang.v1.Revocation
+	(*Generation)(nil),               // 35: gang.v1.Generation
+	(*Checkpoint)(nil),               // 36: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 37: gang.v1.JobResult
+	(*Migration)(nil),                // 38: gang.v1.Migration
+	(*HostAddress)(nil),              // 39: gang.v1.HostAddress
+	(*Cause)(nil),                    // 40: gang.v1.Cause
+	(*SavedImage)(nil),               // 41: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 42: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 43: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 44: google.protobuf.Empty
+	(*Holder)(nil),                   // 45: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	27, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	28, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	30, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	31, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	23, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	26, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	24, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	29, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	27, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	32, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	30, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	33, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	31, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	30, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	32, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	34, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	33, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	35, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	1,  // 15: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 16: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	30, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	30, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	30, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	25, // 20: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	33, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	33, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	33, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	28, // 20: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,  // 21: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	36, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,  // 23: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	34, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	37, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,  // 25: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	35, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	36, // 27: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
+	38, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	39, // 27: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
 	1,  // 28: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 29: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 30: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	40, // 30: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
 	1,  // 31: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 32: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	36, // 33: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	37, // 32: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	39, // 33: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
 	1,  // 34: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
 	0,  // 35: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
 	1,  // 36: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 37: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	32, // 38: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	38, // 39: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	26, // 40: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	39, // 41: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	36, // 42: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	36, // 43: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 44: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 45: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 46: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 47: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 48: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 49: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 50: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 51: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 52: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	29, // 53: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
-	40, // 54: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	41, // 55: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 56: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 57: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 58: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 59: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 60: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	5,  // 61: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	41, // 62: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 63: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	41, // 64: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 65: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	41, // 66: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	41, // 67: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	41, // 68: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	41, // 69: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	41, // 70: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
-	41, // 71: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 72: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	41, // 73: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	41, // 74: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	41, // 75: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	41, // 76: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	42, // 77: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	61, // [61:78] is the sub-list for method output_type
-	44, // [44:61] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 38: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	41, // 39: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	29, // 40: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	32, // 41: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	32, // 42: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	35, // 43: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	9,  // 44: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	32, // 45: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	42, // 46: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	39, // 47: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	39, // 48: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 49: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 50: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 51: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 52: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 53: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 54: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 55: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 56: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 57: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	32, // 58: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
+	43, // 59: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	44, // 60: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 61: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 62: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 63: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 64: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 65: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	23, // 66: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	24, // 67: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	5,  // 68: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	44, // 69: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 70: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	44, // 71: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 72: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	44, // 73: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	44, // 74: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	44, // 75: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	44, // 76: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	44, // 77: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
+	44, // 78: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 79: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	44, // 80: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	44, // 81: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	44, // 82: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	44, // 83: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	45, // 84: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	36, // 85: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	25, // 86: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	68, // [68:87] is the sub-list for method output_type
+	49, // [49:68] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -1813,7 +2027,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

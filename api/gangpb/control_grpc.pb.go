@@ -533,12 +533,14 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Agent_Ping_FullMethodName       = "/gang.v1.Agent/Ping"
-	Agent_ProbeHost_FullMethodName  = "/gang.v1.Agent/ProbeHost"
-	Agent_Checkpoint_FullMethodName = "/gang.v1.Agent/Checkpoint"
-	Agent_Migrate_FullMethodName    = "/gang.v1.Agent/Migrate"
-	Agent_Signal_FullMethodName     = "/gang.v1.Agent/Signal"
-	Agent_CopyImage_FullMethodName  = "/gang.v1.Agent/CopyImage"
+	Agent_Ping_FullMethodName          = "/gang.v1.Agent/Ping"
+	Agent_ProbeHost_FullMethodName     = "/gang.v1.Agent/ProbeHost"
+	Agent_Checkpoint_FullMethodName    = "/gang.v1.Agent/Checkpoint"
+	Agent_Migrate_FullMethodName       = "/gang.v1.Agent/Migrate"
+	Agent_Signal_FullMethodName        = "/gang.v1.Agent/Signal"
+	Agent_CopyImage_FullMethodName     = "/gang.v1.Agent/CopyImage"
+	Agent_OverlayInput_FullMethodName  = "/gang.v1.Agent/OverlayInput"
+	Agent_DeliverOutput_FullMethodName = "/gang.v1.Agent/DeliverOutput"
 )
 
 // AgentClient is the client API for Agent service.
@@ -559,6 +561,11 @@ type AgentClient interface {
 	Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	CopyImage(ctx context.Context, in *CopyImageRequest, opts ...grpc.CallOption) (*Holder, error)
+	// OverlayInput saves a job's input, with its dependencies' output laid over it, on two hosts.
+	// INVALID_ARGUMENT means that no host could.
+	OverlayInput(ctx context.Context, in *OverlayInputRequest, opts ...grpc.CallOption) (*Checkpoint, error)
+	// DeliverOutput writes an ended job's output to its output directory, as the job's owner.
+	DeliverOutput(ctx context.Context, in *DeliverOutputRequest, opts ...grpc.CallOption) (*DeliverOutputResponse, error)
 }
 
 type agentClient struct {
@@ -629,6 +636,26 @@ func (c *agentClient) CopyImage(ctx context.Context, in *CopyImageRequest, opts 
 	return out, nil
 }
 
+func (c *agentClient) OverlayInput(ctx context.Context, in *OverlayInputRequest, opts ...grpc.CallOption) (*Checkpoint, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Checkpoint)
+	err := c.cc.Invoke(ctx, Agent_OverlayInput_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) DeliverOutput(ctx context.Context, in *DeliverOutputRequest, opts ...grpc.CallOption) (*DeliverOutputResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeliverOutputResponse)
+	err := c.cc.Invoke(ctx, Agent_DeliverOutput_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -647,6 +674,11 @@ type AgentServer interface {
 	Signal(context.Context, *SignalRequest) (*emptypb.Empty, error)
 	// CopyImage fetches, syncs and pins a copy of a saved image on the called host.
 	CopyImage(context.Context, *CopyImageRequest) (*Holder, error)
+	// OverlayInput saves a job's input, with its dependencies' output laid over it, on two hosts.
+	// INVALID_ARGUMENT means that no host could.
+	OverlayInput(context.Context, *OverlayInputRequest) (*Checkpoint, error)
+	// DeliverOutput writes an ended job's output to its output directory, as the job's owner.
+	DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -674,6 +706,12 @@ func (UnimplementedAgentServer) Signal(context.Context, *SignalRequest) (*emptyp
 }
 func (UnimplementedAgentServer) CopyImage(context.Context, *CopyImageRequest) (*Holder, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyImage not implemented")
+}
+func (UnimplementedAgentServer) OverlayInput(context.Context, *OverlayInputRequest) (*Checkpoint, error) {
+	return nil, status.Error(codes.Unimplemented, "method OverlayInput not implemented")
+}
+func (UnimplementedAgentServer) DeliverOutput(context.Context, *DeliverOutputRequest) (*DeliverOutputResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeliverOutput not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -804,6 +842,42 @@ func _Agent_CopyImage_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_OverlayInput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverlayInputRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).OverlayInput(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_OverlayInput_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).OverlayInput(ctx, req.(*OverlayInputRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_DeliverOutput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeliverOutputRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).DeliverOutput(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_DeliverOutput_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).DeliverOutput(ctx, req.(*DeliverOutputRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -834,6 +908,14 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CopyImage",
 			Handler:    _Agent_CopyImage_Handler,
+		},
+		{
+			MethodName: "OverlayInput",
+			Handler:    _Agent_OverlayInput_Handler,
+		},
+		{
+			MethodName: "DeliverOutput",
+			Handler:    _Agent_DeliverOutput_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

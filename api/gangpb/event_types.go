@@ -12,6 +12,11 @@ const (
 	EventJobEnded     = "job_ended"
 	EventJobExpired   = "job_expired"
 
+	EventJobPreempted     = "job_preempted"
+	EventDependenciesMet  = "dependencies_met"
+	EventOutputWritten    = "output_written"
+	EventOutputNotWritten = "output_not_written"
+
 	EventTimeLimitWarning = "time_limit_warning"
 	EventSignalMissed     = "signal_missed"
 

@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DeliveryState int32
+
+const (
+	DeliveryState_DELIVERY_STATE_NONE    DeliveryState = 0
+	DeliveryState_DELIVERY_STATE_PENDING DeliveryState = 1
+	DeliveryState_DELIVERY_STATE_WRITTEN DeliveryState = 2
+	// The output is left to a client.
+	DeliveryState_DELIVERY_STATE_FAILED DeliveryState = 3
+)
+
+// Enum value maps for DeliveryState.
+var (
+	DeliveryState_name = map[int32]string{
+		0: "DELIVERY_STATE_NONE",
+		1: "DELIVERY_STATE_PENDING",
+		2: "DELIVERY_STATE_WRITTEN",
+		3: "DELIVERY_STATE_FAILED",
+	}
+	DeliveryState_value = map[string]int32{
+		"DELIVERY_STATE_NONE":    0,
+		"DELIVERY_STATE_PENDING": 1,
+		"DELIVERY_STATE_WRITTEN": 2,
+		"DELIVERY_STATE_FAILED":  3,
+	}
+)
+
+func (x DeliveryState) Enum() *DeliveryState {
+	p := new(DeliveryState)
+	*p = x
+	return p
+}
+
+func (x DeliveryState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeliveryState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_gangpb_job_proto_enumTypes[0].Descriptor()
+}
+
+func (DeliveryState) Type() protoreflect.EnumType {
+	return &file_api_gangpb_job_proto_enumTypes[0]
+}
+
+func (x DeliveryState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeliveryState.Descriptor instead.
+func (DeliveryState) EnumDescriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{0}
+}
+
 type JobKind int32
 
 const (
@@ -53,11 +106,11 @@ func (x JobKind) String() string {
 }
 
 func (JobKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_gangpb_job_proto_enumTypes[0].Descriptor()
+	return file_api_gangpb_job_proto_enumTypes[1].Descriptor()
 }
 
 func (JobKind) Type() protoreflect.EnumType {
-	return &file_api_gangpb_job_proto_enumTypes[0]
+	return &file_api_gangpb_job_proto_enumTypes[1]
 }
 
 func (x JobKind) Number() protoreflect.EnumNumber {
@@ -66,7 +119,7 @@ func (x JobKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobKind.Descriptor instead.
 func (JobKind) EnumDescriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{0}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
 }
 
 type JobState int32
@@ -121,11 +174,11 @@ func (x JobState) String() string {
 }
 
 func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_gangpb_job_proto_enumTypes[1].Descriptor()
+	return file_api_gangpb_job_proto_enumTypes[2].Descriptor()
 }
 
 func (JobState) Type() protoreflect.EnumType {
-	return &file_api_gangpb_job_proto_enumTypes[1]
+	return &file_api_gangpb_job_proto_enumTypes[2]
 }
 
 func (x JobState) Number() protoreflect.EnumNumber {
@@ -134,7 +187,7 @@ func (x JobState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobState.Descriptor instead.
 func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
 }
 
 // JobSpec is what a user asks for. Only Cluster.UpdateJob changes it after submission.
@@ -156,7 +209,7 @@ type JobSpec struct {
 	MitigationDisabled bool     `protobuf:"varint,10,opt,name=mitigation_disabled,json=mitigationDisabled,proto3" json:"mitigation_disabled,omitempty"`
 	// Refuse the job if it cannot start now.
 	NoQueue bool `protobuf:"varint,11,opt,name=no_queue,json=noQueue,proto3" json:"no_queue,omitempty"`
-	// Higher values start first.
+	// Higher values start first, and preempt MPI jobs with lower values.
 	Priority int32 `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Limit on running time. Unset means no limit.
 	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"`
@@ -172,8 +225,15 @@ type JobSpec struct {
 	// File mode creation mask of the programs. Unset means 022.
 	Umask         *uint32        `protobuf:"varint,40,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
 	WarningSignal *WarningSignal `protobuf:"bytes,50,opt,name=warning_signal,json=warningSignal,proto3" json:"warning_signal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The job starts once all of these have succeeded, with their output laid over its input in this order.
+	After []*Dependency `protobuf:"bytes,60,rep,name=after,proto3" json:"after,omitempty"`
+	// Set for a member of an ensemble.
+	Ensemble *Ensemble `protobuf:"bytes,61,opt,name=ensemble,proto3" json:"ensemble,omitempty"`
+	// If set, a host that sees output_directory writes the output when the job ends. The first entry
+	// is output_directory, and the others are directories that its links lead to.
+	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities,proto3" json:"output_identities,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -339,20 +399,275 @@ func (x *JobSpec) GetWarningSignal() *WarningSignal {
 	return nil
 }
 
+func (x *JobSpec) GetAfter() []*Dependency {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *JobSpec) GetEnsemble() *Ensemble {
+	if x != nil {
+		return x.Ensemble
+	}
+	return nil
+}
+
+func (x *JobSpec) GetOutputIdentities() []*DirectoryIdentity {
+	if x != nil {
+		return x.OutputIdentities
+	}
+	return nil
+}
+
+type Dependency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a request: the ID or name of a job or an ensemble. In a record: a job's ID.
+	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Set by the leader for each member of a whole ensemble: the directory that receives its output.
+	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Dependency) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Dependency) GetSubdirectory() string {
+	if x != nil {
+		return x.Subdirectory
+	}
+	return ""
+}
+
+type Ensemble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same for all members.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ensemble) Reset() {
+	*x = Ensemble{}
+	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ensemble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ensemble) ProtoMessage() {}
+
+func (x *Ensemble) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ensemble.ProtoReflect.Descriptor instead.
+func (*Ensemble) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ensemble) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Ensemble) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Ensemble) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+// DirectoryIdentity distinguishes a directory from one with the same path on another machine.
+type DirectoryIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and stored with the directory.
+	Token         string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Inode         uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryIdentity) Reset() {
+	*x = DirectoryIdentity{}
+	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryIdentity) ProtoMessage() {}
+
+func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryIdentity.ProtoReflect.Descriptor instead.
+func (*DirectoryIdentity) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DirectoryIdentity) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *DirectoryIdentity) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+// OutputDelivery is the state of the transfer of an ended job's output to its output directory by a host.
+type OutputDelivery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State DeliveryState          `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.DeliveryState" json:"state,omitempty"`
+	// Why it failed.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The first of the paths at which the result differs from the job's directory, and why.
+	Warnings      []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputDelivery) Reset() {
+	*x = OutputDelivery{}
+	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputDelivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputDelivery) ProtoMessage() {}
+
+func (x *OutputDelivery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputDelivery.ProtoReflect.Descriptor instead.
+func (*OutputDelivery) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OutputDelivery) GetState() DeliveryState {
+	if x != nil {
+		return x.State
+	}
+	return DeliveryState_DELIVERY_STATE_NONE
+}
+
+func (x *OutputDelivery) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *OutputDelivery) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type Program struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount,proto3" json:"rank_count,omitempty"`
 	// Path of the executable: absolute, or relative to the working directory.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// The complete argument vector, including argument 0.
-	Arguments     []string `protobuf:"bytes,3,rep,name=arguments,proto3" json:"arguments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Arguments []string `protobuf:"bytes,3,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	// If not 0, a memory limit below the job's memory_bytes_per_rank, which is what each rank reserves.
+	MemoryBytesPerRank uint64 `protobuf:"varint,60,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank,proto3" json:"memory_bytes_per_rank,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +679,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +692,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Program) GetRankCount() uint32 {
@@ -401,6 +716,13 @@ func (x *Program) GetArguments() []string {
 	return nil
 }
 
+func (x *Program) GetMemoryBytesPerRank() uint64 {
+	if x != nil {
+		return x.MemoryBytesPerRank
+	}
+	return 0
+}
+
 // Owner is the authenticated submitter. Guests run with this user and group ID.
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +735,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +747,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +760,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Owner) GetName() string {
@@ -505,14 +827,19 @@ type Job struct {
 	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
 	Cause *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The signals that some rank's image in checkpoint does not include, oldest first.
-	Signals       []*JobSignal `protobuf:"bytes,51,rep,name=signals,proto3" json:"signals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signals []*JobSignal `protobuf:"bytes,51,rep,name=signals,proto3" json:"signals,omitempty"`
+	// The input does not include the output of spec.after yet, so the job cannot start.
+	AwaitsDependencies bool `protobuf:"varint,60,opt,name=awaits_dependencies,json=awaitsDependencies,proto3" json:"awaits_dependencies,omitempty"`
+	// The job for which this one is being or has been suspended. It resumes by itself.
+	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy,proto3" json:"preempted_by,omitempty"`
+	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery,proto3" json:"output_delivery,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +851,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +864,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetId() string {
@@ -708,6 +1035,27 @@ func (x *Job) GetSignals() []*JobSignal {
 	return nil
 }
 
+func (x *Job) GetAwaitsDependencies() bool {
+	if x != nil {
+		return x.AwaitsDependencies
+	}
+	return false
+}
+
+func (x *Job) GetPreemptedBy() string {
+	if x != nil {
+		return x.PreemptedBy
+	}
+	return ""
+}
+
+func (x *Job) GetOutputDelivery() *OutputDelivery {
+	if x != nil {
+		return x.OutputDelivery
+	}
+	return nil
+}
+
 type RankPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -719,7 +1067,7 @@ type RankPlacement struct {
 
 func (x *RankPlacement) Reset() {
 	*x = RankPlacement{}
-	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +1079,7 @@ func (x *RankPlacement) String() string {
 func (*RankPlacement) ProtoMessage() {}
 
 func (x *RankPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +1092,7 @@ func (x *RankPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankPlacement.ProtoReflect.Descriptor instead.
 func (*RankPlacement) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RankPlacement) GetHost() string {
@@ -775,7 +1123,7 @@ type HostAddress struct {
 
 func (x *HostAddress) Reset() {
 	*x = HostAddress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +1135,7 @@ func (x *HostAddress) String() string {
 func (*HostAddress) ProtoMessage() {}
 
 func (x *HostAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1148,7 @@ func (x *HostAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostAddress.ProtoReflect.Descriptor instead.
 func (*HostAddress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostAddress) GetControl() string {
@@ -835,7 +1183,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1195,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1208,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Migration) GetOperation() uint64 {
@@ -900,7 +1248,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1260,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1273,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobResult) GetState() JobState {
@@ -974,7 +1322,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1334,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1347,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -1045,7 +1393,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1405,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1418,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1166,7 +1514,7 @@ type SavedImage struct {
 
 func (x *SavedImage) Reset() {
 	*x = SavedImage{}
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1526,7 @@ func (x *SavedImage) String() string {
 func (*SavedImage) ProtoMessage() {}
 
 func (x *SavedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1539,7 @@ func (x *SavedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
 func (*SavedImage) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedImage) GetReference() []byte {
@@ -1233,7 +1581,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1593,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1606,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetHost() string {
@@ -1297,7 +1645,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1657,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1670,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobProgress) GetStepTime() *durationpb.Duration {
@@ -1396,7 +1744,7 @@ type TimeAccount struct {
 
 func (x *TimeAccount) Reset() {
 	*x = TimeAccount{}
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1756,7 @@ func (x *TimeAccount) String() string {
 func (*TimeAccount) ProtoMessage() {}
 
 func (x *TimeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1769,7 @@ func (x *TimeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
 func (*TimeAccount) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimeAccount) GetProductiveSeconds() float64 {
@@ -1496,7 +1844,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1856,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1869,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1598,7 +1946,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x06\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -1620,17 +1968,37 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\x12*\n" +
 	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\x12\x19\n" +
 	"\x05umask\x18( \x01(\rH\x00R\x05umask\x88\x01\x01\x12=\n" +
-	"\x0ewarning_signal\x182 \x01(\v2\x16.gang.v1.WarningSignalR\rwarningSignalB\b\n" +
-	"\x06_umask\"Z\n" +
+	"\x0ewarning_signal\x182 \x01(\v2\x16.gang.v1.WarningSignalR\rwarningSignal\x12)\n" +
+	"\x05after\x18< \x03(\v2\x13.gang.v1.DependencyR\x05after\x12-\n" +
+	"\bensemble\x18= \x01(\v2\x11.gang.v1.EnsembleR\bensemble\x12G\n" +
+	"\x11output_identities\x18> \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentitiesB\b\n" +
+	"\x06_umask\"B\n" +
+	"\n" +
+	"Dependency\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
+	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\"Q\n" +
+	"\bEnsemble\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"?\n" +
+	"\x11DirectoryIdentity\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"r\n" +
+	"\x0eOutputDelivery\x12,\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x16.gang.v1.DeliveryStateR\x05state\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"\x8d\x01\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
-	"\targuments\x18\x03 \x03(\tR\targuments\"?\n" +
+	"\targuments\x18\x03 \x03(\tR\targuments\x121\n" +
+	"\x15memory_bytes_per_rank\x18< \x01(\x04R\x12memoryBytesPerRank\"?\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8e\t\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xa4\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -1660,7 +2028,10 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12!\n" +
 	"\fis_resumable\x18) \x01(\bR\visResumable\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
-	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x1aR\n" +
+	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +
+	"\x13awaits_dependencies\x18< \x01(\bR\x12awaitsDependencies\x12!\n" +
+	"\fpreempted_by\x18= \x01(\tR\vpreemptedBy\x12@\n" +
+	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
@@ -1750,7 +2121,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_rank*/\n" +
+	"\x05_rank*{\n" +
+	"\rDeliveryState\x12\x17\n" +
+	"\x13DELIVERY_STATE_NONE\x10\x00\x12\x1a\n" +
+	"\x16DELIVERY_STATE_PENDING\x10\x01\x12\x1a\n" +
+	"\x16DELIVERY_STATE_WRITTEN\x10\x02\x12\x19\n" +
+	"\x15DELIVERY_STATE_FAILED\x10\x03*/\n" +
 	"\aJobKind\x12\x10\n" +
 	"\fJOB_KIND_MPI\x10\x00\x12\x12\n" +
 	"\x0eJOB_KIND_BATCH\x10\x01*\xe2\x01\n" +
@@ -1777,83 +2153,93 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_job_proto_rawDescData
 }
 
-var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_gangpb_job_proto_goTypes = []any{
-	(JobKind)(0),                  // 0: gang.v1.JobKind
-	(JobState)(0),                 // 1: gang.v1.JobState
-	(*JobSpec)(nil),               // 2: gang.v1.JobSpec
-	(*Program)(nil),               // 3: gang.v1.Program
-	(*Owner)(nil),                 // 4: gang.v1.Owner
-	(*Job)(nil),                   // 5: gang.v1.Job
-	(*RankPlacement)(nil),         // 6: gang.v1.RankPlacement
-	(*HostAddress)(nil),           // 7: gang.v1.HostAddress
-	(*Migration)(nil),             // 8: gang.v1.Migration
-	(*JobResult)(nil),             // 9: gang.v1.JobResult
-	(*Generation)(nil),            // 10: gang.v1.Generation
-	(*Checkpoint)(nil),            // 11: gang.v1.Checkpoint
-	(*SavedImage)(nil),            // 12: gang.v1.SavedImage
-	(*Holder)(nil),                // 13: gang.v1.Holder
-	(*JobProgress)(nil),           // 14: gang.v1.JobProgress
-	(*TimeAccount)(nil),           // 15: gang.v1.TimeAccount
-	(*Event)(nil),                 // 16: gang.v1.Event
-	nil,                           // 17: gang.v1.Job.AddressesEntry
-	nil,                           // 18: gang.v1.Event.NumbersEntry
-	nil,                           // 19: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
-	(*WarningSignal)(nil),         // 21: gang.v1.WarningSignal
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*Cause)(nil),                 // 23: gang.v1.Cause
-	(*JobSignal)(nil),             // 24: gang.v1.JobSignal
+	(DeliveryState)(0),            // 0: gang.v1.DeliveryState
+	(JobKind)(0),                  // 1: gang.v1.JobKind
+	(JobState)(0),                 // 2: gang.v1.JobState
+	(*JobSpec)(nil),               // 3: gang.v1.JobSpec
+	(*Dependency)(nil),            // 4: gang.v1.Dependency
+	(*Ensemble)(nil),              // 5: gang.v1.Ensemble
+	(*DirectoryIdentity)(nil),     // 6: gang.v1.DirectoryIdentity
+	(*OutputDelivery)(nil),        // 7: gang.v1.OutputDelivery
+	(*Program)(nil),               // 8: gang.v1.Program
+	(*Owner)(nil),                 // 9: gang.v1.Owner
+	(*Job)(nil),                   // 10: gang.v1.Job
+	(*RankPlacement)(nil),         // 11: gang.v1.RankPlacement
+	(*HostAddress)(nil),           // 12: gang.v1.HostAddress
+	(*Migration)(nil),             // 13: gang.v1.Migration
+	(*JobResult)(nil),             // 14: gang.v1.JobResult
+	(*Generation)(nil),            // 15: gang.v1.Generation
+	(*Checkpoint)(nil),            // 16: gang.v1.Checkpoint
+	(*SavedImage)(nil),            // 17: gang.v1.SavedImage
+	(*Holder)(nil),                // 18: gang.v1.Holder
+	(*JobProgress)(nil),           // 19: gang.v1.JobProgress
+	(*TimeAccount)(nil),           // 20: gang.v1.TimeAccount
+	(*Event)(nil),                 // 21: gang.v1.Event
+	nil,                           // 22: gang.v1.Job.AddressesEntry
+	nil,                           // 23: gang.v1.Event.NumbersEntry
+	nil,                           // 24: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*WarningSignal)(nil),         // 26: gang.v1.WarningSignal
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 28: gang.v1.Cause
+	(*JobSignal)(nil),             // 29: gang.v1.JobSignal
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
-	0,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
-	3,  // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	20, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	20, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	21, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
-	2,  // 5: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	4,  // 6: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	1,  // 7: gang.v1.Job.state:type_name -> gang.v1.JobState
-	6,  // 8: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	11, // 9: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	8,  // 10: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	22, // 11: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	22, // 12: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	22, // 13: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	9,  // 14: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	14, // 15: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	17, // 16: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	15, // 17: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	11, // 18: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	23, // 19: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	24, // 20: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	1,  // 21: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	23, // 22: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	10, // 23: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	12, // 24: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	12, // 25: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	12, // 26: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	12, // 27: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	22, // 28: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	22, // 29: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	20, // 30: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	15, // 31: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	13, // 32: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 33: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	20, // 34: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	20, // 35: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	15, // 36: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	22, // 37: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	18, // 38: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	19, // 39: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	23, // 40: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	7,  // 41: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	1,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
+	8,  // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
+	25, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	25, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	26, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	4,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
+	5,  // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
+	6,  // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
+	0,  // 8: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	3,  // 9: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	9,  // 10: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	2,  // 11: gang.v1.Job.state:type_name -> gang.v1.JobState
+	11, // 12: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	16, // 13: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	13, // 14: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	27, // 15: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	27, // 16: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	27, // 17: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	14, // 18: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	19, // 19: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	22, // 20: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	20, // 21: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	16, // 22: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	28, // 23: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	29, // 24: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	7,  // 25: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	2,  // 26: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	28, // 27: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	15, // 28: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	17, // 29: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	17, // 30: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	17, // 31: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	17, // 32: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	27, // 33: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	27, // 34: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	25, // 35: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	20, // 36: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	18, // 37: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	25, // 38: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	25, // 39: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	25, // 40: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	20, // 41: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	27, // 42: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	23, // 43: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	24, // 44: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	28, // 45: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	12, // 46: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -1864,14 +2250,14 @@ func file_api_gangpb_job_proto_init() {
 	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_gangpb_job_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_gangpb_job_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   18,
+			NumEnums:      3,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,6 +122,92 @@ func (x *UploadInputRequest) GetData() []byte {
 	return nil
 }
 
+type PutFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All fields but data are set in the first message.
+	JobId       string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Relative to the job directory.
+	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Mode          uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutFileRequest) Reset() {
+	*x = PutFileRequest{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutFileRequest) ProtoMessage() {}
+
+func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
+func (*PutFileRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PutFileRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *PutFileRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PutFileRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PutFileRequest) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *PutFileRequest) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *PutFileRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type DownloadOutputRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -131,7 +217,7 @@ type DownloadOutputRequest struct {
 
 func (x *DownloadOutputRequest) Reset() {
 	*x = DownloadOutputRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +229,7 @@ func (x *DownloadOutputRequest) String() string {
 func (*DownloadOutputRequest) ProtoMessage() {}
 
 func (x *DownloadOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +242,7 @@ func (x *DownloadOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOutputRequest.ProtoReflect.Descriptor instead.
 func (*DownloadOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DownloadOutputRequest) GetJobId() string {
@@ -175,7 +261,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +273,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +286,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -221,7 +307,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +319,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +332,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadLogsRequest) GetJobId() string {
@@ -278,7 +364,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +376,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +389,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogRecord) GetRank() uint32 {
@@ -343,7 +429,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +441,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +454,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -392,7 +478,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +490,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +503,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteStdinRequest) GetJobId() string {
@@ -459,7 +545,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +557,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +570,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteStdinResponse) GetSize() uint64 {
@@ -508,7 +594,15 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"?\n" +
 	"\x12UploadInputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\".\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x01\n" +
+	"\x0ePutFileRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\".\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
@@ -533,13 +627,14 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile*9\n" +
 	"\tLogStream\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x00\x12\x15\n" +
-	"\x11LOG_STREAM_STDERR\x10\x012\xd4\x02\n" +
+	"\x11LOG_STREAM_STDERR\x10\x012\x92\x03\n" +
 	"\aJobData\x12D\n" +
 	"\vUploadInput\x12\x1b.gang.v1.UploadInputRequest\x1a\x16.google.protobuf.Empty(\x01\x12B\n" +
 	"\x0eDownloadOutput\x12\x1e.gang.v1.DownloadOutputRequest\x1a\x0e.gang.v1.Chunk0\x01\x129\n" +
 	"\bReadLogs\x12\x18.gang.v1.ReadLogsRequest\x1a\x11.gang.v1.LogBatch0\x01\x12E\n" +
 	"\n" +
-	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12=\n" +
+	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12<\n" +
+	"\aPutFile\x12\x17.gang.v1.PutFileRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n" +
 	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
@@ -555,36 +650,39 @@ func file_api_gangpb_job_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_gangpb_job_data_proto_goTypes = []any{
 	(LogStream)(0),                // 0: gang.v1.LogStream
 	(*UploadInputRequest)(nil),    // 1: gang.v1.UploadInputRequest
-	(*DownloadOutputRequest)(nil), // 2: gang.v1.DownloadOutputRequest
-	(*Chunk)(nil),                 // 3: gang.v1.Chunk
-	(*ReadLogsRequest)(nil),       // 4: gang.v1.ReadLogsRequest
-	(*LogRecord)(nil),             // 5: gang.v1.LogRecord
-	(*LogBatch)(nil),              // 6: gang.v1.LogBatch
-	(*WriteStdinRequest)(nil),     // 7: gang.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 8: gang.v1.WriteStdinResponse
-	(*GetTimelineRequest)(nil),    // 9: gang.v1.GetTimelineRequest
-	(*emptypb.Empty)(nil),         // 10: google.protobuf.Empty
-	(*Timeline)(nil),              // 11: gang.v1.Timeline
+	(*PutFileRequest)(nil),        // 2: gang.v1.PutFileRequest
+	(*DownloadOutputRequest)(nil), // 3: gang.v1.DownloadOutputRequest
+	(*Chunk)(nil),                 // 4: gang.v1.Chunk
+	(*ReadLogsRequest)(nil),       // 5: gang.v1.ReadLogsRequest
+	(*LogRecord)(nil),             // 6: gang.v1.LogRecord
+	(*LogBatch)(nil),              // 7: gang.v1.LogBatch
+	(*WriteStdinRequest)(nil),     // 8: gang.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 9: gang.v1.WriteStdinResponse
+	(*GetTimelineRequest)(nil),    // 10: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),         // 11: google.protobuf.Empty
+	(*Timeline)(nil),              // 12: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
-	5,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
+	6,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
 	1,  // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	2,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	4,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	7,  // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	9,  // 6: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	10, // 7: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	3,  // 8: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	6,  // 9: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	8,  // 10: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	11, // 11: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
+	3,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	5,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	8,  // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	2,  // 6: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	10, // 7: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	11, // 8: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	4,  // 9: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	7,  // 10: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	9,  // 11: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	11, // 12: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	12, // 13: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -602,7 +700,7 @@ func file_api_gangpb_job_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_data_proto_rawDesc), len(file_api_gangpb_job_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

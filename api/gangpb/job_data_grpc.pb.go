@@ -24,6 +24,7 @@ const (
 	JobData_DownloadOutput_FullMethodName = "/gang.v1.JobData/DownloadOutput"
 	JobData_ReadLogs_FullMethodName       = "/gang.v1.JobData/ReadLogs"
 	JobData_WriteStdin_FullMethodName     = "/gang.v1.JobData/WriteStdin"
+	JobData_PutFile_FullMethodName        = "/gang.v1.JobData/PutFile"
 	JobData_GetTimeline_FullMethodName    = "/gang.v1.JobData/GetTimeline"
 )
 
@@ -44,6 +45,9 @@ type JobDataClient interface {
 	ReadLogs(ctx context.Context, in *ReadLogsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(ctx context.Context, in *WriteStdinRequest, opts ...grpc.CallOption) (*WriteStdinResponse, error)
+	// PutFile creates or replaces a file in the job directory, on the host of rank 0. Like a rank's
+	// write, it is durable only once a later checkpoint has committed.
+	PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error)
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error)
 }
@@ -117,6 +121,19 @@ func (c *jobDataClient) WriteStdin(ctx context.Context, in *WriteStdinRequest, o
 	return out, nil
 }
 
+func (c *jobDataClient) PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &JobData_ServiceDesc.Streams[3], JobData_PutFile_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PutFileRequest, emptypb.Empty]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type JobData_PutFileClient = grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty]
+
 func (c *jobDataClient) GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Timeline)
@@ -144,6 +161,9 @@ type JobDataServer interface {
 	ReadLogs(*ReadLogsRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error)
+	// PutFile creates or replaces a file in the job directory, on the host of rank 0. Like a rank's
+	// write, it is durable only once a later checkpoint has committed.
+	PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error)
 	mustEmbedUnimplementedJobDataServer()
@@ -167,6 +187,9 @@ func (UnimplementedJobDataServer) ReadLogs(*ReadLogsRequest, grpc.ServerStreamin
 }
 func (UnimplementedJobDataServer) WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteStdin not implemented")
+}
+func (UnimplementedJobDataServer) PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error {
+	return status.Error(codes.Unimplemented, "method PutFile not implemented")
 }
 func (UnimplementedJobDataServer) GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTimeline not implemented")
@@ -239,6 +262,13 @@ func _JobData_WriteStdin_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _JobData_PutFile_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(JobDataServer).PutFile(&grpc.GenericServerStream[PutFileRequest, emptypb.Empty]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type JobData_PutFileServer = grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]
+
 func _JobData_GetTimeline_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetTimelineRequest)
 	if err := dec(in); err != nil {
@@ -288,6 +318,11 @@ var JobData_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ReadLogs",
 			Handler:       _JobData_ReadLogs_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "PutFile",
+			Handler:       _JobData_PutFile_Handler,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "api/gangpb/job_data.proto",

@@ -30,6 +30,8 @@ type PackOptions struct {
 	// Exclude lists absolute paths that are left out, with everything below them and links to them.
 	// A path that contains the input directory itself excludes only what is outside that directory.
 	Exclude []string
+	// OutputOnly lists directories that are uploaded without their contents.
+	OutputOnly []string
 	// Mounts lists the host paths that ranks see. A link to an executable file in one stays a link,
 	// so that the program finds its libraries relative to its own path.
 	Mounts []string
@@ -117,10 +119,11 @@ type fileIdentity struct{ device, inode uint64 }
 
 // inputScanner lists an input directory. A source path is absolute and has no symbolic links.
 type inputScanner struct {
-	ctx           context.Context
-	root          string
-	excludedPaths []string
-	mounts        []string
+	ctx             context.Context
+	root            string
+	excludedPaths   []string
+	outputOnlyPaths []string
+	mounts          []string
 
 	entries     []*jobfspb.Entry
 	sourcePaths map[*jobfspb.Entry]string
@@ -156,13 +159,18 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 		return nil, unix.ENOTDIR
 	}
 	s := &inputScanner{ctx: ctx, root: root, mounts: options.Mounts, sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}}
-	for _, excluded := range options.Exclude {
-		// A path that cannot be resolved cannot be reached by the scan either.
-		if resolved, err := resolvePath(excluded); err == nil {
-			s.excludedPaths = append(s.excludedPaths, resolved)
+	s.excludedPaths, s.outputOnlyPaths = resolvePaths(options.Exclude), resolvePaths(options.OutputOnly)
+	return s, s.scanTarget(&jobfspb.Entry{Path: []byte(".")}, root, info)
+}
+
+// resolvePaths omits the names that cannot be resolved, which the scan cannot reach either.
+func resolvePaths(names []string) (paths []string) {
+	for _, name := range names {
+		if resolved, err := resolvePath(name); err == nil {
+			paths = append(paths, resolved)
 		}
 	}
-	return s, s.scanTarget(&jobfspb.Entry{Path: []byte(".")}, root, info)
+	return paths
 }
 
 func (s *inputScanner) isExcluded(sourcePath string) bool {
@@ -227,7 +235,7 @@ func (s *inputScanner) scanTarget(entry *jobfspb.Entry, sourcePath string, info 
 	case info.IsDir() && isListed:
 		return s.addAlias(entry, firstPath)
 	case info.IsDir():
-		if err := s.addEntry(entry); err != nil {
+		if err := s.addEntry(entry); err != nil || slices.Contains(s.outputOnlyPaths, sourcePath) {
 			return err
 		}
 		return s.scanDirectory(string(entry.Path), sourcePath)

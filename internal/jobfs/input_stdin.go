@@ -26,8 +26,12 @@ func newStdinEntry(size uint64) (*jobfspb.Entry, error) {
 	return &jobfspb.Entry{Path: []byte("standard input"), Size: size}, nil
 }
 
+func writeStdinSize(ctx context.Context, w sparse.Writer, size uint64) error {
+	return w.WriteAt(ctx, sparse.PadToPage(binary.LittleEndian.AppendUint64(nil, size+1)), stdinExtent.Offset)
+}
+
 func importStdin(ctx context.Context, stream *streamReader, entry *jobfspb.Entry, w sparse.Writer) error {
-	if err := w.WriteAt(ctx, sparse.PadToPage(binary.LittleEndian.AppendUint64(nil, entry.Size+1)), stdinExtent.Offset); err != nil {
+	if err := writeStdinSize(ctx, w, entry.Size); err != nil {
 		return err
 	}
 	return importContents(ctx, stream, entry, w, stdinDataOffset)

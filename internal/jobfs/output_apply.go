@@ -50,7 +50,14 @@ type Summary struct {
 // with the suffix ".job-output". A path that the job removed is removed only if it is still the job's
 // input or earlier output, and a directory only if it is then empty.
 func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
+	return ApplyCheckedChanges(ctx, r, outputDirectory, func(string) error { return nil })
+}
+
+// ApplyCheckedChanges is ApplyChanges, but writes nothing unless checkLink accepts the path of each
+// link to a directory that the job wrote into.
+func ApplyCheckedChanges(ctx context.Context, r io.Reader, outputDirectory string, checkLink func(hostPath string) error) (Summary, error) {
 	a := &applier{
+		checkLink:  checkLink,
 		stream:     newStreamReader(ctx, r),
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, finalModes: map[string]fs.FileMode{},
 		unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
@@ -65,10 +72,11 @@ func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Sum
 // applier applies one stream. A job path names something in the job directory, and a local path
 // something in the output directory.
 type applier struct {
-	stream  *streamReader
-	root    *outputRoot
-	changes *listing
-	summary Summary
+	checkLink func(hostPath string) error
+	stream    *streamReader
+	root      *outputRoot
+	changes   *listing
+	summary   Summary
 	// localPaths maps the job path of each entry written so far to its local path.
 	localPaths map[string]string
 	// isWritten has the values of localPaths as keys.
@@ -98,6 +106,11 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	// This precedes all writes, so the stream cannot create a link and then write through it.
 	for _, entry := range a.changes.entries {
 		if isDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
+			if a.hasLinkTarget(string(entry.Path), entry.SourceSymlinkTarget) {
+				if err := a.checkLink(a.root.getHostPath(string(entry.Path))); err != nil {
+					return err
+				}
+			}
 			a.root.attachLink(string(entry.Path), string(entry.SourceSymlinkTarget))
 		}
 	}

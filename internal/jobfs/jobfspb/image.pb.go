@@ -559,6 +559,8 @@ type Entry struct {
 	ContentDigest []byte `protobuf:"bytes,8,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// For an output that is not a directory: the input that had this path, if any.
 	ReplacedInput *Entry `protobuf:"bytes,9,opt,name=replaced_input,json=replacedInput,proto3" json:"replaced_input,omitempty"`
+	// For an input: it is the output of a job that this one runs after.
+	IsInherited   bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *Entry) GetReplacedInput() *Entry {
 	return nil
 }
 
+func (x *Entry) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
 // InputManifest describes the input directory. It never changes after the import.
 type InputManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -664,9 +673,11 @@ type InputManifest struct {
 	// A directory precedes its contents.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The change time that the import gave to every inode.
-	ImportTime    int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportTime int64 `protobuf:"varint,3,opt,name=import_time,json=importTime,proto3" json:"import_time,omitempty"`
+	// The paths that the jobs that this one runs after have removed.
+	InheritedRemovals []*Entry `protobuf:"bytes,60,rep,name=inherited_removals,json=inheritedRemovals,proto3" json:"inherited_removals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InputManifest) Reset() {
@@ -718,6 +729,13 @@ func (x *InputManifest) GetImportTime() int64 {
 		return x.ImportTime
 	}
 	return 0
+}
+
+func (x *InputManifest) GetInheritedRemovals() []*Entry {
+	if x != nil {
+		return x.InheritedRemovals
+	}
+	return nil
 }
 
 var File_internal_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
@@ -774,7 +792,7 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xd6\x02\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xf9\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -784,12 +802,14 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x10hard_link_target\x18\x06 \x01(\fR\x0ehardLinkTarget\x122\n" +
 	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\x12%\n" +
 	"\x0econtent_digest\x18\b \x01(\fR\rcontentDigest\x128\n" +
-	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\"s\n" +
+	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\x12!\n" +
+	"\fis_inherited\x18< \x01(\bR\visInherited\"\xb5\x01\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
 	"\vimport_time\x18\x03 \x01(\x03R\n" +
-	"importTimeJ\x04\b\x04\x10\x05B5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
+	"importTime\x12@\n" +
+	"\x12inherited_removals\x18< \x03(\v2\x11.gang.jobfs.EntryR\x11inheritedRemovalsJ\x04\b\x04\x10\x05B5Z3github.com/gang-cluster/gang/internal/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_jobfs_jobfspb_image_proto_rawDescOnce sync.Once
@@ -825,11 +845,12 @@ var file_internal_jobfs_jobfspb_image_proto_depIdxs = []int32{
 	5, // 5: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
 	7, // 6: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
 	7, // 7: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 8: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_jobfs_jobfspb_image_proto_init() }
