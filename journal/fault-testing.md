@@ -235,3 +235,23 @@ no throttle happened. The first now asks the kernel, and the second measures an 
 `test/qemu` hung in 2 of 13 boots on a loaded machine. A backtrace showed one CPU looping in the breakpoint handler, just as the kernel patched a static
 key in the timer code. That fits a stale translation in QEMU 7.2's multi-threaded emulation. Booting on one CPU and starting the others afterward
 failed: on a loaded machine the unit that started them failed, and 24 further boots of each kind showed no difference. A boot that has not reached its check after 60 s is now repeated.
+
+## Campaigns under the stricter checker
+
+All ran on one machine of 32 CPUs, eight clusters at once, beside other work (load averages of 40 to 180). A quarter of the rounds had limited links.
+
+| Commit | Seeds | Faults | Jobs | Rollbacks | Most intervals lost | Violations |
+|---|---|---|---|---|---|---|
+| 31b3b2c | 31000 to 31007 | 96 | 88 | 97 | 0.86 | 0 |
+| b9bbad5 | 32000 to 32015 | 512 | 413 | 610 | 0.89 | 0 |
+| f9b9fd7 | 33000 to 33007 | 256 | 227 | 275 | 0.88 | 0 |
+| f8a24f8 | 34000 to 34015 | 512 | 415 | 556 | 0.90 | 0 |
+
+So the holes hid no defect that these campaigns reach. `TestCrashOnLimitedLinks` at first counted delayed packets
+at the receivers, where a sender of the same rate causes none. Once, at a load average of 135, its job had no ranks when the checkpoint request returned. That history
+was lost, so it is not known whether the job had ended or restarted.
+
+Running the broken builds showed what matching their patches could not. After a job stopped dropping output that it could not save, the build that blames the program
+for a peer's crash hung instead, and the liveness check hid the result check. Its patch is now narrower.
+
+The earlier figures, under the old checker on 269c5a2: 1,092 faults of all kinds lost at most 1.05 nominal intervals, 216 crashes at a step 0.80, and 240 faults under `-light` 0.86.
