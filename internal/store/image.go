@@ -77,8 +77,8 @@ func (i *Image) GetReference() Reference { return encodeReference(i.lineage.id, 
 // GetSizeBytes returns the bytes of data in the image, inherited pages included.
 func (i *Image) GetSizeBytes() uint64 { return i.root.top.dataPageCount * pageSize }
 
-// reopen returns another handle, which keeps the image protected if this one is closed.
-func (i *Image) reopen() (*Image, error) {
+// Reopen returns another handle, which keeps the image protected if this one is closed.
+func (i *Image) Reopen() (*Image, error) {
 	other := i.lineage.openImage(i.root.top, nil)
 	other.sources, other.usesPeers = i.sources, i.usesPeers
 	if err := i.checkOpen(); err != nil {

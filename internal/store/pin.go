@@ -129,7 +129,7 @@ func (i *Image) pin(ctx context.Context, generation Generation) (storeID string,
 	if err := l.job.checkGeneration(generation); err != nil {
 		return "", err
 	}
-	own, err := i.reopen()
+	own, err := i.Reopen()
 	if err != nil {
 		return "", err
 	}

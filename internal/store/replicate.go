@@ -15,7 +15,7 @@ import (
 // demands only the blocks that it lacks, and they travel on parallel connections. The call waits
 // for a slow or paused store until ctx ends.
 func (i *Image) Replicate(ctx context.Context, address string, generation Generation) (storeID string, err error) {
-	own, err := i.reopen()
+	own, err := i.Reopen()
 	if err == nil {
 		defer own.Close()
 		storeID, err = own.replicate(ctx, peer{i.lineage, address}, generation)

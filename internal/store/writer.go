@@ -81,7 +81,7 @@ func (s *Store) openBase(jobID string, base *Image) (*Image, error) {
 	if _, err := s.checkIdentity(); err != nil {
 		return nil, err
 	}
-	return base.reopen()
+	return base.Reopen()
 }
 
 // WriteAt implements sparse.Writer. An error makes Finish fail too.
