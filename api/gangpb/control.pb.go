@@ -341,8 +341,10 @@ type HostDirective struct {
 	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The managers' setting, from which failure_timeout derives.
 	ConfiguredFailureTimeout *durationpb.Duration `protobuf:"bytes,50,opt,name=configured_failure_timeout,json=configuredFailureTimeout,proto3" json:"configured_failure_timeout,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The leader's ClusterProtocolVersion.
+	ProtocolVersion uint32 `protobuf:"varint,17,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -443,6 +445,13 @@ func (x *HostDirective) GetConfiguredFailureTimeout() *durationpb.Duration {
 		return x.ConfiguredFailureTimeout
 	}
 	return nil
+}
+
+func (x *HostDirective) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Retention struct {
@@ -1712,7 +1721,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xb8\x04\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xe3\x04\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1724,7 +1733,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0ffailure_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12F\n" +
 	"\x12ended_incarnations\x18\a \x03(\v2\x17.gang.v1.JobIncarnationR\x11endedIncarnations\x125\n" +
 	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12W\n" +
-	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\"\xcb\x01\n" +
+	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\x12)\n" +
+	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\"\xcb\x01\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +

@@ -93,10 +93,12 @@ type HostDescription struct {
 	// Sustained checkpoint bandwidth of the slower of the host's disk and link.
 	StorageBytesPerSecond uint64 `protobuf:"varint,12,opt,name=storage_bytes_per_second,json=storageBytesPerSecond,proto3" json:"storage_bytes_per_second,omitempty"`
 	// The isolation mechanisms, and whether each is in force.
-	Isolation     []*Isolation `protobuf:"bytes,13,rep,name=isolation,proto3" json:"isolation,omitempty"`
-	Version       string       `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Isolation []*Isolation `protobuf:"bytes,13,rep,name=isolation,proto3" json:"isolation,omitempty"`
+	Version   string       `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	// The agent's ClusterProtocolVersion.
+	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostDescription) Reset() {
@@ -225,6 +227,13 @@ func (x *HostDescription) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *HostDescription) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Isolation struct {
@@ -492,7 +501,7 @@ var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\"\x8c\x04\n" +
+	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\"\xb7\x04\n" +
 	"\x0fHostDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\x12\x19\n" +
@@ -509,7 +518,8 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x14staging_memory_bytes\x18\v \x01(\x04R\x12stagingMemoryBytes\x127\n" +
 	"\x18storage_bytes_per_second\x18\f \x01(\x04R\x15storageBytesPerSecond\x120\n" +
 	"\tisolation\x18\r \x03(\v2\x12.gang.v1.IsolationR\tisolation\x12\x18\n" +
-	"\aversion\x18\x0e \x01(\tR\aversion\"R\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\x12)\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"R\n" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +

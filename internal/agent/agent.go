@@ -242,7 +242,7 @@ func (a *agent) selectAdvertiseHost() (err error) {
 func (a *agent) describeHost() error {
 	host, control, stream := a.config.AdvertiseHost, a.mux.Addr().(*net.TCPAddr), a.streams.Addr().(*net.TCPAddr)
 	a.description = &gangpb.HostDescription{
-		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version,
+		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version, ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Address: &gangpb.HostAddress{
 			Control: net.JoinHostPort(host, fmt.Sprint(control.Port)),
 			Stream:  net.JoinHostPort(host, fmt.Sprint(stream.Port)),

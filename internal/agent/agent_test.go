@@ -34,7 +34,7 @@ func TestOnlyFirstReportOfSessionDescribesHost(t *testing.T) {
 	if d := first.Description; d.GetName() != "host" || d.GetRack() != "rack" || d.GetStoreId() == "" || first.StoredJobs == nil {
 		t.Errorf("first report is %v, expected the host, its rack, its store and its jobs", first)
 	}
-	h.exchangeUntil(session, &gangpb.HostDirective{ClusterId: "a"}, func(second *gangpb.HostReport) bool {
+	h.exchangeUntil(session, &gangpb.HostDirective{ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: "a"}, func(second *gangpb.HostReport) bool {
 		if second.Description != nil || second.StoredJobs != nil || second.Load == nil {
 			t.Errorf("second report is %v, expected only the load", second)
 		}
@@ -69,7 +69,7 @@ func TestRetentionRemovesOnlyNamedJob(t *testing.T) {
 	h.storeJob("removed")
 	h.startAgent()
 	session, _ := h.acceptSession()
-	directive := &gangpb.HostDirective{ClusterId: "a", Retention: []*gangpb.Retention{{JobId: "removed", Remove: true}}}
+	directive := &gangpb.HostDirective{ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: "a", Retention: []*gangpb.Retention{{JobId: "removed", Remove: true}}}
 	h.exchangeUntil(session, directive, func(report *gangpb.HostReport) bool {
 		if report.StoredJobs != nil && !slices.Equal(report.StoredJobs.JobIds, []string{"kept"}) {
 			t.Errorf("stored jobs are %v, expected [kept]", report.StoredJobs.JobIds)
@@ -85,19 +85,29 @@ func TestManagersOfAnotherClusterCannotRemoveCheckpoints(t *testing.T) {
 	h.config.OnReady = func() { close(ready) }
 	stop, wait := h.startAgent()
 	session, _ := h.acceptSession()
-	h.requireSuccess(session.Send(&gangpb.HostDirective{ClusterId: "a"}))
+	h.requireSuccess(session.Send(&gangpb.HostDirective{ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: "a"}))
 	<-ready
 	h.requireSuccess(errors.Join(stop(), wait()))
 
 	_, wait = h.startAgent()
 	session, _ = h.acceptSession()
-	h.requireSuccess(session.Send(&gangpb.HostDirective{ClusterId: "b", Retention: []*gangpb.Retention{{JobId: "kept", Remove: true}}}))
+	h.requireSuccess(session.Send(&gangpb.HostDirective{ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: "b", Retention: []*gangpb.Retention{{JobId: "kept", Remove: true}}}))
 	if err := wait(); !errors.Is(err, errOtherCluster) {
 		t.Errorf("the agent ended with %v, expected %v", err, errOtherCluster)
 	}
 	h.startAgent()
 	if _, report := h.acceptSession(); !slices.Equal(report.StoredJobs.GetJobIds(), []string{"kept"}) {
 		t.Errorf("stored jobs are %v, expected [kept]", report.StoredJobs)
+	}
+}
+
+func TestAgentExitsUnderALeaderOfAnotherProtocolVersion(t *testing.T) {
+	h := newTestHost(t)
+	_, wait := h.startAgent()
+	session, _ := h.acceptSession()
+	h.requireSuccess(session.Send(&gangpb.HostDirective{ClusterId: "a"}))
+	if err := wait(); !errors.Is(err, gangpb.ErrProtocolMismatch) {
+		t.Errorf("the agent ended with %v, expected %v", err, gangpb.ErrProtocolMismatch)
 	}
 }
 

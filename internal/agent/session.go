@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -43,10 +46,14 @@ func (a *agent) runSessions() error {
 	return retry.Until(a.ctx, reconnectDelay, func() (bool, error) {
 		err := a.runSession()
 		if a.ctx.Err() == nil && err.Error() != lastMessage {
-			a.config.Logger.Info("no session with the leader", "error", err)
+			level := slog.LevelInfo
+			if status.Code(err) == codes.FailedPrecondition {
+				level = slog.LevelError
+			}
+			a.config.Logger.Log(a.ctx, level, "no session with the leader", "error", err)
 		}
 		lastMessage = err.Error()
-		return errors.Is(err, errOtherCluster), err
+		return errors.Is(err, errOtherCluster) || errors.Is(err, gangpb.ErrProtocolMismatch), err
 	})
 }
 
@@ -124,6 +131,10 @@ func (a *agent) sendReports(ctx context.Context, stream session, cancel context.
 }
 
 func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
+	// A leader of the first release admits every agent, and assigns it work until it exits.
+	if err := gangpb.CheckProtocolVersions(gangpb.ClusterProtocolVersion, directive.ProtocolVersion); err != nil {
+		return err
+	}
 	if err := a.checkClusterID(directive.ClusterId); err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func (c *testCluster) startAgent(name, storeID string) *scriptedAgent {
 	conn, err := transport.DialLeader(c.addresses, credentials)
 	check(c.t, err)
 	agent := &scriptedAgent{cluster: c, control: gangpb.NewControlClient(conn), description: &gangpb.HostDescription{
+		ProtocolVersion:     gangpb.ClusterProtocolVersion,
 		Name:                name,
 		Address:             &gangpb.HostAddress{Control: mux.Addr().String()},
 		StoreId:             storeID,

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -14,6 +15,8 @@ import (
 type controlService struct {
 	gangpb.UnimplementedControlServer
 	manager *manager
+	// refusedInstances maps a host name to the instance ID of its agent whose refusal was logged.
+	refusedInstances sync.Map
 }
 
 func (s *controlService) ReportStarted(ctx context.Context, request *gangpb.ReportStartedRequest) (*emptypb.Empty, error) {

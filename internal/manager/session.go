@@ -85,6 +85,9 @@ func (s *controlService) Connect(stream gangpb.Control_ConnectServer) error {
 		}
 		return err
 	})
+	if status.Code(err) == codes.FailedPrecondition {
+		s.logRefusal(first.GetDescription(), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +108,13 @@ func (s *controlService) Connect(stream gangpb.Control_ConnectServer) error {
 		}
 	}()
 	return r.sendDirectives(ctx, stream, mailbox, s.manager.witness)
+}
+
+// logRefusal logs once for each agent process, which retries several times a second.
+func (s *controlService) logRefusal(host *gangpb.HostDescription, err error) {
+	if previous, _ := s.refusedInstances.Swap(host.GetName(), host.GetInstanceId()); previous != host.GetInstanceId() {
+		s.manager.config.Logger.Error("refused an agent", "host", host.GetName(), "agent_version", host.GetVersion(), "error", err)
+	}
 }
 
 func (d *driver) sendDirectives(ctx context.Context, stream gangpb.Control_ConnectServer, mailbox <-chan *gangpb.HostDirective, diskWitness *witness.Manager) error {

@@ -116,7 +116,8 @@ func (a *agent) openSession() {
 	open := &session{agent: a, term: t, storeID: a.host.store.id, jobIDs: a.host.store.jobIDs, heardTime: a.now}
 	a.session = open
 	report := &gangpb.HostReport{Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
-		Name: a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
+		ProtocolVersion: gangpb.ClusterProtocolVersion,
+		Name:            a.host.name, Address: &gangpb.HostAddress{Control: a.host.name}, StoreId: open.storeID, InstanceId: a.instanceID,
 		ReservedCpuCount: uint32(a.slotsPerHost), ReservedMemoryBytes: 1 << 40,
 	}}
 	open.send(&a.host.node, t.process, func() {

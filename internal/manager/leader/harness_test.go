@@ -73,6 +73,7 @@ func newHarness(t testingT, hostCount int) *harness {
 		name := fmt.Sprintf("host-%d", index)
 		h.names = append(h.names, name)
 		h.agents[name] = &agent{description: &gangpb.HostDescription{
+			ProtocolVersion:     gangpb.ClusterProtocolVersion,
 			Name:                name,
 			Address:             &gangpb.HostAddress{Control: name},
 			StoreId:             h.generateID(),

@@ -34,6 +34,13 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		return 0, status.Errorf(codes.InvalidArgument, "description of host %s: %v", name, err)
 	}
 	h := c.hostsByName[name]
+	if err := gangpb.CheckProtocolVersions(description.GetProtocolVersion(), gangpb.ClusterProtocolVersion); err != nil {
+		// An agent that outlived an upgrade of the managers still answers pings.
+		if h != nil && !h.isDown() {
+			c.failHost(h, err.Error())
+		}
+		return 0, status.Errorf(codes.FailedPrecondition, "the leader refuses host %s: %v", name, err)
+	}
 	if h == nil {
 		h = c.addHost(&statepb.HostRecord{Description: description, Down: true})
 	} else {
@@ -131,7 +138,10 @@ func (c *Core) emitDirectives() {
 }
 
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
-	directive := &gangpb.HostDirective{ClusterId: c.clusterID, Revocations: c.revocations, FailureTimeout: durationpb.New(c.getFailureTimeout(h))}
+	directive := &gangpb.HostDirective{
+		ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: c.clusterID, Revocations: c.revocations,
+		FailureTimeout: durationpb.New(c.getFailureTimeout(h)),
+	}
 	directive.EndedIncarnations, directive.ConfiguredFailureTimeout = h.endedIncarnations, durationpb.New(c.detector.configuredTimeout)
 	for _, j := range h.listJobs() {
 		directive.Incarnations = append(directive.Incarnations, j.buildFence())
