@@ -1,7 +1,8 @@
 package vm
 
 import (
-	"errors"
+	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -9,15 +10,18 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/vm/fileview"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
-// An open data set is too large to copy or to hash at every cut. Samples of it keep a restored guest
-// from reading on in another file of the same name. They stay valid while the file only grows.
+// An open data set is too large to copy. Its fingerprint keeps a restored guest from reading on in
+// another file of the same name, and stays valid while the file only grows.
 const (
 	fingerprintSampleCount = 8
 	fingerprintSampleBytes = 4096
+	// maxDigestBytes bounds what a host reads for one version of a file, which its next save waits for.
+	maxDigestBytes = 4 << 30
 )
 
 // computeFingerprint samples the first size bytes of file, including both ends.
@@ -30,8 +34,12 @@ func computeFingerprint(file handle, size int64) (*vmpb.Fingerprint, error) {
 		}
 		_, _ = hasher.Write(sample[:count]) // It never fails.
 	}
+	stat, err := file.stat()
+	if err != nil {
+		return nil, err
+	}
 	source, err := fileview.ReadIdentity(int(file), "")
-	return &vmpb.Fingerprint{Size: size, Hash: hasher.Sum64(), SampleTimeNanoseconds: time.Now().UnixNano(), Source: source.Encode()}, err
+	return &vmpb.Fingerprint{Size: size, Hash: hasher.Sum64(), ModificationTimeNanoseconds: stat.Mtim.Nano(), Source: source.Encode()}, err
 }
 
 // addFingerprint samples an open host file that is too large for a copy.
@@ -47,17 +55,20 @@ func (c *fileCapture) addFingerprint(reference fileReference, saved *vmpb.File) 
 	}
 	defer file.close()
 	stat, err := file.stat()
-	if err == nil && stat.Size > maxOpenCopyBytes {
-		saved.Fingerprint, err = computeFingerprint(file, stat.Size)
+	if err != nil || stat.Size <= maxOpenCopyBytes {
+		return err
+	}
+	if saved.Fingerprint, err = computeFingerprint(file, stat.Size); err == nil && stat.Size <= maxDigestBytes {
+		c.snapshot.fingerprintDigests[saved.Fingerprint], err = hostfile.StartPrefixDigest(file.getProcPath(), stat.Size)
 	}
 	return err
 }
 
 // verifyFingerprints returns ErrIncompatibleHost if an open data set has been replaced.
-func (r *Restoration) verifyFingerprints(state *vmpb.State) error {
+func (r *Restoration) verifyFingerprints(ctx context.Context, state *vmpb.State) error {
 	for _, description := range state.Descriptions {
 		if saved := description.GetFile(); saved.GetFingerprint() != nil {
-			if err := r.verifyFingerprint(saved); err != nil {
+			if err := r.verifyFingerprint(ctx, saved); err != nil {
 				return fmt.Errorf("open file %s: %w: %w", saved.Path, err, ErrIncompatibleHost)
 			}
 		}
@@ -65,7 +76,7 @@ func (r *Restoration) verifyFingerprints(state *vmpb.State) error {
 	return nil
 }
 
-func (r *Restoration) verifyFingerprint(saved *vmpb.File) error {
+func (r *Restoration) verifyFingerprint(ctx context.Context, saved *vmpb.File) error {
 	file, err := r.root.openBelow(string(saved.Path), hostFileFlags, 0)
 	if err != nil {
 		return err
@@ -78,11 +89,49 @@ func (r *Restoration) verifyFingerprint(saved *vmpb.File) error {
 	if actual.Hash != saved.Fingerprint.Hash {
 		return fmt.Errorf("its first %d bytes differ from those at the checkpoint", actual.Size)
 	}
-	// A newer file may differ between the samples. An older one is this host's copy of the data set.
+	if saved.Fingerprint.Source == nil {
+		return nil
+	}
+	return compareUnsampledBytes(ctx, file, actual, saved.Fingerprint)
+}
+
+// compareUnsampledBytes decides whether a file whose samples match has the saved contents.
+func compareUnsampledBytes(ctx context.Context, file handle, actual, saved *vmpb.Fingerprint) error {
+	isSameFile := actual.Source.Inode == saved.Source.Inode && actual.Source.BirthTimeNanoseconds == saved.Source.BirthTimeNanoseconds
+	isUnmodified := actual.ModificationTimeNanoseconds == saved.ModificationTimeNanoseconds
+	switch {
+	case isSameFile && isUnmodified:
+		return nil
+	case len(saved.Digest) > 0:
+		pending, err := hostfile.StartPrefixDigest(file.getProcPath(), saved.Size)
+		if err != nil {
+			return err
+		}
+		digest, err := pending.Wait(ctx)
+		if err == nil && !bytes.Equal(digest[:], saved.Digest) {
+			err = fmt.Errorf("its first %d bytes have digest %s, expected %x as at the checkpoint", saved.Size, digest, saved.Digest)
+		}
+		return err
+	}
 	stat, err := file.stat()
-	if source := saved.Fingerprint.Source; err == nil && source != nil && stat.Mtim.Nano() > saved.Fingerprint.SampleTimeNanoseconds &&
-		(actual.Source.Inode != source.Inode || actual.Source.BirthTimeNanoseconds != source.BirthTimeNanoseconds) {
-		err = errors.New("it is another file, written after the checkpoint")
+	// Some tools preserve only whole seconds.
+	isCopy := !isSameFile && stat.Size == saved.Size && stat.Mtim.Sec == time.Unix(0, saved.ModificationTimeNanoseconds).Unix()
+	hasGrown := isSameFile && stat.Size > saved.Size
+	if err == nil && !isCopy && !hasGrown {
+		err = fmt.Errorf("it was modified at %v, expected %v as at the checkpoint; copies on several hosts need equal sizes and modification times",
+			time.Unix(stat.Mtim.Unix()).UTC(), time.Unix(0, saved.ModificationTimeNanoseconds).UTC())
 	}
 	return err
+}
+
+// completeFingerprints waits for the digests.
+func (s *Snapshot) completeFingerprints(ctx context.Context) error {
+	for fingerprint, pending := range s.fingerprintDigests {
+		digest, err := pending.Wait(ctx)
+		if err != nil {
+			return fmt.Errorf("hash an open file of %d bytes: %w", fingerprint.Size, err)
+		}
+		fingerprint.Digest = digest[:]
+	}
+	return nil
 }

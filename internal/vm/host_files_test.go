@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
@@ -112,17 +111,39 @@ func TestLargeOpenFileMayGrowButNotChange(t *testing.T) {
 	expectError(t, "Load with another data set", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
 }
 
-func TestLargeOpenFileMayBeAnOlderCopyButNotANewerOne(t *testing.T) {
+func TestLargeOpenFileMayBeACopyButNotDifferBetweenItsSamples(t *testing.T) {
 	t.Parallel()
-	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
-	r.freezeAndSave()
-	r.vm.Kill()
-	path := directory + "/data"
-	check(t, exec.Command("cp", "--preserve=mode,timestamps", path, path+".new").Run())
-	check(t, os.Rename(path+".new", path))
-	check(t, r.prepareRestore().Load(r.ctx, r.image, nil))
-	check(t, os.Chtimes(path, time.Time{}, time.Now()))
-	expectError(t, "Load with a newer file", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
+	const copyFile = "cp -p data new; mv new data; "
+	const changeByte = "printf x | dd of=data bs=1 seek=1000000 conv=notrunc; "
+	for _, test := range []struct {
+		name, script string
+		size         int64
+		isAccepted   bool
+	}{
+		{"newer copy", copyFile + "touch data", maxOpenCopyBytes + 1, true},
+		{"changed in place", changeByte, maxOpenCopyBytes + 1, false},
+		{"other file with the same time", "cp -p data old; " + copyFile + changeByte + "touch -r old data", maxOpenCopyBytes + 1, false},
+		{"unhashed copy", copyFile, maxDigestBytes + 1, true},
+		{"unhashed and grown", "echo more >> data", maxDigestBytes + 1, true},
+		{"unhashed and changed in place", changeByte, maxDigestBytes + 1, false},
+		{"unhashed older file", copyFile + changeByte + "touch -d 2001-01-01 data", maxDigestBytes + 1, false},
+		{"unhashed newer file", copyFile + changeByte + "touch -d tomorrow data", maxDigestBytes + 1, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			r, directory := launchMountedShell(t, test.size)
+			r.freezeAndSave()
+			r.vm.Kill()
+			change := exec.Command("sh", "-ec", test.script)
+			change.Dir = directory
+			check(t, change.Run())
+			if err := r.prepareRestore().Load(r.ctx, r.image, nil); test.isAccepted {
+				check(t, err)
+			} else {
+				expectError(t, "Load with other contents", err, ErrIncompatibleHost)
+			}
+		})
+	}
 }
 
 func TestOpenFileThatKeepsChangingIsReopenedByPath(t *testing.T) {

@@ -253,7 +253,7 @@ func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State) error {
 	if state.CpuClass != GetCPUClass() {
 		return fmt.Errorf("CPU class %s, expected %s: %w", GetCPUClass(), state.CpuClass, ErrIncompatibleHost)
 	}
-	if err := r.verifyFingerprints(state); err != nil {
+	if err := r.verifyFingerprints(ctx, state); err != nil {
 		return err
 	}
 	return r.resolveHostFiles(ctx, state)

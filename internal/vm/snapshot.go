@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/memory"
@@ -24,6 +25,8 @@ type Snapshot struct {
 
 	hostFiles      hostFileTable
 	hostIdentities map[uint64]*vmpb.FileIdentity // by hostfile.File.ID
+
+	fingerprintDigests map[*vmpb.Fingerprint]hostfile.PrefixDigest
 }
 
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot.
@@ -43,7 +46,10 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return err
 		}
 	}
-	var err error
+	err := s.completeFingerprints(ctx)
+	if err != nil {
+		return err
+	}
 	if s.state.HostFiles, err = s.describeHostFiles(ctx); err != nil {
 		return err
 	}
@@ -133,7 +139,8 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 	}
 	snapshot := &Snapshot{
 		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileTable{},
-		hostIdentities: map[uint64]*vmpb.FileIdentity{},
+		hostIdentities:     map[uint64]*vmpb.FileIdentity{},
+		fingerprintDigests: map[*vmpb.Fingerprint]hostfile.PrefixDigest{},
 	}
 	return &capture{vm: vm, snapshot: snapshot, files: newFileCapture(vm, snapshot, root, writer)}, nil
 }
