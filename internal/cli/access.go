@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/user"
 	"strconv"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/internal/atomicfile"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/daemon"
+	"github.com/gang-cluster/gang/internal/nodepaths"
 	"github.com/gang-cluster/gang/internal/pki"
 )
 
@@ -165,8 +167,21 @@ func (a *application) writeClientConfig(client *config.Client, path string) erro
 		return err
 	}
 	if path != "" {
-		return atomicfile.Write(path, contents)
+		if err = atomicfile.Write(path, contents); err == nil {
+			a.hideFromJobs(path)
+		}
+		return err
 	}
 	_, err = a.stdout.Write(contents)
 	return err
+}
+
+// hideFromJobs protects a secret file that root owns from jobs with user ID 0. Its mode protects it from all others.
+func (a *application) hideFromJobs(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if err := nodepaths.RegisterSecretFile(path); err != nil {
+		a.printMessage("warning: a job with user ID 0 that mounts its directory can read %s: %v", path, err)
+	}
 }

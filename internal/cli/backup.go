@@ -37,6 +37,7 @@ func (a *application) newBackupCommand() *cobra.Command {
 			if err := backup.WriteFile(arguments[0], contents); err != nil {
 				return err
 			}
+			a.hideFromJobs(arguments[0])
 			a.printMessage("saved %s to %s; it holds the authority's key, so keep it secret", describeBackup(contents), arguments[0])
 			return nil
 		}),

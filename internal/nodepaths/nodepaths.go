@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/gang-cluster/gang/internal/pathname"
 )
@@ -17,7 +18,7 @@ import (
 // LockFileName is a file in every node's data directory.
 const LockFileName = "node.lock"
 
-// registryDirectory has a symbolic link to each data directory. It outlasts a reboot, as their keys do.
+// registryDirectory has a symbolic link to each data directory and secret file. It outlasts a reboot, as their keys do.
 var registryDirectory = "/var/lib/gang/nodes"
 
 // defaultPaths are those of the package's services, and the client configuration of root.
@@ -28,7 +29,34 @@ var localClusterFiles = []string{"cluster.json", "client.yaml"}
 
 // Register records a data directory that has its lock file, and forgets those that no longer exist.
 func Register(dataDirectory string) error {
-	resolved, err := filepath.EvalSymlinks(dataDirectory)
+	return addLink(dataDirectory, func(resolved string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(resolved))) })
+}
+
+// RegisterSecretFile records a backup or credentials, for as long as that version of the file is at path.
+func RegisterSecretFile(path string) error {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	return addLink(absolute, computeSecretLinkName)
+}
+
+// computeSecretLinkName includes the modification time, so that a later file at path does not read as empty in jobs.
+func computeSecretLinkName(path string) string {
+	var modificationTime int64
+	if info, err := os.Lstat(path); err == nil {
+		modificationTime = info.ModTime().UnixNano()
+	}
+	return fmt.Sprintf("%x-%d", sha256.Sum256([]byte(path)), modificationTime)
+}
+
+func isSecretLink(link string) bool {
+	path, err := os.Readlink(link)
+	return err == nil && filepath.Base(link) == computeSecretLinkName(path)
+}
+
+func addLink(path string, computeName func(resolved string) string) error {
+	resolved, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
@@ -36,11 +64,11 @@ func Register(dataDirectory string) error {
 		return err
 	}
 	for _, link := range listLinks() {
-		if _, err := os.Lstat(link + "/" + LockFileName); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(link + "/" + LockFileName); (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)) && !isSecretLink(link) {
 			_ = os.Remove(link) // Another node may have removed it.
 		}
 	}
-	err = os.Symlink(resolved, filepath.Join(registryDirectory, fmt.Sprintf("%x", sha256.Sum256([]byte(resolved)))))
+	err = os.Symlink(resolved, filepath.Join(registryDirectory, computeName(resolved)))
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
@@ -59,6 +87,8 @@ func List() []string {
 		directory, err := os.Readlink(link)
 		switch {
 		case err != nil || slices.ContainsFunc(paths, func(path string) bool { return pathname.IsWithin(directory, path) }):
+		case isSecretLink(link):
+			paths = append(paths, directory)
 		case !hasFiles(directory, LockFileName):
 		case hasFiles(filepath.Dir(directory), localClusterFiles...):
 			paths = append(paths, filepath.Dir(directory))

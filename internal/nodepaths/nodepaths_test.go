@@ -1,10 +1,12 @@
 package nodepaths
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestListHasRegisteredNodesAndTheirLocalClusters(t *testing.T) {
@@ -33,5 +35,25 @@ func TestListHasRegisteredNodesAndTheirLocalClusters(t *testing.T) {
 	}
 	if err := Register(expected[1]); err != nil || len(listLinks()) != 2 {
 		t.Errorf("the registry has %v after error %v, expected 2 links", listLinks(), err)
+	}
+}
+
+func TestSecretFileIsListedUntilItIsReplaced(t *testing.T) {
+	root := t.TempDir()
+	registryDirectory, defaultPaths = filepath.Join(root, "registry"), nil
+	kept, replaced := filepath.Join(root, "kept"), filepath.Join(root, "replaced")
+	for _, path := range []string{kept, replaced} {
+		if err := errors.Join(os.WriteFile(path, []byte("key"), 0o600), RegisterSecretFile(path)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual, expected := slices.Sorted(slices.Values(List())), []string{kept, replaced}; !slices.Equal(actual, expected) {
+		t.Errorf("paths are %v, expected %v", actual, expected)
+	}
+	if err := errors.Join(os.Chtimes(replaced, time.Time{}, time.Unix(1, 0)), RegisterSecretFile(kept)); err != nil {
+		t.Fatal(err)
+	}
+	if actual := List(); !slices.Equal(actual, []string{kept}) || len(listLinks()) != 1 {
+		t.Errorf("paths are %v and links %v, expected only %s", actual, listLinks(), kept)
 	}
 }
