@@ -60,9 +60,9 @@ build-qemu: setup-qemu deb examples
 test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
 
-night: setup build examples ## Run the night benchmark, 16 minutes for each mode and 15 once for the expected output; takes NIGHT_FLAGS
+night: setup build examples ## Run the night benchmark on this machine, in about 6 minutes; takes NIGHT_FLAGS
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
-	bin/night $(NIGHT_FLAGS)
+	$(SUDO) bin/night $(NIGHT_FLAGS)
 
 episodes: setup build ## Measure detection and remedies under seeded noise; takes EPISODES_FLAGS
 	CGO_ENABLED=0 go build -o bin/episodes ./bench/episodes

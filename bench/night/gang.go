@@ -1,200 +1,151 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/bench/internal/nightplan"
 )
 
-// gangRun is one run of all jobs under gang.
-type gangRun struct {
-	*benchmark
-	name   string
-	client harness.Cluster
-	// local is nil on separate machines, which make their own outside noise and crash.
-	local  *cluster
-	result runResult
-	// hostNames is by the host indexes of the plan, and jobIDs by job index.
-	hostNames, jobIDs []string
-	// restartedHosts has each job's placement after the crash.
-	restartedHosts [][]int
-}
+func getJobName(jobIndex int) string { return fmt.Sprint("ocean-", jobIndex) }
 
-func (b *benchmark) runUnderGang(ctx context.Context, name string) (_ runResult, err error) {
-	local := newCluster(b.gang, filepath.Join(b.directory, name), b.layout)
-	defer func() { err = errors.Join(err, local.stop()) }()
-	if err := local.start(ctx); err != nil {
-		return runResult{}, err
+func (n *node) runUnderGang(ctx context.Context, run runSpec) (result runResult, err error) {
+	g := &gangNode{node: n, run: run, directory: filepath.Join(n.dataDirectory, run.name)}
+	g.client = harness.Cluster{Binary: run.binary, Directory: filepath.Join(g.directory, "manager")}
+	defer func() { err = errors.Join(err, g.stop()) }()
+	if err := g.startCluster(ctx); err != nil {
+		return result, err
 	}
-	return (&gangRun{benchmark: b, name: name, client: local.Cluster, local: local}).run(ctx)
-}
-
-func (r *gangRun) run(ctx context.Context) (runResult, error) {
-	r.result = r.newRunResult(r.listEpisodes(r.name))
-	err := r.runJobs(ctx)
-	events, eventsError := r.client.SaveEvents(context.WithoutCancel(ctx), filepath.Join(r.directory, r.name+"-events.json"))
-	for _, event := range events {
-		r.addEvent(event)
+	result = runResult{runSpec: run}
+	err = g.runJobs(ctx, &result)
+	if n.isControl() {
+		events, eventsError := g.client.SaveEvents(context.WithoutCancel(ctx), n.getResultPath(run, "events.json"))
+		for index := range result.jobs {
+			result.jobs[index].events = selectJobEvents(events, result.jobs[index].status.ID)
+		}
+		err = errors.Join(err, eventsError)
 	}
-	return r.result, errors.Join(err, eventsError)
+	if err == nil {
+		err = n.peers.waitForAll()
+	}
+	return result, err
 }
 
-func (r *gangRun) runJobs(ctx context.Context) (err error) {
+func (g *gangNode) runJobs(ctx context.Context, result *runResult) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	jobs, jobContext := errgroup.WithContext(ctx)
-	for index := range r.layout.jobCount {
-		jobs.Go(func() error { return r.runJob(jobContext, index) })
-	}
-	if err := r.findHosts(jobContext); err != nil {
-		cancel()
-		return errors.Join(err, jobs.Wait())
-	}
-	episodes := slices.DeleteFunc(slices.Clone(r.result.episodes), func(e episode) bool { return r.local == nil && !e.IsCommodity })
-	noise := startNoise(ctx, episodes, r.result.origin, r.runLoad)
-	if modes[r.name].hasCrash {
-		jobs.Go(func() error { return r.followCrash(jobContext) })
-	}
-	jobError := jobs.Wait()
-	r.result.noise, err = noise.stop()
-	return errors.Join(jobError, err)
-}
-
-func (r *gangRun) runJob(ctx context.Context, jobIndex int) error {
-	directory, err := r.createOutputDirectory(r.name, jobIndex)
-	if err != nil {
-		return err
-	}
-	command := r.client.NewCommand(ctx, slices.Concat([]string{
-		"run", "-n", strconv.Itoa(r.layout.rankCount), "--name", getJobName(jobIndex), "--mitigation", modes[r.name].mitigation,
-		"--checkpoint-interval", modes[r.name].interval.String(), "--memory-per-rank", fmt.Sprintf("%dMiB", r.layout.rankMebibytes+128),
-		"--", r.model,
-	}, r.layout.listModelArguments(jobIndex, countSteps(r.duration)))...)
-	var stdout, stderr bytes.Buffer
-	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
-	job := &r.result.jobs[jobIndex]
-	job.start = time.Now()
-	err = command.Run()
-	job.end = time.Now()
-	if err := errors.Join(err, job.readOutput(stdout.Bytes(), stderr.Bytes(), directory)); err != nil {
-		return fmt.Errorf("job %d: %w: %s", jobIndex, err, harness.GetTail(stderr.Bytes()))
-	}
-	return nil
-}
-
-// findHosts records the first placement. On one machine, it gives the hosts their indexes by that
-// placement, so that a rank meets the same noise in every mode until it moves.
-func (r *gangRun) findHosts(ctx context.Context) error {
-	var jobs []harness.Job
-	for index := range r.layout.jobCount {
-		job, err := r.client.WaitUntilRunning(ctx, getJobName(index))
-		if err != nil {
+	var s schedule
+	if g.isControl() {
+		result.jobs = make([]jobResult, g.jobCount)
+		outputs := make([]*jobOutput, g.jobCount)
+		for index := range outputs {
+			outputs[index] = newJobOutput()
+			jobs.Go(func() error { return g.runJob(jobContext, index, outputs[index], &result.jobs[index]) })
+		}
+		if s, err = g.createSchedule(jobContext, outputs); err != nil {
 			return err
 		}
-		jobs, r.jobIDs = append(jobs, job), append(r.jobIDs, job.ID)
+	}
+	if s, err = broadcastValue(g.peers, s); err != nil {
+		return err
+	}
+	result.origin = s.Origin
+	running := g.startNoise(ctx, g.run.noise, s, g.runLoad)
+	if g.run.hasFailure {
+		if result.failure, err = g.injectFailure(ctx, s.Origin); err != nil {
+			return err
+		}
+	}
+	if err := jobs.Wait(); err != nil {
+		return err
+	}
+	result.episodes, err = g.finishNoise(running)
+	return err
+}
+
+func (g *gangNode) listRunArguments(jobIndex int) []string {
+	arguments := []string{"run", "-n", strconv.Itoa(g.rankCount), "--name", getJobName(jobIndex), "--memory-per-rank", g.getMemoryLimit()}
+	if g.run.hasOnlyZones {
+		arguments = append(arguments, "--mitigation", "off", "--checkpoint-interval", "24h")
+	} else if g.interval > 0 {
+		arguments = append(arguments, "--checkpoint-interval", g.interval.String())
+	}
+	if g.ranksPerVM > 1 {
+		arguments = append(arguments, "--ranks-per-vm", strconv.Itoa(g.ranksPerVM))
+	}
+	return slices.Concat(arguments, g.runFlags, []string{"--", g.model}, g.listModelArguments(g.stepCount))
+}
+
+// runJob takes the step times from the job's log, which holds only the history that survived.
+func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, result *jobResult) (err error) {
+	name := getJobName(jobIndex)
+	command := g.client.NewCommand(ctx, g.listRunArguments(jobIndex)...)
+	if command.Dir, err = os.MkdirTemp(g.directory, name); err != nil {
+		return err
+	}
+	command.Stderr, result.submit = stderr, time.Now()
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("job %s: %w: %s", name, err, harness.GetTail([]byte(stderr.String())))
+	}
+	logs, logged := g.client.NewCommand(ctx, "logs", name), newJobOutput()
+	logs.Stderr = logged
+	stdout, logsError := logs.Output()
+	logFile, fileError := os.ReadFile(filepath.Join(command.Dir, "model.log"))
+	if err := errors.Join(logsError, fileError); err != nil {
+		return fmt.Errorf("job %s: %w", name, err)
+	}
+	if result.stdout = string(stdout); result.stdout != string(logFile) {
+		return fmt.Errorf("job %s wrote a model.log that differs from its standard output", name)
+	}
+	if result.steps, err = g.recordSteps(g.run, jobIndex, logged.String()); err != nil {
+		return err
+	}
+	result.status, err = g.client.GetJob(ctx, name)
+	return err
+}
+
+// createSchedule orders the hosts by the first placement, so that a rank meets the same noise in
+// every mode until it moves.
+func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput) (s schedule, err error) {
+	rankCounts := map[string]int{}
+	for index, stderr := range outputs {
+		if err := stderr.waitForText(ctx, firstStepText); err != nil {
+			return s, err
+		}
+		job, err := g.client.WaitUntilRunning(ctx, getJobName(index))
+		if err != nil {
+			return s, err
+		}
 		for _, rank := range job.Ranks {
-			if r.local != nil {
-				r.hostNames = append(r.hostNames, rank.Host)
-			}
+			rankCounts[rank.Host]++
 		}
 	}
-	for index := range r.layout.hostCount {
-		if name := getHostName(index); !slices.Contains(r.hostNames, name) {
-			r.hostNames = append(r.hostNames, name)
-		}
+	for nodeIndex := 1; nodeIndex < g.countNodes(); nodeIndex++ {
+		s.NodeIndexes = append(s.NodeIndexes, nodeIndex)
 	}
-	for index, job := range jobs {
-		r.result.jobs[index].placements[0].hostIndexes = r.listHostIndexes(job)
-	}
-	return nil
+	slices.SortStableFunc(s.NodeIndexes, func(a, b int) int { return cmp.Compare(rankCounts[getHostName(b)], rankCounts[getHostName(a)]) })
+	s.Origin = time.Now()
+	return s, nil
 }
 
-func (r *gangRun) listHostIndexes(job harness.Job) (hostIndexes []int) {
-	for _, rank := range job.Ranks {
-		hostIndexes = append(hostIndexes, slices.Index(r.hostNames, rank.Host))
-	}
-	return hostIndexes
-}
-
-// findAgentIndex returns a host's index in the layout, which differs from its index in the plan.
-func (r *gangRun) findAgentIndex(name string) int {
-	return slices.Index(slices.Sorted(slices.Values(r.hostNames)), name)
-}
-
-func (r *gangRun) runLoad(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
-	name := r.hostNames[e.HostIndex]
-	load.CPU = r.layout.reservedCPUs[r.findAgentIndex(name)]
+func (g *gangNode) runLoad(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
 	if !e.IsCommodity {
 		return load.Run(ctx)
 	}
-	result, err := r.client.RunBatch(ctx, name, load)
+	result, err := g.client.RunBatch(ctx, getHostName(g.nodeIndex), load)
 	if err != nil && ctx.Err() == nil {
-		// The crash can end a batch job. All of its work counts as lost.
-		fmt.Printf("the batch job on %s from %.0f s to %.0f s failed\n", name, e.Start.Seconds(), e.End.Seconds())
+		// The host failure can end a batch job. All of its work counts as lost.
+		fmt.Printf("a batch job on %s failed: %v\n", getHostName(g.nodeIndex), err)
 	}
 	return result, nil
-}
-
-// followCrash crashes a local host, and records where the jobs run once the host has returned.
-func (r *gangRun) followCrash(ctx context.Context) error {
-	crashTime := r.result.origin.Add(r.plan.crash.Time)
-	returnTime := crashTime.Add(min(nightplan.RebootTime, r.duration/5))
-	if r.local != nil && harness.SleepUntil(ctx, crashTime) {
-		if err := r.crashHost(ctx, returnTime); err != nil {
-			return err
-		}
-	}
-	harness.SleepUntil(ctx, returnTime)
-	for index := range r.layout.jobCount {
-		job, err := r.client.GetJob(ctx, getJobName(index))
-		if err != nil {
-			return err
-		}
-		r.restartedHosts = append(r.restartedHosts, r.listHostIndexes(job))
-	}
-	return nil
-}
-
-func (r *gangRun) crashHost(ctx context.Context, returnTime time.Time) error {
-	job, err := r.client.WaitUntilRunning(ctx, getJobName(r.plan.crash.JobIndex))
-	if err != nil {
-		return err
-	}
-	agentIndex := r.findAgentIndex(job.Ranks[r.plan.crash.RankIndex].Host)
-	r.local.agents[agentIndex].stop(syscall.SIGKILL)
-	harness.SleepUntil(ctx, returnTime)
-	// The agent also starts after ctx has ended, because it removes its predecessor's cgroups.
-	return r.local.startAgent(agentIndex)
-}
-
-// addEvent adds an event to its job, and follows the job's placement.
-func (r *gangRun) addEvent(event harness.Event) {
-	jobIndex := slices.Index(r.jobIDs, event.Job)
-	if jobIndex < 0 {
-		return
-	}
-	job := &r.result.jobs[jobIndex]
-	job.events = append(job.events, event)
-	hostIndexes := slices.Clone(job.findHosts(event.Time))
-	switch {
-	case event.Type == "migration_completed":
-		hostIndexes[event.Rank] = slices.Index(r.hostNames, event.Host)
-		job.curedSeconds += r.plan.getCuredStall(slices.Index(r.hostNames, event.Source), event.Time.Sub(r.result.origin), job.end.Sub(r.result.origin))
-	case event.Type == "job_restarted" && jobIndex < len(r.restartedHosts) && len(r.restartedHosts[jobIndex]) == len(hostIndexes):
-		hostIndexes = r.restartedHosts[jobIndex]
-	default:
-		return
-	}
-	job.placements = append(job.placements, placement{start: event.Time, hostIndexes: hostIndexes})
 }

@@ -1,5 +1,9 @@
-// Command night compresses a night of ocean models, noisy neighbors and one host crash into 15
-// minutes, and reports goodput. docs/performance.md describes the method.
+// Command night measures goodput from outside the product: ocean models under noise, checkpoints and
+// a silent host failure, alternated with plain MPI. docs/performance.md describes the method.
+//
+// One instance runs on each node, with the same flags but for --node. Node 0 has the manager, the
+// clients and mpiexec, and the others are hosts. The instances exchange only addresses, times and
+// results. Without --control, the nodes are network namespaces of this machine.
 package main
 
 import (
@@ -10,173 +14,96 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/machine"
 )
 
-// timeoutFactor times the duration bounds a run. Under mpirun, noise can make it several times longer.
-const timeoutFactor = 10
+// options are the same on all nodes.
+type options struct {
+	shape
+	runs                   []runSpec
+	model, mpiexec         string
+	dataDirectory, results string
+	seed                   uint64
+	// referenceDuration is the length of a run in the mode "quiet".
+	referenceDuration    time.Duration
+	failsDuringSave      bool
+	agentFlags, runFlags []string
 
-const modesUsage = `comma-separated ` + "`list`" + ` of:
-  gang    zones, mitigation, checkpoints, noise and a crash
-  off     the same without mitigation
-  zones   zones and noise only
-  mpirun  the same noise without gang, and no crash
-  idle    gang with checkpoints, and neither noise nor a crash
-  quiet   mpirun without noise, whose distance from 1 is the error of the method
-Empty only stores the expected output`
-
-type benchmark struct {
-	gang, model, mpirun string
-	directory           string
-	duration            time.Duration
-	layout              layout
-	plan                plan
-	machines            separateMachines
+	nodeIndex      int
+	controlAddress string
+	sharesCPUs     bool
+	// linkRate and sharedLinkRate are in the syntax of tc.
+	linkRate, sharedLinkRate string
 }
 
 func main() {
 	harness.RunLoadIfRequested()
-	b := &benchmark{}
-	flag.StringVar(&b.gang, "gang", "bin/gang", "`path` of the binary under test")
-	flag.StringVar(&b.model, "model", "build/examples/shallow_water", "`path` of the model")
-	flag.StringVar(&b.mpirun, "mpirun", "mpirun.mpich", "`launcher` of the MPI that the model was built with")
-	flag.StringVar(&b.directory, "directory", "build/night", "`directory` for the cluster, the outputs and the digests of the expected output")
-	flag.DurationVar(&b.duration, "duration", 15*time.Minute, "length of a job on quiet hosts; the interval and the episode statistics do not depend on it")
-	seed := flag.Uint64("seed", 1, "seed of the noise and the crash")
-	modeList := flag.String("modes", "gang", modesUsage)
-	b.machines.addFlags()
-	flag.Parse()
-
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.prepare(*seed)
+	o, err := parseOptions(os.Args[1:])
 	if err == nil {
-		err = b.runModes(ctx, harness.SplitList(*modeList))
+		err = runInstance(ctx, o)
 	}
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "night:", err)
+	if err != nil && !errors.Is(err, flag.ErrHelp) {
+		fmt.Fprintf(os.Stderr, "night: node %d: %v\n", o.nodeIndex, err)
 		os.Exit(1)
 	}
 }
 
-func (b *benchmark) prepare(seed uint64) (err error) {
-	if b.duration < 10*time.Second {
-		return fmt.Errorf("--duration is %s, expected at least 10s", b.duration)
+func runInstance(ctx context.Context, o options) error {
+	switch {
+	case o.controlAddress == "":
+		return runLocalNetwork(ctx)
+	case os.Getenv(localNetworkVariable) != "" && o.nodeIndex == 0:
+		return runLocalNodes(ctx, o)
 	}
-	cpus, cpuError := machine.ListCPUs()
-	memoryBytes, memoryError := machine.GetMemoryBytes()
-	if err := errors.Join(cpuError, memoryError, harness.EnterDirectory(&b.directory, &b.gang, &b.model)); err != nil {
-		return err
-	}
-	if b.machines.hostCount > 0 {
-		b.layout, err = newSeparateLayout(cpus, b.machines.hostCount)
-	} else {
-		b.layout, err = newLayout(cpus, memoryBytes)
-	}
-	if err != nil {
-		return err
-	}
-	l := b.layout
-	b.plan = newPlan(l, seed, b.duration, timeoutFactor*b.duration)
-	fmt.Printf("night of %s, seed %d: %d hosts, %d unreserved CPUs, %d jobs of %d ranks of %d MiB, a crash at %.0f s\n",
-		b.duration, seed, l.hostCount, len(l.poolCPUs), l.jobCount, l.rankCount, l.rankMebibytes, b.plan.crash.Time.Seconds())
-	return confineProcess(l.poolCPUs)
+	return runNode(ctx, o)
 }
 
-func (b *benchmark) runModes(ctx context.Context, names []string) error {
-	for _, name := range names {
-		if _, exists := modes[name]; !exists {
-			return fmt.Errorf("--modes has %q, expected gang, off, zones, mpirun, idle or quiet", name)
+func parseOptions(arguments []string) (o options, err error) {
+	flags := flag.NewFlagSet("night", flag.ContinueOnError)
+	shapeName := flags.String("shape", "local", "local, small, wide or deep; it sets the defaults of the flags that describe jobs and hosts")
+	o.addFlags(flags)
+	gang := flags.String("gang", "bin/gang", "`path` of the binary under test")
+	runList := flags.String("runs", "night,mpirun", runsUsage)
+	flags.StringVar(&o.model, "model", "build/examples/shallow_water", "`path` of the model")
+	flags.StringVar(&o.mpiexec, "mpiexec", "mpiexec.mpich", "MPICH's `launcher`; hydra_pmi_proxy must be on the PATH")
+	flags.StringVar(&o.dataDirectory, "directory", "build/night/data", "`directory` for the nodes' data, on the disk to measure")
+	flags.StringVar(&o.results, "results", "build/night", "`directory` for logs, events and step times")
+	flags.Uint64Var(&o.seed, "seed", 1, "seed of the noise and the failure")
+	flags.DurationVar(&o.referenceDuration, "reference-duration", 20*time.Second, "length of each run in the mode quiet")
+	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
+	agentFlags := flags.String("agent-flags", "", "further `flags` of gang agent")
+	runFlags := flags.String("run-flags", "", "further `flags` of gang run")
+	flags.StringVar(&o.controlAddress, "control", "", "on separate machines: the name or `address` of node 0")
+	flags.IntVar(&o.nodeIndex, "node", 0, "on separate machines: this machine's `index`, from 0 to the number of hosts and spares")
+	flags.BoolVar(&o.sharesCPUs, "shared-cpus", false, "this node shares its CPUs with others, so its figures mean little")
+	flags.StringVar(&o.sharedLinkRate, "shared-link", "2gbit", "on one machine: `rate` of the one FIFO queue that all traffic passes, or none")
+	flags.StringVar(&o.linkRate, "link", "none", "on one machine: `rate` of each host's own link in each direction, or none")
+
+	// The second pass lets flags override the shape, wherever they stand.
+	if err := flags.Parse(arguments); err != nil {
+		return o, err
+	}
+	var isKnown bool
+	if o.shape, isKnown = shapes[*shapeName]; !isKnown {
+		return o, fmt.Errorf("--shape is %q, expected local, small, wide or deep", *shapeName)
+	}
+	if err := errors.Join(flags.Parse(arguments), o.validate()); err != nil {
+		return o, err
+	}
+	o.agentFlags, o.runFlags = strings.Fields(*agentFlags), strings.Fields(*runFlags)
+	if o.runs, err = parseRuns(*runList, *gang); err != nil {
+		return o, err
+	}
+	for _, path := range []*string{&o.model, &o.dataDirectory, &o.results} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return o, err
 		}
 	}
-	if len(names) == 0 {
-		_, err := b.getExpectedDigests(ctx)
-		return err
-	}
-	if b.machines.hostCount > 0 {
-		return b.runOnSeparateMachines(ctx, names)
-	}
-	for _, name := range names {
-		fmt.Println("mode:", name)
-		if err := b.measureMode(ctx, name); err != nil {
-			return fmt.Errorf("mode %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
-// measureMode runs the night between two calibrations, verifies its output, and prints its report.
-func (b *benchmark) measureMode(ctx context.Context, name string) error {
-	before, err := b.runUnderMPIRun(ctx, "calibration", calibrationStepCount, nil)
-	if err != nil {
-		return err
-	}
-	result, err := b.runMode(ctx, name)
-	if err != nil {
-		return err
-	}
-	after, err := b.runUnderMPIRun(ctx, "calibration", calibrationStepCount, nil)
-	if err != nil {
-		return err
-	}
-	if err := b.verifyOutput(ctx, result); err != nil {
-		return err
-	}
-	for index := range result.jobs {
-		fmt.Printf("job %d: mpirun's step was %.4f times its work before the night, and %.4f after\n",
-			index, newReference(before.jobs[index]).stepRatio, newReference(after.jobs[index]).stepRatio)
-	}
-	fmt.Printf("outside noise got %.4f of its CPU time\n", getReceivedShare(result.noise.outside))
-	result.printReport(func(jobIndex int) reference { return selectReference(before.jobs[jobIndex], after.jobs[jobIndex]) })
-	return nil
-}
-
-func (b *benchmark) runMode(ctx context.Context, name string) (runResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeoutFactor*b.duration)
-	defer cancel()
-	if modes[name].usesMPIRun {
-		return b.runUnderMPIRun(ctx, name, countSteps(b.duration), b.listEpisodes(name))
-	}
-	return b.runUnderGang(ctx, name)
-}
-
-func (b *benchmark) listEpisodes(modeName string) []episode {
-	if !modes[modeName].hasNoise {
-		return nil
-	}
-	return b.plan.episodes
-}
-
-func (b *benchmark) verifyOutput(ctx context.Context, result runResult) error {
-	expected, err := b.getExpectedDigests(ctx)
-	if err != nil {
-		return err
-	}
-	return result.verifyOutput(expected, countSteps(b.duration))
-}
-
-// createOutputDirectory returns an empty directory for one job of a run.
-func (b *benchmark) createOutputDirectory(runName string, jobIndex int) (string, error) {
-	directory := filepath.Join(b.directory, runName+"-"+getJobName(jobIndex))
-	return directory, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o755))
-}
-
-// mode is what a run has of the night. Under gang, it always has zones.
-type mode struct {
-	usesMPIRun, hasNoise, hasCrash bool
-	mitigation                     string
-	interval                       time.Duration
-}
-
-var modes = map[string]mode{
-	"gang":   {hasNoise: true, hasCrash: true, mitigation: "auto", interval: checkpointInterval},
-	"off":    {hasNoise: true, hasCrash: true, mitigation: "off", interval: checkpointInterval},
-	"zones":  {hasNoise: true, mitigation: "off", interval: 24 * time.Hour},
-	"mpirun": {hasNoise: true, usesMPIRun: true},
-	"idle":   {mitigation: "auto", interval: checkpointInterval},
-	"quiet":  {usesMPIRun: true},
+	return o, nil
 }

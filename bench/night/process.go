@@ -2,31 +2,39 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// stopTimeout is the time from SIGTERM to SIGKILL.
-const stopTimeout = 10 * time.Second
+const (
+	// stopTimeout is the time from SIGTERM to SIGKILL.
+	stopTimeout    = 20 * time.Second
+	startupTimeout = 3 * time.Minute
+	pollInterval   = 100 * time.Millisecond
+)
 
-// confineProcess keeps this process, and the children that set no affinity, on cpus.
-func confineProcess(cpus []int) error {
-	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", config.CPUList(cpus).String(), strconv.Itoa(os.Getpid())).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("move the benchmark to CPUs %v: %w: %s", cpus, err, output)
+// runCommands runs each line, whose words are separated by spaces.
+func runCommands(lines ...string) error {
+	for _, line := range lines {
+		words := strings.Fields(line)
+		if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w: %s", line, err, output)
+		}
 	}
 	return nil
 }
 
-// newCommand returns a command that runs on cpus, and gets SIGTERM when ctx ends.
-func newCommand(ctx context.Context, cpus []int, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", config.CPUList(cpus).String()}, arguments...)...)
+// newChildCommand returns a command that gets SIGTERM when ctx or this process ends.
+func newChildCommand(ctx context.Context, words ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = stopTimeout
 	return command
@@ -48,7 +56,7 @@ func startDaemon(command *exec.Cmd, logPath string) (daemon, error) {
 	return daemon{command}, command.Start()
 }
 
-// stop sends signal, and returns when the process has exited. It accepts one that never started.
+// stop sends signal, and returns when the process has exited. It accepts one that does not run.
 func (d daemon) stop(signal syscall.Signal) {
 	if d.command == nil || d.command.Process == nil || d.command.Process.Signal(signal) != nil {
 		return
@@ -56,4 +64,18 @@ func (d daemon) stop(signal syscall.Signal) {
 	timer := time.AfterFunc(stopTimeout, func() { _ = d.command.Process.Kill() })
 	defer timer.Stop()
 	_ = d.command.Wait() // The exit status only reflects the signal.
+}
+
+func retryUntilSuccess(ctx context.Context, attempt func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+	defer cancel()
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if !harness.SleepUntil(ctx, time.Now().Add(pollInterval)) {
+			return errors.Join(err, ctx.Err())
+		}
+	}
 }

@@ -1,110 +1,151 @@
 package main
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"maps"
+	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// digests maps "stdout" and the name of each output file to its SHA-256.
-type digests map[string]string
-
-// placement gives the host index of each rank from start on.
-type placement struct {
-	start       time.Time
-	hostIndexes []int
-}
-
-// jobResult is one finished job.
-type jobResult struct {
-	start, end time.Time
-	steps      harness.Steps
-	// workSeconds[i] belongs to the step that ends at steps[i+1].
-	workSeconds []float64
-	digests     digests
-	// events and placements are in order of time.
-	events     []harness.Event
-	placements []placement
-	// curedSeconds is the stall that the job's migrations avoided.
-	curedSeconds float64
-}
-
-// runResult is one run of all jobs.
+// runResult is what node 0 knows after a run.
 type runResult struct {
-	// origin is the time from which the episodes count.
+	runSpec
 	origin   time.Time
-	episodes []episode
 	jobs     []jobResult
-	noise    noiseResult
+	episodes []episodeResult
+	failure  failure
 }
 
-func (b *benchmark) newRunResult(episodes []episode) runResult {
-	result := runResult{origin: time.Now(), episodes: episodes, jobs: make([]jobResult, b.layout.jobCount)}
-	for index := range result.jobs {
-		result.jobs[index].placements = []placement{{hostIndexes: b.layout.listInitialHosts(index)}}
+type jobResult struct {
+	submit time.Time
+	stdout string
+	steps  harness.Steps
+	// events and status come from the product. They say when an operation ran, never what it cost.
+	events []harness.Event
+	status harness.Job
+}
+
+func (n *node) recordSteps(run runSpec, jobIndex int, stderr string) (harness.Steps, error) {
+	steps := harness.ParseSteps(stderr)
+	if err := os.WriteFile(n.getResultPath(run, getJobName(jobIndex)+".steps"), []byte(stderr), 0o644); err != nil {
+		return nil, err
 	}
-	return result
+	if !run.isTruncated && len(steps) != n.stepCount+1 {
+		return nil, fmt.Errorf("job %d printed the times of %d steps, expected %d", jobIndex, len(steps)-1, n.stepCount)
+	}
+	return steps, nil
 }
 
-func (j jobResult) getWallSeconds() float64 { return j.end.Sub(j.start).Seconds() }
-
-// getLaunchSeconds returns the time before the first step and after the last.
-func (j jobResult) getLaunchSeconds() float64 {
-	return j.getWallSeconds() - j.steps[len(j.steps)-1].Sub(j.steps[0]).Seconds()
+func selectJobEvents(events []harness.Event, jobID string) []harness.Event {
+	return slices.DeleteFunc(slices.Clone(events), func(event harness.Event) bool { return event.Job != jobID })
 }
 
-// findHosts returns the host index of each rank at instant.
-func (j jobResult) findHosts(instant time.Time) []int {
-	for _, p := range slices.Backward(j.placements[1:]) {
-		if !p.start.After(instant) {
-			return p.hostIndexes
+// operationEvents names the event that starts an operation, and those that end it.
+type operationEvents struct {
+	start string
+	ends  []string
+}
+
+var (
+	saveEvents     = operationEvents{"checkpoint_started", []string{"checkpoint_committed", "checkpoint_aborted", "job_restarted", "job_ended"}}
+	moveEvents     = operationEvents{"migration_started", []string{"migration_completed", "migration_aborted", "job_restarted", "job_ended"}}
+	recoveryEvents = operationEvents{"job_restarted", []string{"job_recovered", "job_ended"}}
+)
+
+// operation has a zero end while it runs.
+type operation struct {
+	start, end harness.Event
+}
+
+// listOperations counts operations that start together, such as the moves of several ranks, as one.
+func listOperations(events []harness.Event, kind operationEvents) (operations []operation) {
+	for _, event := range events {
+		isRunning := len(operations) > 0 && operations[len(operations)-1].end.Type == ""
+		if isRunning && slices.Contains(kind.ends, event.Type) {
+			operations[len(operations)-1].end = event
+		} else if !isRunning && event.Type == kind.start {
+			operations = append(operations, operation{start: event})
 		}
 	}
-	return j.placements[0].hostIndexes
+	return operations
 }
 
-// readOutput sets the steps and the digests, and keeps stderr beside outputDirectory.
-func (j *jobResult) readOutput(stdout, stderr []byte, outputDirectory string) error {
-	if err := os.WriteFile(outputDirectory+".stderr", stderr, 0o644); err != nil {
-		return err
-	}
-	j.steps, j.digests = harness.ParseSteps(string(stderr)), digests{"stdout": computeDigest(stdout)}
-	j.workSeconds = harness.ParseWorkSeconds(string(stderr))
-	entries, err := os.ReadDir(outputDirectory)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		contents, err := os.ReadFile(filepath.Join(outputDirectory, entry.Name()))
-		if err != nil {
-			return err
-		}
-		j.digests[entry.Name()] = computeDigest(contents)
-	}
-	return nil
+type timeRange struct {
+	start, end time.Time
 }
 
-func computeDigest(contents []byte) string {
-	digest := sha256.Sum256(contents)
-	return hex.EncodeToString(digest[:])
-}
-
-// verifyOutput returns an error unless every job wrote the expected bytes, and reported each step once.
-func (r runResult) verifyOutput(expected []digests, stepCount int) error {
-	for index, job := range r.jobs {
-		if len(job.workSeconds) != stepCount {
-			return fmt.Errorf("job %d reported %d steps, expected %d", index, len(job.workSeconds), stepCount)
-		}
-		if !maps.Equal(job.digests, expected[index]) {
-			return fmt.Errorf("job %d has digests %v, expected those of plain mpirun, %v", index, job.digests, expected[index])
+// listDisturbances returns every save, move, recovery and noise episode of job.
+func (r runResult) listDisturbances(job jobResult) (ranges []timeRange) {
+	for _, kind := range []operationEvents{saveEvents, moveEvents, recoveryEvents} {
+		for _, o := range listOperations(job.events, kind) {
+			ranges = append(ranges, timeRange{o.start.Time, o.end.Time})
 		}
 	}
-	return nil
+	for _, e := range r.episodes {
+		if e.HadRanks {
+			ranges = append(ranges, timeRange{e.Start, e.End})
+		}
+	}
+	return ranges
+}
+
+// listQuietSeconds returns the lengths of the steps that overlap no disturbance.
+func (r runResult) listQuietSeconds(job jobResult) (seconds []float64) {
+	disturbances := r.listDisturbances(job)
+	for index := 1; index < len(job.steps); index++ {
+		start, end := job.steps[index-1], job.steps[index]
+		if !slices.ContainsFunc(disturbances, func(d timeRange) bool { return start.Before(d.end) && d.start.Before(end) }) {
+			seconds = append(seconds, end.Sub(start).Seconds())
+		}
+	}
+	return seconds
+}
+
+func computeMean(values []float64) float64 {
+	sum := 0.0
+	for _, value := range values {
+		sum += value
+	}
+	return sum / float64(len(values))
+}
+
+// computeExcessSeconds returns how much longer than stepSeconds the steps took that overlap within.
+// It is negative if they were faster.
+func (j jobResult) computeExcessSeconds(within timeRange, stepSeconds float64) (excess float64) {
+	for index := 1; index < len(j.steps); index++ {
+		if start, end := j.steps[index-1], j.steps[index]; start.Before(within.end) && within.start.Before(end) {
+			excess += end.Sub(start).Seconds() - stepSeconds
+		}
+	}
+	return excess
+}
+
+// findRestoreTime returns the start of the first window of steps within the range whose mean is at
+// most limitSeconds, or false.
+func (j jobResult) findRestoreTime(within timeRange, limitSeconds float64) (time.Time, bool) {
+	const windowStepCount = 10
+	steps := j.steps.GetRange(within.start, within.end)
+	for index := 0; index+windowStepCount < len(steps); index++ {
+		if steps[index:][:windowStepCount+1].GetMeanSeconds() <= limitSeconds {
+			return steps[index], true
+		}
+	}
+	return time.Time{}, false
+}
+
+// computeAnalyticsShare returns the part of their demand that the batch jobs got, or NaN without any.
+func (r runResult) computeAnalyticsShare() float64 {
+	var received, requested float64
+	for _, e := range r.episodes {
+		if e.IsCommodity && e.IsComplete {
+			received, requested = received+e.ReceivedSeconds, requested+e.GetShare()*e.End.Sub(e.Start).Seconds()
+		}
+	}
+	if requested == 0 {
+		return math.NaN()
+	}
+	return received / requested
 }

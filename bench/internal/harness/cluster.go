@@ -15,7 +15,10 @@ import (
 	"time"
 )
 
-const pollInterval = 50 * time.Millisecond
+const (
+	pollInterval = 50 * time.Millisecond
+	startTimeout = 5 * time.Minute
+)
 
 // Cluster is a cluster of the binary under test.
 type Cluster struct {
@@ -40,21 +43,24 @@ type Job struct {
 		Host string `json:"host"`
 		PID  int    `json:"pid"`
 	} `json:"ranks"`
+	Goodput     float64            `json:"goodput"`
+	LostSeconds map[string]float64 `json:"lost_seconds"`
 }
 
 // Event is a line of `gang events --json`.
 type Event struct {
-	Time            time.Time `json:"time"`
-	Type            string    `json:"type"`
-	Job             string    `json:"job"`
-	Rank            int       `json:"rank"`
-	Host            string    `json:"host"`
-	Source          string    `json:"source"`
-	Message         string    `json:"message"`
-	DurationSeconds float64   `json:"duration_seconds"`
-	BlackoutSeconds float64   `json:"blackout_seconds"`
-	PauseSeconds    float64   `json:"pause_seconds"`
-	StoredBytes     float64   `json:"stored_bytes"`
+	Time             time.Time `json:"time"`
+	Type             string    `json:"type"`
+	Job              string    `json:"job"`
+	Rank             int       `json:"rank"`
+	Host             string    `json:"host"`
+	Source           string    `json:"source"`
+	Message          string    `json:"message"`
+	DurationSeconds  float64   `json:"duration_seconds"`
+	BlackoutSeconds  float64   `json:"blackout_seconds"`
+	PredictedSeconds float64   `json:"predicted_cost_seconds"`
+	PauseSeconds     float64   `json:"pause_seconds"`
+	StoredBytes      float64   `json:"stored_bytes"`
 }
 
 // GetStartTime returns the start of the operation that the event ends.
@@ -127,7 +133,7 @@ func (c Cluster) GetJob(ctx context.Context, name string) (job Job, err error) {
 
 // WaitUntilRunning returns the job's status as soon as its state is running.
 func (c Cluster) WaitUntilRunning(ctx context.Context, name string) (Job, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
 		job, err := c.GetJob(ctx, name)

@@ -8,50 +8,53 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 // The values of Load.Kind.
 const (
-	KindCPU   = "cpu"
-	KindCache = "cache"
-	KindIO    = "io"
+	KindCPU    = "cpu"
+	KindCache  = "cache"
+	KindMemory = "memory"
+	KindIO     = "io"
 )
 
-// Kinds and Slowdowns are the noise that both benchmarks draw from.
+// Kinds and Slowdowns are the noise that the benchmarks draw from.
 var (
-	Kinds     = []string{KindCPU, KindCache, KindIO}
+	Kinds     = []string{KindCPU, KindCache, KindMemory, KindIO}
 	Slowdowns = []float64{0.2, 0.5, 1}
 )
 
 const (
 	// dutyPeriod is far below a step, so that all steps are slowed alike.
-	dutyPeriod     = 4 * time.Millisecond
-	chunkBytes     = 64 << 10
-	cacheBytes     = 64 << 20
-	cacheLineBytes = 64
-	fileBytes      = 8 << 20
-	syncInterval   = 200 * time.Millisecond
-	loadArgument   = "generate-load"
+	dutyPeriod   = 4 * time.Millisecond
+	loadArgument = "generate-load"
 )
 
-// Load is a neighbor that asks for Slowdown/(1+Slowdown) of one CPU at real-time priority, and
-// spends that time computing, dirtying cache lines, or writing a file that is synced. Where it gets
-// its request, a rank on that CPU is slowed by Slowdown, plus what the cache or the disk adds. The
-// commodity zone refuses both the CPU and the priority.
+// Load is a noisy neighbor. It is not `gang noise`, so that it is the same for every binary under test.
 //
-// It is not `gang noise`, so that the load is the same for every binary under test.
+// KindCPU asks for Slowdown/(1+Slowdown) of CPU at real-time priority, which slows a rank there by
+// Slowdown. The other kinds have a thread of normal priority on each of OtherCPUs, where no rank runs.
+// They ask for twice that share, and slow a rank by whatever the contention costs on the machine.
+// The commodity zone refuses both the CPUs and the priority.
 type Load struct {
 	Kind       string
 	Slowdown   float64
 	CPU        int
+	OtherCPUs  []int
 	Start, End time.Time
 }
 
-// GetShare returns the share of a CPU that the load asks for.
-func (l Load) GetShare() float64 { return l.Slowdown / (1 + l.Slowdown) }
+// GetShare returns the share of a CPU, or of diskBytesPerSecond, that each of the load's threads asks for.
+func (l Load) GetShare() float64 {
+	if l.Kind == KindCPU {
+		return l.Slowdown / (1 + l.Slowdown)
+	}
+	return 2 * l.Slowdown / (1 + l.Slowdown)
+}
 
-// LoadResult is the CPU time that a load received, and what it would have received undisturbed.
+// LoadResult is the service that a thread of a load received on average, and what it asked for.
 type LoadResult struct {
 	ReceivedSeconds, RequestedSeconds float64
 	// Start is when the load began, which can be after Load.Start.
@@ -60,40 +63,62 @@ type LoadResult struct {
 
 // Run generates the load in this process, which is outside the manager's control.
 func (l Load) Run(ctx context.Context) (result LoadResult, err error) {
-	work, release, err := l.prepareWork()
-	if err != nil {
-		return result, fmt.Errorf("prepare %s load: %w", l.Kind, err)
+	cpus := l.OtherCPUs
+	switch {
+	case l.Kind == KindCPU:
+		cpus = []int{l.CPU}
+	case len(cpus) == 0:
+		return result, fmt.Errorf("%s load has no OtherCPUs, expected at least one", l.Kind)
+	case l.Kind == KindIO:
+		cpus = cpus[:1]
 	}
-	defer release()
 	if !SleepUntil(ctx, l.Start) {
 		return result, nil
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread() // The thread ends with the goroutine, and its settings with it.
-		var cpus unix.CPUSet
-		cpus.Set(l.CPU)
-		if unix.SchedSetaffinity(0, &cpus) == nil {
-			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) // Otherwise it gets a fair share at most.
-		}
-		result, err = l.runPeriods(ctx, work)
-	}()
-	<-done
+	result.Start = time.Now()
+	var threads errgroup.Group
+	received := make([]time.Duration, len(cpus))
+	for index, cpu := range cpus {
+		threads.Go(func() (err error) {
+			received[index], err = l.runThread(ctx, cpu)
+			return err
+		})
+	}
+	err = threads.Wait()
+	for _, duration := range received {
+		result.ReceivedSeconds += duration.Seconds() / float64(len(cpus))
+	}
+	result.RequestedSeconds = l.GetShare() * time.Since(result.Start).Seconds()
 	return result, err
 }
 
+// runThread returns the service that it received.
+func (l Load) runThread(ctx context.Context, cpu int) (time.Duration, error) {
+	runtime.LockOSThread() // The thread ends with the goroutine, and its settings with it.
+	var cpus unix.CPUSet
+	cpus.Set(cpu)
+	if unix.SchedSetaffinity(0, &cpus) == nil && l.Kind == KindCPU {
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) // Otherwise it gets a fair share at most.
+	}
+	work, err := newLoadWork(l.Kind)
+	if err != nil {
+		return 0, fmt.Errorf("prepare %s load: %w", l.Kind, err)
+	}
+	defer work.release()
+	return l.runPeriods(ctx, work)
+}
+
 // runPeriods does not catch up on a period that it missed, so a throttle shows as lost work.
-func (l Load) runPeriods(ctx context.Context, work func() error) (LoadResult, error) {
-	start, startCPUTime := time.Now(), getThreadCPUTime()
-	quota := time.Duration(l.GetShare() * float64(dutyPeriod))
-	target := startCPUTime
+func (l Load) runPeriods(ctx context.Context, work loadWork) (time.Duration, error) {
+	start, initialService := time.Now(), work.getService()
+	quota := time.Duration(l.GetShare() * float64(work.period))
+	target := initialService
 	for ctx.Err() == nil && time.Now().Before(l.End) {
-		periodEnd := start.Add(time.Since(start).Truncate(dutyPeriod) + dutyPeriod)
-		target = min(target, getThreadCPUTime()) + quota
-		for getThreadCPUTime() < target && time.Now().Before(periodEnd) {
-			if err := work(); err != nil {
-				return LoadResult{}, fmt.Errorf("generate %s load: %w", l.Kind, err)
+		periodEnd := start.Add(time.Since(start).Truncate(work.period) + work.period)
+		target = min(target, work.getService()) + quota
+		for work.getService() < target && time.Now().Before(periodEnd) {
+			if err := work.advance(); err != nil {
+				return 0, fmt.Errorf("generate %s load: %w", l.Kind, err)
 			}
 		}
 		if remaining := time.Until(periodEnd); remaining > 0 {
@@ -101,66 +126,7 @@ func (l Load) runPeriods(ctx context.Context, work func() error) (LoadResult, er
 			_ = unix.Nanosleep(&timeout, nil) // After EINTR, the next period starts early.
 		}
 	}
-	return LoadResult{
-		ReceivedSeconds:  (getThreadCPUTime() - startCPUTime).Seconds(),
-		RequestedSeconds: l.GetShare() * time.Since(start).Seconds(),
-		Start:            start,
-	}, nil
-}
-
-func getThreadCPUTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // The clock always exists.
-	return time.Duration(now.Nano())
-}
-
-// prepareWork returns a function that does some microseconds of the load's work.
-func (l Load) prepareWork() (work func() error, release func(), err error) {
-	switch l.Kind {
-	case KindCPU:
-		state := uint64(1)
-		return func() error {
-			for range 5000 {
-				state = state*6364136223846793005 + 1
-			}
-			return nil
-		}, func() {}, nil
-	case KindCache:
-		return prepareCacheWork()
-	case KindIO:
-		return prepareFileWork()
-	}
-	return nil, nil, fmt.Errorf("kind is %q, expected one of %v", l.Kind, Kinds)
-}
-
-func prepareCacheWork() (work func() error, release func(), err error) {
-	buffer, err := unix.Mmap(-1, 0, cacheBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	offset := 0
-	return func() error {
-		for index := offset; index < offset+chunkBytes; index += cacheLineBytes {
-			buffer[index]++
-		}
-		offset = (offset + chunkBytes) % cacheBytes
-		return nil
-	}, func() { _ = unix.Munmap(buffer) }, err
-}
-
-func prepareFileWork() (work func() error, release func(), err error) {
-	file, err := os.CreateTemp(".", "load-")
-	if err != nil {
-		return nil, nil, err
-	}
-	go func() {
-		for file.Sync() == nil {
-			time.Sleep(syncInterval)
-		}
-	}()
-	block, offset := make([]byte, chunkBytes), int64(0)
-	return func() error {
-		offset = (offset + chunkBytes) % fileBytes
-		_, err := file.WriteAt(block, offset)
-		return err
-	}, func() { file.Close() }, os.Remove(file.Name())
+	return work.getService() - initialService, nil
 }
 
 // RunBatch generates the load as a batch job in the commodity zone of host.

@@ -67,7 +67,7 @@ type host struct {
 func (n *night) addEpisodes(hosts []*host, episodes []nightplan.Episode) {
 	random := rand.New(rand.NewPCG(n.seed, 2))
 	for _, e := range episodes {
-		kind := map[string]noiseKind{harness.KindCPU: noiseCPU, harness.KindCache: noiseCache, harness.KindIO: noiseIO}[e.Kind]
+		kind := map[string]noiseKind{harness.KindCPU: noiseCPU, harness.KindCache: noiseCache, harness.KindMemory: noiseCache, harness.KindIO: noiseIO}[e.Kind]
 		if n.isCPUNoiseOnly {
 			kind = noiseCPU
 		}

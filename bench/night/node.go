@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/internal/machine"
+)
+
+// node is this instance's part of the benchmark.
+type node struct {
+	options
+	peers peerGroup
+	cpus  []int
+	// addresses is by node index.
+	addresses []string
+	// stepCount is the length of every complete run. The first run determines it.
+	stepCount int
+}
+
+func getHostName(nodeIndex int) string { return fmt.Sprintf("host-%02d", nodeIndex) }
+
+func (n *node) isControl() bool { return n.nodeIndex == 0 }
+
+func (n *node) getResultPath(run runSpec, suffix string) string {
+	return filepath.Join(n.results, run.name+"-"+suffix)
+}
+
+func runNode(ctx context.Context, o options) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n := &node{options: o}
+	n.dataDirectory = filepath.Join(o.dataDirectory, fmt.Sprint("node-", o.nodeIndex))
+	if err := errors.Join(os.RemoveAll(n.dataDirectory), os.MkdirAll(n.results, 0o755), harness.EnterDirectory(&n.dataDirectory)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(n.dataDirectory)) }()
+	if n.cpus, err = machine.ListCPUs(); err != nil {
+		return err
+	}
+	if n.peers, err = joinPeers(ctx, o); err != nil {
+		return err
+	}
+	if n.addresses, err = gatherValues(n.peers, n.peers.getOwnAddress()); err != nil {
+		return err
+	}
+	limits, err := n.measureRoofline(ctx)
+	if err != nil {
+		return fmt.Errorf("measure the links and disks: %w", err)
+	}
+	return n.runSeries(ctx, &series{shape: n.shape, roofline: limits})
+}
+
+func (n *node) runSeries(ctx context.Context, s *series) error {
+	if n.isControl() {
+		s.printHeader(n.seed)
+	}
+	for _, run := range n.runs {
+		execute := n.runUnderGang
+		if run.isPlainMPI {
+			execute = n.runUnderMPI
+		}
+		result, err := execute(ctx, run)
+		if err == nil && n.isControl() {
+			err = s.addRun(result)
+		}
+		if err == nil && n.stepCount == 0 {
+			err = n.agreeOnStepCount(result)
+		}
+		if err != nil {
+			return fmt.Errorf("run %s: %w", run.name, err)
+		}
+	}
+	if n.isControl() {
+		s.printSummary()
+	}
+	return nil
+}
+
+func (n *node) agreeOnStepCount(quiet runResult) (err error) {
+	if n.isControl() {
+		n.stepCount = int(math.Ceil(n.duration.Seconds() / quiet.jobs[0].steps.GetMeanSeconds()))
+	}
+	n.stepCount, err = broadcastValue(n.peers, n.stepCount)
+	return err
+}
