@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string,
 		err = c.readFromAnyHolder(job, job.GetCheckpoint().GetDirectory(), func(address *gangpb.HostAddress) (err error) {
 			// A repeated transfer does not report the backups of a failed one again.
 			earlierWarnings := summary.Warnings
-			summary, err = c.downloadOutput(ctx, job.GetId(), address, directory, onProgress)
+			summary, err = c.downloadOutput(ctx, job, address, directory, onProgress)
 			newWarnings := slices.DeleteFunc(summary.Warnings, func(warning string) bool { return slices.Contains(earlierWarnings, warning) })
 			summary.Warnings = append(earlierWarnings, newWarnings...)
 			return err
@@ -87,14 +88,15 @@ func isHostError(err error) bool {
 	return err != nil && isRemote && status.Code(err) != codes.PermissionDenied
 }
 
-func (c *Client) downloadOutput(ctx context.Context, jobID string, address *gangpb.HostAddress, directory string, onProgress func(int64)) (jobfs.Summary, error) {
+func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *gangpb.HostAddress, directory string, onProgress func(int64)) (jobfs.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	agent, err := c.connectToAgent(address)
 	if err != nil {
 		return jobfs.Summary{}, err
 	}
-	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: jobID})
+	displaced := loadDisplacedInputs(job, directory)
+	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: displaced.paths})
 	if err != nil {
 		return jobfs.Summary{}, err
 	}
@@ -102,6 +104,9 @@ func (c *Client) downloadOutput(ctx context.Context, jobID string, address *gang
 	summary, err := jobfs.ApplyChanges(ctx, reader, directory)
 	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
 		err = reader.err
+	}
+	if recordErr := displaced.update(job, summary.DisplacedInputs, err == nil); recordErr != nil {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("a resume will not restore the inputs that this output changed: %v", recordErr))
 	}
 	return summary, err
 }

@@ -209,10 +209,12 @@ func (x *PutFileRequest) GetData() []byte {
 }
 
 type DownloadOutputRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Paths of inputs to send even if they are unchanged, because an output from before a resume replaced or removed them.
+	RestoredInputs [][]byte `protobuf:"bytes,10,rep,name=restored_inputs,json=restoredInputs,proto3" json:"restored_inputs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DownloadOutputRequest) Reset() {
@@ -250,6 +252,13 @@ func (x *DownloadOutputRequest) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *DownloadOutputRequest) GetRestoredInputs() [][]byte {
+	if x != nil {
+		return x.RestoredInputs
+	}
+	return nil
 }
 
 type Chunk struct {
@@ -602,9 +611,11 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\".\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"W\n" +
 	"\x15DownloadOutputRequest\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\x1b\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12'\n" +
+	"\x0frestored_inputs\x18\n" +
+	" \x03(\fR\x0erestoredInputs\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"@\n" +
 	"\x0fReadLogsRequest\x12\x15\n" +

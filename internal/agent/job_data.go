@@ -70,7 +70,7 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 	}
 	return s.readSavedImage(ctx, job, job.Checkpoint.Directory, func(image *store.Image) error {
 		writer := bufio.NewWriterSize(chunkWriter{stream}, chunkSize)
-		if err := jobfs.ExportChanges(ctx, image, writer); err != nil {
+		if err := jobfs.ExportChanges(ctx, image, writer, request.RestoredInputs...); err != nil {
 			return err
 		}
 		return writer.Flush()

@@ -35,6 +35,8 @@ type Summary struct {
 	Warnings []string
 	// IsPartial means that some change of the job is missing from its path. A backup alone does not set it.
 	IsPartial bool
+	// DisplacedInputs are the job paths of the inputs that were overwritten or removed.
+	DisplacedInputs [][]byte
 }
 
 // ApplyChanges applies the stream of ExportChanges to outputDirectory, which it creates if necessary.
@@ -187,8 +189,12 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		return a.writeDirectory(entry, localPath, existing)
 	}
 	kind := originCreated
-	if entry.ReplacedInput != nil && existing != nil && a.readOrigin(localPath, existing) != originCreated {
+	switch {
+	case entry.IsRestoredInput:
+		kind = originExisting
+	case entry.ReplacedInput != nil && existing != nil && a.readOrigin(localPath, existing) != originCreated:
 		kind = originReplacedInput
+		a.summary.DisplacedInputs = append(a.summary.DisplacedInputs, entry.Path)
 	}
 	temporaryPath := a.newTemporaryPath(path.Dir(localPath))
 	// The name also remains after an exchange, and after a rename onto a hard link of the same inode.
@@ -237,6 +243,9 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 	}
 	if origin == originCreated {
 		a.finalModes[localPath] = getPermissions(entry.Mode)
+	}
+	if entry.IsRestoredInput {
+		origin = originExisting
 	}
 	if existing != nil {
 		a.removeTemporaryFiles(localPath)

@@ -13,8 +13,8 @@ import (
 )
 
 // ExportChanges writes the differences between image and the job's input to w, for ApplyChanges.
-// Sockets and FIFOs are left out.
-func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer) error {
+// Sockets and FIFOs are left out. The inputs at restoredInputs are included even if they are unchanged.
+func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restoredInputs ...[]byte) error {
 	current, _, err := readTree(ctx, image)
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer) error 
 	if err := sparse.ReadMessage(ctx, image, manifestExtent, formatVersion, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
-	finder := findChanges(current, manifest)
+	finder := findChanges(current, manifest, restoredInputs...)
 	buffer := make([]byte, wire.MaxPayloadSize)
 	err = writeStream(ctx, w, &finder.changes, func(entry *jobfspb.Entry, handler dataHandler) error {
 		return readImageFile(ctx, image, finder.files[entry], buffer, handler)
@@ -65,13 +65,18 @@ type changeFinder struct {
 	firstPaths map[*inode]string
 	// removedInputs starts as all inputs, and loses each path that still exists with the same type.
 	removedInputs map[string]*jobfspb.Entry
+	isRestored    map[string]bool
 }
 
-func findChanges(current *tree, manifest *jobfspb.InputManifest) *changeFinder {
+func findChanges(current *tree, manifest *jobfspb.InputManifest, restoredInputs ...[]byte) *changeFinder {
 	f := &changeFinder{
 		importTime: manifest.ImportTime,
 		changes:    listing{inputID: manifest.Id},
 		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
+		isRestored: map[string]bool{},
+	}
+	for _, name := range restoredInputs {
+		f.isRestored[string(name)] = true
 	}
 	for _, input := range manifest.Entries {
 		f.removedInputs[string(input.Path)] = input
@@ -95,6 +100,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		delete(f.removedInputs, name)
 	}
 	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
+	entry.IsRestoredInput = isInput && f.isRestored[name] && (node.children != nil || node.version == 0)
 	if node.children == nil {
 		entry.ReplacedInput = input
 	}
@@ -109,7 +115,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		if input != nil && isDirectory(input.Mode) && (!isInput || node.version > 0) {
 			f.addUpdate(input, node)
 		}
-	case isInput && node.version == 0:
+	case isInput && node.version == 0 && !entry.IsRestoredInput:
 		if isRegular(node.mode) && node.changeTime != f.importTime {
 			f.addUpdate(input, node)
 		}
@@ -135,7 +141,7 @@ func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput
 	for child := range node.children.iterateAfter(0) {
 		f.visitPath(path.Join(string(entry.Path), child.name), child.child, isInput && child.isInput)
 	}
-	if isInput && index > 0 && len(f.changes.entries) == index+1 {
+	if isInput && !entry.IsRestoredInput && index > 0 && len(f.changes.entries) == index+1 {
 		f.changes.entries = f.changes.entries[:index]
 	}
 }

@@ -204,6 +204,9 @@ func (a *applier) applyRemoval(candidate removal) error {
 		return nil
 	}
 	if err == nil {
+		if candidate.input != nil {
+			a.summary.DisplacedInputs = append(a.summary.DisplacedInputs, candidate.input.Path)
+		}
 		a.summary.RemovedCount++
 		a.unsyncedPaths[path.Dir(localPath)] = true
 		delete(a.unsyncedPaths, localPath)

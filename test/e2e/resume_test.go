@@ -103,3 +103,32 @@ func TestSIGTERMHandlerOutlastsTheIntervalAndIsRolledBackByAResume(t *testing.T)
 	f.run("wait", jobName)
 	expectHistory("started\nfinished\n")
 }
+
+func TestResumeRestoresTheInputsThatTheStoppedJobChanged(t *testing.T) {
+	t.Parallel()
+	f, g, directory := newFixture(t, defaultOptions), gates(t.TempDir()), t.TempDir()
+	inputs := []string{"overwritten", "removed", "renamed", "tree/branch/leaf", "kept/overwritten"}
+	for _, name := range inputs {
+		f.check(os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o755))
+		f.check(os.WriteFile(filepath.Join(directory, name), []byte(name), 0o644))
+	}
+	const script = `trap 'echo stopped | tee overwritten kept/overwritten; rm -r removed tree; mv renamed renamed.old; exit' TERM
+		echo started; until [ -e "$0/exit" ]; do sleep 0.1; done`
+	stopped := tc.Must(f.Start(f.ctx, directory, "run", "--name", jobName, "--mount", string(g), "sh", "-c", script, string(g)))(t)
+	f.check(stopped.WaitForStdout(f.ctx, "started"))
+	f.run("cancel", jobName)
+	stopped.Wait()
+	f.check(tc.CompareText(string(tc.Must(os.ReadFile(filepath.Join(directory, "renamed.old")))(t)), "renamed"))
+	g.open(t, "exit")
+	f.run("resume", jobName)
+	// The second transfer must not take the restored inputs for obsolete output.
+	for _, arguments := range [][]string{{"wait", jobName}, {"fetch", jobName, directory}} {
+		f.run(arguments...)
+		for _, name := range inputs {
+			f.check(tc.CompareText(string(tc.Must(os.ReadFile(filepath.Join(directory, name)))(t)), name))
+		}
+		if entries := tc.Must(os.ReadDir(directory))(t); len(entries) != len(inputs) {
+			t.Errorf("after %v the directory has %v, expected only the inputs", arguments, entries)
+		}
+	}
+}

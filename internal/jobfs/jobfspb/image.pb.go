@@ -559,6 +559,8 @@ type Entry struct {
 	ContentDigest []byte `protobuf:"bytes,8,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// For an output that is not a directory: the input that had this path, if any.
 	ReplacedInput *Entry `protobuf:"bytes,9,opt,name=replaced_input,json=replacedInput,proto3" json:"replaced_input,omitempty"`
+	// For an output: it is the unchanged input, which the client asked for.
+	IsRestoredInput bool `protobuf:"varint,10,opt,name=is_restored_input,json=isRestoredInput,proto3" json:"is_restored_input,omitempty"`
 	// For an input: it is the output of a job that this one runs after.
 	IsInherited   bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -656,6 +658,13 @@ func (x *Entry) GetReplacedInput() *Entry {
 		return x.ReplacedInput
 	}
 	return nil
+}
+
+func (x *Entry) GetIsRestoredInput() bool {
+	if x != nil {
+		return x.IsRestoredInput
+	}
+	return false
 }
 
 func (x *Entry) GetIsInherited() bool {
@@ -792,7 +801,7 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xf9\x02\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xa5\x03\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -802,7 +811,9 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x10hard_link_target\x18\x06 \x01(\fR\x0ehardLinkTarget\x122\n" +
 	"\x15source_symlink_target\x18\a \x01(\fR\x13sourceSymlinkTarget\x12%\n" +
 	"\x0econtent_digest\x18\b \x01(\fR\rcontentDigest\x128\n" +
-	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\x12!\n" +
+	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\x12*\n" +
+	"\x11is_restored_input\x18\n" +
+	" \x01(\bR\x0fisRestoredInput\x12!\n" +
 	"\fis_inherited\x18< \x01(\bR\visInherited\"\xb5\x01\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
