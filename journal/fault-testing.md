@@ -255,3 +255,24 @@ Running the broken builds showed what matching their patches could not. After a 
 for a peer's crash hung instead, and the liveness check hid the result check. Its patch is now narrower.
 
 The earlier figures, under the old checker on 269c5a2: 1,092 faults of all kinds lost at most 1.05 nominal intervals, 216 crashes at a step 0.80, and 240 faults under `-light` 0.86.
+
+## Review of the tests that changed since the first release
+
+Every hunk that removes a line from an existing test or from the checker was read independently of the change. The rest only add cases or rename.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `batch`: `TestFinishedJobKeepsOnlyItsLog...` | Split into a saved and an unsaved job | Looser: the saved job no longer checked its unfinished last line or its scratch directory. Both are back |
+| `programs`: `TestOpenMPI5WithoutGuestLibraryFails` | Sets `GANG_RANK_COUNT=0` | Looser: the command that a user would type was no longer run. Both run now |
+| `joblog`: `TestPrinterSkipsDifferentReplayByLines` | Removed | It required the loss of a line. `printer_test.go` has its input, with exact output |
+| `jobspec`: `TestEnvironmentHasOnlyDefault...`; `run.txtar` | Variables are inherited, and a closed pipe does not cancel | Intended. The new tests compare the whole environment, keep both error cases, and require that no report shows a value |
+| `vnet`: an unread datagram refuses a cut | Removed | It required the endless retry. `TestUnreadDatagramsAndRefusalSurvive` requires the datagrams |
+| `driver`: a signal is not repeated | It is repeated | Intended: hosts count signals, and a cluster test requires one delivery |
+| `jobfs`: `TestFailureBlocksRequestsUntilAbandon` | One report for a storage error | As strict: it also forbids a further report |
+| `leader`: transitions, upload timeout, `TestBatchJobs` | Canceled jobs resume; a lease replaces 6 hours; three hosts | As strict: a succeeded job still cannot change, and a batch job's output needs a second host |
+| `state`: `TestOutdatedLogIsNotUsedAgain` | Raft itself panics, in a child process | Stricter |
+| `zone`, `e2e`: skips | Decided without the product | Stricter |
+| `coordinator` scenarios | Causes added; a cut precedes `Stop` | As strict: each still compares all effects |
+| `fault`: `TestCheck` | "missed first step" must fail; "older paused process" has a longer fault | Stricter: its former history is now a case that must fail |
+| `fault`, `simulation`: broken builds | New substitutions | As strict. "Commit with one replica" must now break P1 itself |
+| `simulation`: `checkResult` | Accepts a time limit | As strict: only for a job that was given one, which must keep its cut. It is then resumed to the right result |

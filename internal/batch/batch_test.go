@@ -149,12 +149,18 @@ func (f *fixture) waitForStdout(text string) {
 
 func TestFinishedJobLeavesItsFilesAndLogOnlyInTheStore(t *testing.T) {
 	f := newFixture(t)
-	f.startScript("echo result > file; cat file")
+	f.startScript("echo result > file; cat file; printf warning >&2")
 	f.expectResult(gangpb.JobState_JOB_STATE_SUCCEEDED, 0, "of CPU time")
 	f.Close()
 	contents, err := os.ReadFile(filepath.Join(f.outputDirectory, "file"))
 	if stdout := f.readOutput(gangpb.LogStream_LOG_STREAM_STDOUT); string(contents) != "result\n" || stdout != "result\n" {
 		t.Errorf("the file has %q (error: %v) and stdout %q, expected the line result in both", contents, err, stdout)
+	}
+	if stderr := f.readOutput(gangpb.LogStream_LOG_STREAM_STDERR); stderr != "warning" {
+		t.Errorf("stderr is %q, expected the unfinished line warning", stderr)
+	}
+	if _, err := os.Stat(filepath.Join(f.config.ScratchDirectory, jobID)); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the scratch directory remains: %v", err)
 	}
 	if ids := f.ListJobs(); len(ids) > 0 {
 		t.Errorf("the logs of %v remain outside the store", ids)

@@ -47,10 +47,13 @@ func TestOpenMPI5WithoutGuestLibraryFails(t *testing.T) {
 	defer cancel()
 	root := tree{t, t.TempDir()}
 	root.copyFile("model", program)
-	// With a rank count above 1, the library would stay in LD_PRELOAD, and fail the job itself.
-	result := Must(newCluster(t).Start(ctx, root.directory, "run", "-n", "2", "env", "GANG_RANK_COUNT=0", "env", "-u", "PMI_FD", "-u", "LD_PRELOAD", "./model"))(t).Wait()
-	if expected := "libgang.so-in-LD_PRELOAD"; result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {
-		t.Errorf("exit code is %d and standard error is %q, expected a failure with %q", result.ExitCode, result.Stderr, expected)
+	cluster := newCluster(t)
+	// With a rank count above 1, the library stays in LD_PRELOAD, and fails the job itself.
+	for rankCount, expected := range map[string]string{"0": "libgang.so-in-LD_PRELOAD", "2": "PMI_FD"} {
+		result := Must(cluster.Start(ctx, root.directory, "run", "-n", "2", "env", "GANG_RANK_COUNT="+rankCount, "env", "-u", "PMI_FD", "-u", "LD_PRELOAD", "./model"))(t).Wait()
+		if result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {
+			t.Errorf("exit code is %d and standard error is %q, expected a failure with %q", result.ExitCode, result.Stderr, expected)
+		}
 	}
 }
 
