@@ -40,6 +40,8 @@ type Action struct {
 	AvoidHosts    []string
 	// MaxNoise is the most noise that the destination of a migration may have, or 0 for any.
 	MaxNoise float64
+	// MaxDestinationCount is the number of hosts over which a migration may spread Ranks. 0 means 1.
+	MaxDestinationCount int
 	// Reason is one sentence for people.
 	Reason string
 }
@@ -49,4 +51,22 @@ type Outcome struct {
 	Err error
 	// JobTimeLost is how long the action stopped the job.
 	JobTimeLost time.Duration
+}
+
+// MoveMeasurement is what a pre-copy round has shown about a migration.
+type MoveMeasurement struct {
+	// ChangedBytes would have to be copied while the job is stopped.
+	ChangedBytes      uint64
+	BytesPerSecond    float64
+	PredictedBlackout time.Duration
+	// IsFinal is set if the job is stopped next, and no further round follows.
+	IsFinal bool
+}
+
+// ReviewMove returns an error if the migration for action should be aborted before it stops the job.
+func (m *Mitigator) ReviewMove(_ time.Time, _ Action, _ MoveMeasurement) error {
+	if m.HasNoiseEnded() {
+		return ErrNoiseEnded
+	}
+	return nil
 }

@@ -201,7 +201,8 @@ type HostSignals struct {
 	// Not cumulative: the commodity zone has less than its whole capacity.
 	CommodityThrottled bool `protobuf:"varint,7,opt,name=commodity_throttled,json=commodityThrottled,proto3" json:"commodity_throttled,omitempty"`
 	// Not cumulative: the kernel keeps the commodity zone off the reserved CPUs.
-	CommodityConfined bool `protobuf:"varint,8,opt,name=commodity_confined,json=commodityConfined,proto3" json:"commodity_confined,omitempty"`
+	CommodityConfined bool             `protobuf:"varint,8,opt,name=commodity_confined,json=commodityConfined,proto3" json:"commodity_confined,omitempty"`
+	Neighbors         []*NeighborUsage `protobuf:"bytes,11,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -292,6 +293,13 @@ func (x *HostSignals) GetCommodityConfined() bool {
 	return false
 }
 
+func (x *HostSignals) GetNeighbors() []*NeighborUsage {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
+}
+
 // TraceRecord is one input of a job's detector. A trace is a sequence of them, each after its size.
 type TraceRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -380,6 +388,131 @@ func (x *TraceRecord) GetPauseNanoseconds() int64 {
 	return 0
 }
 
+// NeighborUsage holds the cumulative counters of one workload that its host can restrain.
+type NeighborUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of a batch job, or UnregisteredWork.
+	Name           string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CpuNanoseconds int64  `protobuf:"varint,2,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
+	// Bytes read from and written to the machine's disks.
+	DiskBytes     int64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeighborUsage) Reset() {
+	*x = NeighborUsage{}
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeighborUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeighborUsage) ProtoMessage() {}
+
+func (x *NeighborUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeighborUsage.ProtoReflect.Descriptor instead.
+func (*NeighborUsage) Descriptor() ([]byte, []int) {
+	return file_internal_straggler_stragglerpb_straggler_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NeighborUsage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NeighborUsage) GetCpuNanoseconds() int64 {
+	if x != nil {
+		return x.CpuNanoseconds
+	}
+	return 0
+}
+
+func (x *NeighborUsage) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+// Restraint limits one neighbor. A limit of zero is no limit.
+type Restraint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A NeighborUsage.name.
+	Neighbor           string  `protobuf:"bytes,1,opt,name=neighbor,proto3" json:"neighbor,omitempty"`
+	Cpus               float64 `protobuf:"fixed64,2,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	DiskBytesPerSecond float64 `protobuf:"fixed64,3,opt,name=disk_bytes_per_second,json=diskBytesPerSecond,proto3" json:"disk_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Restraint) Reset() {
+	*x = Restraint{}
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restraint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restraint) ProtoMessage() {}
+
+func (x *Restraint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_straggler_stragglerpb_straggler_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restraint.ProtoReflect.Descriptor instead.
+func (*Restraint) Descriptor() ([]byte, []int) {
+	return file_internal_straggler_stragglerpb_straggler_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Restraint) GetNeighbor() string {
+	if x != nil {
+		return x.Neighbor
+	}
+	return ""
+}
+
+func (x *Restraint) GetCpus() float64 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Restraint) GetDiskBytesPerSecond() float64 {
+	if x != nil {
+		return x.DiskBytesPerSecond
+	}
+	return 0
+}
+
 var File_internal_straggler_stragglerpb_straggler_proto protoreflect.FileDescriptor
 
 const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
@@ -404,7 +537,7 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x0ededicated_cpus\x18\v \x01(\bR\rdedicatedCpus\x122\n" +
 	"\x15call_time_nanoseconds\x18\f \x01(\x03R\x13callTimeNanoseconds\x12,\n" +
 	"\x12memory_probe_count\x18\r \x01(\x03R\x10memoryProbeCount\x128\n" +
-	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\"\xb4\x03\n" +
+	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\"\xf4\x03\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
@@ -414,14 +547,24 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x14neighbor_nanoseconds\x18\n" +
 	" \x01(\x03R\x13neighborNanoseconds\x12/\n" +
 	"\x13commodity_throttled\x18\a \x01(\bR\x12commodityThrottled\x12-\n" +
-	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfinedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
+	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfined\x12>\n" +
+	"\tneighbors\x18\v \x03(\v2 .gang.straggler.v1.NeighborUsageR\tneighborsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
 	"\vTraceRecord\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x127\n" +
 	"\asamples\x18\x03 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x04 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12\x1c\n" +
 	"\tplacement\x18\x05 \x03(\tR\tplacement\x12+\n" +
-	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanosecondsB=Z;github.com/gang-cluster/gang/internal/straggler/stragglerpbb\x06proto3"
+	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanoseconds\"k\n" +
+	"\rNeighborUsage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fcpu_nanoseconds\x18\x02 \x01(\x03R\x0ecpuNanoseconds\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x03 \x01(\x03R\tdiskBytes\"n\n" +
+	"\tRestraint\x12\x1a\n" +
+	"\bneighbor\x18\x01 \x01(\tR\bneighbor\x12\x12\n" +
+	"\x04cpus\x18\x02 \x01(\x01R\x04cpus\x121\n" +
+	"\x15disk_bytes_per_second\x18\x03 \x01(\x01R\x12diskBytesPerSecondB=Z;github.com/gang-cluster/gang/internal/straggler/stragglerpbb\x06proto3"
 
 var (
 	file_internal_straggler_stragglerpb_straggler_proto_rawDescOnce sync.Once
@@ -435,20 +578,23 @@ func file_internal_straggler_stragglerpb_straggler_proto_rawDescGZIP() []byte {
 	return file_internal_straggler_stragglerpb_straggler_proto_rawDescData
 }
 
-var file_internal_straggler_stragglerpb_straggler_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_straggler_stragglerpb_straggler_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_straggler_stragglerpb_straggler_proto_goTypes = []any{
-	(*RankSample)(nil),  // 0: gang.straggler.v1.RankSample
-	(*HostSignals)(nil), // 1: gang.straggler.v1.HostSignals
-	(*TraceRecord)(nil), // 2: gang.straggler.v1.TraceRecord
+	(*RankSample)(nil),    // 0: gang.straggler.v1.RankSample
+	(*HostSignals)(nil),   // 1: gang.straggler.v1.HostSignals
+	(*TraceRecord)(nil),   // 2: gang.straggler.v1.TraceRecord
+	(*NeighborUsage)(nil), // 3: gang.straggler.v1.NeighborUsage
+	(*Restraint)(nil),     // 4: gang.straggler.v1.Restraint
 }
 var file_internal_straggler_stragglerpb_straggler_proto_depIdxs = []int32{
-	0, // 0: gang.straggler.v1.TraceRecord.samples:type_name -> gang.straggler.v1.RankSample
-	1, // 1: gang.straggler.v1.TraceRecord.signals:type_name -> gang.straggler.v1.HostSignals
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: gang.straggler.v1.HostSignals.neighbors:type_name -> gang.straggler.v1.NeighborUsage
+	0, // 1: gang.straggler.v1.TraceRecord.samples:type_name -> gang.straggler.v1.RankSample
+	1, // 2: gang.straggler.v1.TraceRecord.signals:type_name -> gang.straggler.v1.HostSignals
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_straggler_stragglerpb_straggler_proto_init() }
@@ -462,7 +608,7 @@ func file_internal_straggler_stragglerpb_straggler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_straggler_stragglerpb_straggler_proto_rawDesc), len(file_internal_straggler_stragglerpb_straggler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
