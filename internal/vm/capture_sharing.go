@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/internal/vm/memory"
+	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
@@ -42,6 +43,10 @@ func (c *capture) findFamilySharing(ctx context.Context, family []*capturedProce
 		remaining := slices.DeleteFunc(family, func(p *capturedProcess) bool { return !c.vm.trackers[p.saved.Pid].hasAddressSpace() })
 		if c.snapshot.state.IsPrecopy && len(remaining) < len(relatives) {
 			return c.findFamilySharing(ctx, remaining)
+		}
+		if c.snapshot.state.IsPrecopy && procfs.IsProcessGone(err) {
+			// No tracker shows which process is gone. The next capture finds the sharing of the others.
+			return nil
 		}
 		return err
 	}
