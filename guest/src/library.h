@@ -87,6 +87,8 @@ bool prepare_memory_probe(void);
 // Returns the ticks that a read of 64 KiB from main memory takes now.
 uint64_t probe_memory(void);
 
+// Ends the whole rank, since a script may ignore the failure of one command. reason is a predicate.
+__attribute__((format(printf, 1, 2), noreturn)) void fail_rank(const char *reason, ...);
 // Exits if MPI_COMM_WORLD has one rank in a job of several. initializer is the library's MPI_Init.
 void verify_world_size(void *initializer);
 // Handles the signals of faults that have no handler yet.

@@ -32,8 +32,7 @@ static char rank_count_entry[32];
 
 char *get_rank_count_entry(void) { return *rank_count_entry ? rank_count_entry : NULL; }
 
-// Ends the whole rank, since a script may ignore the failure of one command. reason is a predicate.
-__attribute__((format(printf, 1, 2))) static void fail_rank(const char *reason, ...) {
+void fail_rank(const char *reason, ...) {
   bool is_in_rank = is_rank_process();
   int descriptor = is_in_rank ? open(FAILURE_PATH, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600) : -1;
   va_list arguments;

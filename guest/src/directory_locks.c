@@ -1,0 +1,32 @@
+// Refuses an exclusive lock on a directory of the job directory. Linux never passes a lock on a
+// directory to a FUSE server, so every rank would be granted it at the same time.
+#include <limits.h>
+#include <linux/magic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include "library.h"
+
+// The job directory is a rank's only writable FUSE mount.
+static bool is_shared_directory(int descriptor) {
+  const char *rank_count = getenv("PMI_SIZE");
+  struct stat status;
+  struct statfs file_system;
+  return rank_count && atoi(rank_count) > 1 && fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode) &&
+         fstatfs(descriptor, &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC && !(file_system.f_flags & ST_RDONLY);
+}
+
+EXPORT int flock(int descriptor, int operation) {
+  if ((operation & ~LOCK_NB) == LOCK_EX && is_shared_directory(descriptor)) {
+    char link[32], path[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    fail_rank("called flock on the directory %s, which cannot exclude the other ranks: lock a file in it instead",
+              readlink(link, path, sizeof path - 1) > 0 ? path : link);
+  }
+  return NEXT(flock)(descriptor, operation);
+}
