@@ -39,6 +39,19 @@ func (c *Client) ForwardStdin(ctx context.Context, idOrName string, input io.Rea
 	return err
 }
 
+// IsStdinComplete reports whether a running job has the end of its standard input, and so needs no client.
+func (c *Client) IsStdinComplete(ctx context.Context, job *gangpb.Job) (bool, error) {
+	if !job.GetSpec().GetForwardStdin() {
+		return true, nil
+	}
+	agent, err := c.connectToAgent(getLiveAddress(job))
+	if err != nil {
+		return false, err
+	}
+	response, err := agent.WriteStdin(ctx, &gangpb.WriteStdinRequest{JobId: job.GetId()})
+	return response.GetEndOfFile(), err
+}
+
 // sendStdin returns when the job's current incarnation has the whole input.
 func (c *Client) sendStdin(ctx context.Context, job *gangpb.Job, spool *stdinSpool) error {
 	agent, err := c.connectToAgent(getLiveAddress(job))

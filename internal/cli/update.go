@@ -48,12 +48,25 @@ func (a *application) newJobUpdateCommand(name, summary string, update *jobUpdat
 		use: name + " JOB", summary: summary,
 		perform: func(ctx context.Context, cluster *client.Client, idOrName string) (string, error) {
 			job, err := cluster.UpdateJob(ctx, update.buildRequest(idOrName))
+			if err == nil && update.resume {
+				a.warnOfIncompleteStdin(ctx, cluster, job)
+			}
 			return describe(job), err
 		},
 	})
 	update.command.Flags().VarP(&update.timeLimit, "time-limit", "t", "new limit on the total running time; 0 removes it")
 	update.command.Flags().Int32Var(&update.priority, "priority", 0, "new priority; jobs with higher values start first")
 	return update.command
+}
+
+// warnOfIncompleteStdin ignores errors, because the job has been resumed and may still be queued.
+func (a *application) warnOfIncompleteStdin(ctx context.Context, cluster *client.Client, job *gangpb.Job) {
+	if job.GetState() != gangpb.JobState_JOB_STATE_RUNNING {
+		return
+	}
+	if isComplete, err := cluster.IsStdinComplete(ctx, job); err == nil && !isComplete {
+		a.printMessage("warning: the standard input of job %s has not ended; if its `gang run` has exited and rank 0 reads more, it waits forever", job.GetId())
+	}
 }
 
 func (u *jobUpdate) buildRequest(idOrName string) *gangpb.UpdateJobRequest {
