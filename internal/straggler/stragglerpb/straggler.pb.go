@@ -51,6 +51,8 @@ type RankSample struct {
 	// Reads of 64 KiB from main memory on the rank's own thread, and their total time.
 	MemoryProbeCount       int64 `protobuf:"varint,13,opt,name=memory_probe_count,json=memoryProbeCount,proto3" json:"memory_probe_count,omitempty"`
 	MemoryProbeNanoseconds int64 `protobuf:"varint,14,opt,name=memory_probe_nanoseconds,json=memoryProbeNanoseconds,proto3" json:"memory_probe_nanoseconds,omitempty"`
+	// Time in which at least one file call of the rank waited for the job directory.
+	DirectoryWaitNanoseconds int64 `protobuf:"varint,15,opt,name=directory_wait_nanoseconds,json=directoryWaitNanoseconds,proto3" json:"directory_wait_nanoseconds,omitempty"`
 	// Not cumulative: the share of time, from 0 to 1, that work outside the zones took in about the last
 	// 200 ms from the most affected of the rank's CPUs and their SMT siblings.
 	CoreNoise     float32 `protobuf:"fixed32,30,opt,name=core_noise,json=coreNoise,proto3" json:"core_noise,omitempty"`
@@ -182,6 +184,13 @@ func (x *RankSample) GetMemoryProbeCount() int64 {
 func (x *RankSample) GetMemoryProbeNanoseconds() int64 {
 	if x != nil {
 		return x.MemoryProbeNanoseconds
+	}
+	return 0
+}
+
+func (x *RankSample) GetDirectoryWaitNanoseconds() int64 {
+	if x != nil {
+		return x.DirectoryWaitNanoseconds
 	}
 	return 0
 }
@@ -527,7 +536,7 @@ var File_internal_straggler_stragglerpb_straggler_proto protoreflect.FileDescrip
 
 const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xdd\x04\n" +
+	".internal/straggler/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\x9b\x05\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -547,7 +556,8 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x0ededicated_cpus\x18\v \x01(\bR\rdedicatedCpus\x122\n" +
 	"\x15call_time_nanoseconds\x18\f \x01(\x03R\x13callTimeNanoseconds\x12,\n" +
 	"\x12memory_probe_count\x18\r \x01(\x03R\x10memoryProbeCount\x128\n" +
-	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\x12\x1d\n" +
+	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\x12<\n" +
+	"\x1adirectory_wait_nanoseconds\x18\x0f \x01(\x03R\x18directoryWaitNanoseconds\x12\x1d\n" +
 	"\n" +
 	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\xf4\x03\n" +
 	"\vHostSignals\x12/\n" +
