@@ -27,6 +27,7 @@ const (
 
 	EventStragglerDetected  = "straggler_detected"
 	EventStragglerEnded     = "straggler_ended"
+	EventRankRepinned       = "rank_repinned"
 	EventZoneThrottled      = "zone_throttled"
 	EventMitigationAssessed = "mitigation_assessed"
 	EventMigrationStarted   = "migration_started"

@@ -312,9 +312,17 @@ type HostLoad struct {
 	// The mean of noise over about the last ten minutes.
 	AverageNoise float64 `protobuf:"fixed64,7,opt,name=average_noise,json=averageNoise,proto3" json:"average_noise,omitempty"`
 	// The disk has too little free space for new work.
-	IsDiskFull    bool `protobuf:"varint,50,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskFull bool `protobuf:"varint,50,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The number of CPUs that batch jobs and other programs keep busy outside the reserved zone.
+	NeighborCpus float64 `protobuf:"fixed64,60,opt,name=neighbor_cpus,json=neighborCpus,proto3" json:"neighbor_cpus,omitempty"`
+	// The mean number of requests in progress on the machine's disks.
+	DiskQueueLength float64 `protobuf:"fixed64,63,opt,name=disk_queue_length,json=diskQueueLength,proto3" json:"disk_queue_length,omitempty"`
+	// What one thread achieves in a short probe: floating-point operations a second, and bytes a second
+	// read from main memory. Each is the median of recent probes, or 0 if unknown.
+	ComputeSpeed         float64 `protobuf:"fixed64,61,opt,name=compute_speed,json=computeSpeed,proto3" json:"compute_speed,omitempty"`
+	MemoryBytesPerSecond float64 `protobuf:"fixed64,62,opt,name=memory_bytes_per_second,json=memoryBytesPerSecond,proto3" json:"memory_bytes_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostLoad) Reset() {
@@ -401,6 +409,34 @@ func (x *HostLoad) GetIsDiskFull() bool {
 		return x.IsDiskFull
 	}
 	return false
+}
+
+func (x *HostLoad) GetNeighborCpus() float64 {
+	if x != nil {
+		return x.NeighborCpus
+	}
+	return 0
+}
+
+func (x *HostLoad) GetDiskQueueLength() float64 {
+	if x != nil {
+		return x.DiskQueueLength
+	}
+	return 0
+}
+
+func (x *HostLoad) GetComputeSpeed() float64 {
+	if x != nil {
+		return x.ComputeSpeed
+	}
+	return 0
+}
+
+func (x *HostLoad) GetMemoryBytesPerSecond() float64 {
+	if x != nil {
+		return x.MemoryBytesPerSecond
+	}
+	return 0
 }
 
 type Host struct {
@@ -523,7 +559,7 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\tIsolation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\bR\ainForce\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xcf\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xfc\x03\n" +
 	"\bHostLoad\x12,\n" +
 	"\x12reserved_cpus_used\x18\x01 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x02 \x01(\x04R\x17reservedMemoryBytesUsed\x12\x14\n" +
@@ -533,7 +569,11 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x10store_used_bytes\x18\x06 \x01(\x04R\x0estoreUsedBytes\x12#\n" +
 	"\raverage_noise\x18\a \x01(\x01R\faverageNoise\x12 \n" +
 	"\fis_disk_full\x182 \x01(\bR\n" +
-	"isDiskFull\"\xd1\x02\n" +
+	"isDiskFull\x12#\n" +
+	"\rneighbor_cpus\x18< \x01(\x01R\fneighborCpus\x12*\n" +
+	"\x11disk_queue_length\x18? \x01(\x01R\x0fdiskQueueLength\x12#\n" +
+	"\rcompute_speed\x18= \x01(\x01R\fcomputeSpeed\x125\n" +
+	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\"\xd1\x02\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +

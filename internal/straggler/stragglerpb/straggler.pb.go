@@ -222,8 +222,10 @@ type HostSignals struct {
 	// Not cumulative: the kernel keeps the commodity zone off the reserved CPUs.
 	CommodityConfined bool             `protobuf:"varint,8,opt,name=commodity_confined,json=commodityConfined,proto3" json:"commodity_confined,omitempty"`
 	Neighbors         []*NeighborUsage `protobuf:"bytes,11,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Not cumulative: the noise of each CPU to which a rank could be re-pinned, in ascending order.
+	SpareCoreNoise []float32 `protobuf:"fixed32,30,rep,packed,name=spare_core_noise,json=spareCoreNoise,proto3" json:"spare_core_noise,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostSignals) Reset() {
@@ -315,6 +317,13 @@ func (x *HostSignals) GetCommodityConfined() bool {
 func (x *HostSignals) GetNeighbors() []*NeighborUsage {
 	if x != nil {
 		return x.Neighbors
+	}
+	return nil
+}
+
+func (x *HostSignals) GetSpareCoreNoise() []float32 {
+	if x != nil {
+		return x.SpareCoreNoise
 	}
 	return nil
 }
@@ -413,10 +422,12 @@ type NeighborUsage struct {
 	// The ID of a batch job, or UnregisteredWork.
 	Name           string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CpuNanoseconds int64  `protobuf:"varint,2,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
-	// Bytes read from and written to the machine's disks.
-	DiskBytes     int64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Bytes read from and written to the machine's disks and the job directory.
+	DiskBytes int64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Misses in the last-level cache. Zero on a machine without performance counters.
+	CacheMissCount int64 `protobuf:"varint,4,opt,name=cache_miss_count,json=cacheMissCount,proto3" json:"cache_miss_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborUsage) Reset() {
@@ -466,6 +477,13 @@ func (x *NeighborUsage) GetCpuNanoseconds() int64 {
 func (x *NeighborUsage) GetDiskBytes() int64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *NeighborUsage) GetCacheMissCount() int64 {
+	if x != nil {
+		return x.CacheMissCount
 	}
 	return 0
 }
@@ -559,7 +577,7 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\x12<\n" +
 	"\x1adirectory_wait_nanoseconds\x18\x0f \x01(\x03R\x18directoryWaitNanoseconds\x12\x1d\n" +
 	"\n" +
-	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\xf4\x03\n" +
+	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\x9e\x04\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
@@ -570,19 +588,21 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	" \x01(\x03R\x13neighborNanoseconds\x12/\n" +
 	"\x13commodity_throttled\x18\a \x01(\bR\x12commodityThrottled\x12-\n" +
 	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfined\x12>\n" +
-	"\tneighbors\x18\v \x03(\v2 .gang.straggler.v1.NeighborUsageR\tneighborsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
+	"\tneighbors\x18\v \x03(\v2 .gang.straggler.v1.NeighborUsageR\tneighbors\x12(\n" +
+	"\x10spare_core_noise\x18\x1e \x03(\x02R\x0espareCoreNoiseJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
 	"\vTraceRecord\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x127\n" +
 	"\asamples\x18\x03 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x04 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12\x1c\n" +
 	"\tplacement\x18\x05 \x03(\tR\tplacement\x12+\n" +
-	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanoseconds\"k\n" +
+	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanoseconds\"\x95\x01\n" +
 	"\rNeighborUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x02 \x01(\x03R\x0ecpuNanoseconds\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x03 \x01(\x03R\tdiskBytes\"n\n" +
+	"disk_bytes\x18\x03 \x01(\x03R\tdiskBytes\x12(\n" +
+	"\x10cache_miss_count\x18\x04 \x01(\x03R\x0ecacheMissCount\"n\n" +
 	"\tRestraint\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\tR\bneighbor\x12\x12\n" +
 	"\x04cpus\x18\x02 \x01(\x01R\x04cpus\x121\n" +
