@@ -19,6 +19,18 @@ var errStreamEnded = status.Error(codes.Unavailable, "the manager ended the stre
 // FollowJob calls onChange, if it is not nil, with the job now and after every change, and
 // returns the job once it has ended. It waits without limit for managers that are unreachable.
 func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*gangpb.Job)) (*gangpb.Job, error) {
+	return c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
+}
+
+// WaitForDelivery returns the job once no host is about to write its output.
+func (c *Client) WaitForDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error) {
+	if !job.IsDeliveryPending() {
+		return job, nil
+	}
+	return c.followJobUntil(ctx, job.GetId(), nil, func(job *gangpb.Job) bool { return !job.IsDeliveryPending() })
+}
+
+func (c *Client) followJobUntil(ctx context.Context, idOrName string, onChange func(*gangpb.Job), isDone func(*gangpb.Job) bool) (*gangpb.Job, error) {
 	var job *gangpb.Job
 	request := &gangpb.JobRequest{Job: idOrName}
 	err := repeatStream(ctx, func() error {
@@ -34,7 +46,7 @@ func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*
 			if onChange != nil {
 				onChange(job)
 			}
-			if job.GetState().IsFinal() {
+			if isDone(job) {
 				return nil
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,11 +16,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/config"
+	"github.com/gang-cluster/gang/internal/delivery"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/pathname"
 )
 
 const (
@@ -34,6 +38,11 @@ type SubmitOptions struct {
 	// Stdin, if set, is uploaded as the whole standard input of rank 0, so that the job does not need
 	// this client. The spec must have ForwardStdin.
 	Stdin *io.SectionReader
+	// OutputOnly lists directories, relative to the input directory, that are uploaded without their contents.
+	// So is the output directory, if the input has it only through a link.
+	OutputOnly []string
+	// IsUnattended creates and marks the output directory, so that a host that sees it writes the output.
+	IsUnattended bool
 	// OnProgress receives the number of input bytes read so far.
 	OnProgress func(byteCount int64)
 	// DryRun validates the job and tests admission without recording it.
@@ -50,6 +59,16 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), Stdin: options.Stdin, OnProgress: options.OnProgress}
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
+	}
+	var err error
+	if packOptions.OutputOnly, err = listOutputOnlyPaths(spec, options); err != nil {
+		return nil, err
+	}
+	if options.IsUnattended && !options.DryRun && spec.GetOutputDirectory() != "" {
+		spec = proto.CloneOf(spec)
+		if spec.OutputIdentities, err = delivery.MarkOutputDirectory(spec.GetOutputDirectory(), options.InputDirectory); err != nil {
+			return nil, err
+		}
 	}
 	request := &gangpb.CreateJobRequest{Spec: spec, RequestId: rand.Text(), DryRun: options.DryRun}
 	response, err := c.createJobWithGracePeriod(ctx, request)
@@ -76,6 +95,26 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		job = current
 	}
 	return job, nil
+}
+
+func listOutputOnlyPaths(spec *gangpb.JobSpec, options SubmitOptions) (paths []string, err error) {
+	input, err := getRealPath(options.InputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range options.OutputOnly {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(input, name)
+		}
+		if _, err := os.Stat(name + "/."); err != nil {
+			return nil, fmt.Errorf("output-only directory: %w", err)
+		}
+		paths = append(paths, name)
+	}
+	if output, err := getRealPath(spec.GetOutputDirectory()); err == nil && spec.GetOutputDirectory() != "" && !pathname.IsWithin(output, input) && !pathname.IsWithin(input, output) {
+		paths = append(paths, output)
+	}
+	return paths, nil
 }
 
 // createJobWithGracePeriod outlasts ctx by abandonTimeout. The job may exist although the call was

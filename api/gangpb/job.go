@@ -29,6 +29,21 @@ func (x *JobSpec) FindProgramIndex(rank int) int {
 	return -1
 }
 
+// GetMemoryLimit returns the memory limit of each rank of program, in bytes.
+func (x *JobSpec) GetMemoryLimit(program *Program) uint64 {
+	return cmp.Or(program.GetMemoryBytesPerRank(), x.GetMemoryBytesPerRank())
+}
+
+// GetRankMemoryLimit is GetMemoryLimit for the program that rank runs.
+func (x *JobSpec) GetRankMemoryLimit(rank int) uint64 {
+	return x.GetMemoryLimit(x.GetPrograms()[x.FindProgramIndex(rank)])
+}
+
+// IsDeliveryPending reports whether a host is about to write the job's output to its output directory.
+func (x *Job) IsDeliveryPending() bool {
+	return x.GetOutputDelivery().GetState() == DeliveryState_DELIVERY_STATE_PENDING
+}
+
 // IsFinal reports whether a job in this state has ended. It runs again only if it is resumed.
 func (x JobState) IsFinal() bool {
 	return x == JobState_JOB_STATE_SUCCEEDED || x == JobState_JOB_STATE_FAILED || x == JobState_JOB_STATE_CANCELED

@@ -44,11 +44,11 @@ func (s *jobDataService) getOwnJob(ctx context.Context, jobID string) (*gangpb.J
 }
 
 // readSavedImage calls read with one image of job's checkpoint.
-func (s *jobDataService) readSavedImage(ctx context.Context, job *gangpb.Job, saved *gangpb.SavedImage, read func(*store.Image) error) error {
+func (a *agent) readSavedImage(ctx context.Context, job *gangpb.Job, saved *gangpb.SavedImage, read func(*store.Image) error) error {
 	if saved == nil {
 		return nil
 	}
-	image, err := worker.OpenSavedImage(ctx, s.store, job, saved)
+	image, err := worker.OpenSavedImage(ctx, a.store, job, saved)
 	if err == nil {
 		defer image.Close()
 		err = read(image)

@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/delivery"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -35,21 +37,48 @@ func (s *jobDataService) UploadInput(stream uploadStream) error {
 		// An earlier upload succeeded, but its answer was lost.
 		return stream.SendAndClose(&emptypb.Empty{})
 	}
-	writer, err := s.store.NewWriter(ctx, job.Id, nil, store.WriterOptions{})
+	reader := &uploadReader[*gangpb.UploadInputRequest]{receive: stream.Recv, data: first.Data}
+	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, reader, w) })
 	if err != nil {
-		return convertStoreError(err)
-	}
-	if err := jobfs.ImportInput(ctx, &uploadReader{stream: stream, data: first.Data}, writer); err != nil {
-		writer.Abort()
-		return convertStoreError(err)
-	}
-	image, err := writer.Finish(ctx)
-	if err != nil {
-		writer.Abort()
-		return convertStoreError(err)
+		return err
 	}
 	defer image.Close()
-	if err := s.commitInput(ctx, job, image, writer.GetStoredBytes()); err != nil {
+	if err := s.commitInput(ctx, job, image, storedBytes); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&emptypb.Empty{})
+}
+
+// writeInput stores a new image, which write fills. The caller closes it.
+func (a *agent) writeInput(ctx context.Context, jobID string, write func(sparse.Writer) error) (image *store.Image, storedBytes uint64, err error) {
+	writer, err := a.store.NewWriter(ctx, jobID, nil, store.WriterOptions{})
+	if err != nil {
+		return nil, 0, convertStoreError(err)
+	}
+	if err = write(writer); err == nil {
+		image, err = writer.Finish(ctx)
+	}
+	if err != nil {
+		writer.Abort()
+		return nil, 0, convertStoreError(err)
+	}
+	return image, writer.GetStoredBytes(), nil
+}
+
+func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFileRequest, emptypb.Empty]) error {
+	ctx := stream.Context()
+	header, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	job, err := s.getOwnJob(ctx, header.JobId)
+	if err != nil {
+		return err
+	}
+	err = s.worker.UseDirectory(ctx, &gangpb.JobIncarnation{JobId: job.Id, Incarnation: header.Incarnation}, func(mountPath string) error {
+		return delivery.PutFile(ctx, mountPath, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data})
+	})
+	if err != nil {
 		return err
 	}
 	return stream.SendAndClose(&emptypb.Empty{})
@@ -85,18 +114,18 @@ func (a *agent) pinAsPlanned(ctx context.Context, image *store.Image, generation
 }
 
 // uploadReader reads the data of an upload's messages.
-type uploadReader struct {
-	stream uploadStream
-	data   []byte
+type uploadReader[Message interface{ GetData() []byte }] struct {
+	receive func() (Message, error)
+	data    []byte
 }
 
-func (r *uploadReader) Read(buffer []byte) (int, error) {
+func (r *uploadReader[Message]) Read(buffer []byte) (int, error) {
 	for len(r.data) == 0 {
-		message, err := r.stream.Recv()
+		message, err := r.receive()
 		if err != nil {
 			return 0, err
 		}
-		r.data = message.Data
+		r.data = message.GetData()
 	}
 	length := copy(buffer, r.data)
 	r.data = r.data[length:]

@@ -71,6 +71,10 @@ type jobView struct {
 	HasUnfetchedOutput bool     `json:"has_unfetched_output"`
 	IsResumable        bool     `json:"is_resumable"`
 	TimeLimitSeconds   *float64 `json:"time_limit_seconds"`
+	After              []string `json:"after"`
+	Ensemble           string   `json:"ensemble"`
+	PreemptedBy        string   `json:"preempted_by"`
+	OutputDelivery     string   `json:"output_delivery"`
 
 	job *gangpb.Job
 }
@@ -130,7 +134,13 @@ func newJobView(job *gangpb.Job) jobView {
 		SubmitTime:  formatTime(job.GetSubmitTime()),
 		StartTime:   formatTime(job.GetStartTime()),
 		EndTime:     formatTime(job.GetEndTime()),
-		job:         job,
+
+		After:          listDependencies(job.GetSpec()),
+		Ensemble:       job.GetSpec().GetEnsemble().GetName(),
+		PreemptedBy:    job.GetPreemptedBy(),
+		OutputDelivery: strings.ToLower(strings.TrimPrefix(job.GetOutputDelivery().GetState().String(), "DELIVERY_STATE_")),
+
+		job: job,
 	}
 	for rank, placement := range job.GetRanks() {
 		v.Ranks = append(v.Ranks, rankView{Rank: rank, Host: placement.GetHost(), PID: placement.GetPid()})
@@ -201,8 +211,14 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	if v.ExitCode != nil {
 		fields.addField("Exit code", strconv.Itoa(*v.ExitCode))
 	}
-	if v.HasUnfetchedOutput {
+	switch delivery := v.job.GetOutputDelivery(); {
+	case v.job.IsDeliveryPending():
+		fields.addField("Files", "being written to the output directory")
+	case delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN:
+		fields.addField("Files", strings.Join(append([]string{"written to the output directory"}, delivery.GetWarnings()...), "; "))
+	case v.HasUnfetchedOutput:
 		fields.addField("Files", "not fetched yet; `gang wait` or `gang fetch` writes them")
+		fields.addField("Not written because", delivery.GetReason())
 	}
 	if v.IsResumable {
 		fields.addField("Resumable", "until it expires, normally 7 days after its end; `gang resume` continues it, and `gang remove` frees its checkpoint")
@@ -274,12 +290,25 @@ func (v jobView) formatStepTime() string {
 	return fmt.Sprintf("%s (%+.0f%%)", formatDuration(current), 100*(current.Seconds()/quiet.Seconds()-1))
 }
 
+func listDependencies(spec *gangpb.JobSpec) []string {
+	references := []string{}
+	for _, dependency := range spec.GetAfter() {
+		references = append(references, dependency.GetJob())
+	}
+	return references
+}
+
 func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	fields.addField("Name", spec.GetName())
 	for _, program := range spec.GetPrograms() {
 		words := append([]string{program.GetPath()}, program.GetArguments()[min(1, len(program.GetArguments())):]...)
-		fields.addField("Program", fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...)))
+		description := fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...))
+		if limit := program.GetMemoryBytesPerRank(); limit > 0 {
+			description += fmt.Sprintf(" (limited to %s)", humanize.IBytes(limit))
+		}
+		fields.addField("Program", description)
 	}
+	fields.addField("After", strings.Join(listDependencies(spec), " "))
 	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
 		fields.addField("Each rank", countNoun(int(spec.GetCpusPerRank()), "CPU")+", "+humanize.IBytes(spec.GetMemoryBytesPerRank()))
 		fields.addField("Checkpoint interval", spec.GetCheckpointInterval().AsDuration().String())

@@ -10,6 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -52,15 +54,27 @@ func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, i
 }
 
 func (a *application) newFetchCommand() *cobra.Command {
-	return &cobra.Command{
+	var isFresh bool
+	command := &cobra.Command{
 		Use:               "fetch JOB DIRECTORY",
 		Short:             "Download the files that a job changed",
 		Long:              "Download the files that a job changed, as of its newest saved checkpoint. The job may still run.",
-		Example:           "  gang fetch atlantic ./preview",
+		Example:           "  gang fetch atlantic ./preview\n  gang fetch --checkpoint atlantic ./preview",
 		Args:              expectArguments("JOB", "DIRECTORY"),
 		ValidArgsFunction: completeInOrder(a.completeJob, cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs)),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
 			job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: arguments[0]})
+			if err != nil {
+				return err
+			}
+			if isFresh {
+				job, err = takeFreshCheckpoint(ctx, cluster, job)
+			}
+			directory, _ := filepath.Abs(arguments[1])
+			isOutputDirectory := directory == job.GetSpec().GetOutputDirectory()
+			if err == nil && isOutputDirectory {
+				job, err = cluster.WaitForDelivery(ctx, job)
+			}
 			if err != nil {
 				return err
 			}
@@ -71,23 +85,42 @@ func (a *application) newFetchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if directory, err := filepath.Abs(arguments[1]); err == nil && directory == job.GetSpec().GetOutputDirectory() && job.GetState().IsFinal() {
+			if isOutputDirectory && job.GetState().IsFinal() {
 				recordOutputWritten(job)
 			}
 			a.printMessage("wrote %s (%s) to %s", countNoun(summary.WrittenFileCount, "file"), humanize.IBytes(summary.WrittenBytes), arguments[1])
 			return nil
 		}),
 	}
+	command.Flags().BoolVar(&isFresh, "checkpoint", false, "first take a checkpoint, if the job runs")
+	return command
+}
+
+// takeFreshCheckpoint returns the job with its newest state saved. That of a job that does not run already is.
+func takeFreshCheckpoint(ctx context.Context, cluster *client.Client, job *gangpb.Job) (*gangpb.Job, error) {
+	request := &gangpb.JobRequest{Job: job.GetId()}
+	saved, err := cluster.CheckpointJob(ctx, request)
+	if status.Code(err) != codes.FailedPrecondition {
+		return saved, err
+	}
+	if current, getErr := cluster.GetJob(ctx, request); getErr == nil && current.GetState() != gangpb.JobState_JOB_STATE_RUNNING {
+		return current, nil
+	}
+	return nil, err
 }
 
 func (a *application) downloadOutput(ctx context.Context, cluster *client.Client, job *gangpb.Job, directory string) (client.OutputSummary, error) {
 	progress := a.startProgress("writing " + directory)
 	summary, err := cluster.DownloadOutput(ctx, job.GetId(), directory, progress.setByteCount)
 	progress.stop()
-	for _, warning := range summary.Warnings {
+	a.printWarnings(summary.Warnings)
+	return summary, err
+}
+
+func (a *application) printWarnings(warnings []string) {
+	for _, warning := range warnings {
 		a.printMessage("warning: %s", replaceControlCharacters(warning))
 	}
-	return summary, err
 }
 
 // writeOutputOnce writes a finished job's output to its recorded directory. Doing so twice would
@@ -100,7 +133,15 @@ func (a *application) writeOutputOnce(ctx context.Context, cluster *client.Clien
 	if _, err := os.Stat(getOutputMarkerPath(job)); err == nil {
 		return nil
 	}
-	_, err := a.downloadOutput(ctx, cluster, job, directory)
+	job, err := cluster.WaitForDelivery(ctx, job)
+	switch delivery := job.GetOutputDelivery(); {
+	case err != nil || !job.GetState().IsFinal():
+		return err
+	case delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN:
+		a.printWarnings(delivery.GetWarnings())
+	default:
+		_, err = a.downloadOutput(ctx, cluster, job, directory)
+	}
 	if err == nil {
 		recordOutputWritten(job)
 	}

@@ -107,7 +107,7 @@ func (a *application) newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Run jobs:", a.newRunCommand(), a.newSubmitCommand(), a.newBatchCommand(), a.newWaitCommand(), a.newLogsCommand(), a.newFetchCommand())
+	addGroup("Run jobs:", a.newRunCommand(), a.newSubmitCommand(), a.newBatchCommand(), a.newWaitCommand(), a.newLogsCommand(), a.newFetchCommand(), a.newPutCommand())
 	addGroup("Inspect:", a.newJobsCommand(), a.newStatusCommand(), a.newHostsCommand(), a.newTopCommand(), a.newDashboardCommand(), a.newEventsCommand())
 	addGroup("Control jobs:", a.newJobControlCommands()...)
 	addGroup("Local cluster:", a.newUpCommand(), a.newDownCommand(), a.newNoiseCommand())

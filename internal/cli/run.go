@@ -20,6 +20,8 @@ import (
 // launchOptions are the settings of `gang run` and `gang batch` that are not part of the job.
 type launchOptions struct {
 	detach, dryRun, label bool
+	// outputOnly is config.Job.OutputOnly.
+	outputOnly []string
 	// completeInput is the standard input if it is uploaded with the job, and otherwise nil.
 	completeInput *io.SectionReader
 }
@@ -66,6 +68,7 @@ func (a *application) newRunCommand() *cobra.Command {
 			if options.detach && isPipeWithData(a.stdin) {
 				a.printMessage("warning: a detached job does not read a pipe; redirect its standard input from a file")
 			}
+			options.outputOnly = job.OutputOnly
 			return a.launchJob(ctx, cluster, spec, options)
 		}),
 	}
@@ -76,7 +79,7 @@ func (a *application) newRunCommand() *cobra.Command {
 }
 
 // splitPrograms parses the positional arguments of `gang run`. The first program's flags have
-// already been consumed; each later one has its own -n.
+// already been consumed; each later one has its own -n and --memory-per-rank.
 func splitPrograms(arguments []string) ([]config.Program, error) {
 	var programs []config.Program
 	for {
@@ -89,13 +92,13 @@ func splitPrograms(arguments []string) ([]config.Program, error) {
 			flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 			flags.SetInterspersed(false)
 			flags.SetOutput(io.Discard)
-			flags.VarP(&program.RankCount, "ranks", "n", "")
+			program.AddFlags(flags)
 			words, err := translateLauncherFlags(flags, program.Command, 0)
 			if err == nil {
 				err = flags.Parse(words)
 			}
 			if err != nil {
-				return nil, fmt.Errorf("program %d: %w (only -n may follow ':')", len(programs)+1, err)
+				return nil, fmt.Errorf("program %d: %w (only -n and --memory-per-rank may follow ':')", len(programs)+1, err)
 			}
 			if program.Command = flags.Args(); program.RankCount == 0 {
 				return nil, fmt.Errorf("program %d: -n RANKS must follow ':'", len(programs)+1)
@@ -134,6 +137,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.outputOnly = job.OutputOnly
 			return a.launchJob(ctx, cluster, spec, options)
 		}),
 	}
@@ -160,15 +164,19 @@ func (a *application) launchJob(ctx context.Context, cluster *client.Client, spe
 func (a *application) submitJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) (*gangpb.Job, error) {
 	progress := a.startProgress("uploading " + spec.GetWorkingDirectory())
 	defer progress.stop()
-	return cluster.SubmitJob(ctx, spec, client.SubmitOptions{OnProgress: progress.setByteCount, DryRun: options.dryRun, Stdin: options.completeInput})
+	return cluster.SubmitJob(ctx, spec, client.SubmitOptions{
+		OnProgress: progress.setByteCount, DryRun: options.dryRun, Stdin: options.completeInput, OutputOnly: options.outputOnly, IsUnattended: options.detach,
+	})
 }
 
 // printJobID reports a submitted job. One that was refused after its upload is an error.
 func (a *application) printJobID(job *gangpb.Job) error {
-	if job.GetState().IsFinal() && job.GetIncarnation() == 0 {
+	// Such a job can still run, once its dependency is resumed.
+	isStopped := job.GetCause().GetKind() == gangpb.CauseDependencyFailed
+	if job.GetState().IsFinal() && job.GetIncarnation() == 0 && !isStopped {
 		return a.reportResult(job)
 	}
-	if job.GetState() == gangpb.JobState_JOB_STATE_QUEUED && job.GetReason() != "" && isTerminal(a.stderr) {
+	if isStopped || job.GetState() == gangpb.JobState_JOB_STATE_QUEUED && job.GetReason() != "" && isTerminal(a.stderr) {
 		a.printMessage("%s", describeJob(job))
 	}
 	_, err := fmt.Fprintln(a.stdout, job.GetId())

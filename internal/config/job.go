@@ -17,6 +17,14 @@ type Program struct {
 	RankCount Count
 	// Command is the program's name, followed by its arguments.
 	Command []string
+	// MemoryPerRank, if not 0, replaces the job's.
+	MemoryPerRank Size
+}
+
+// AddFlags declares the settings in which the programs of a job can differ.
+func (p *Program) AddFlags(flags *pflag.FlagSet) {
+	flags.VarP(&p.RankCount, "ranks", "n", "")
+	flags.Var(&p.MemoryPerRank, "memory-per-rank", "")
 }
 
 // Job is a job as the user wrote it, with paths and variables not yet resolved.
@@ -38,6 +46,14 @@ type Job struct {
 	OutputDirectory string
 	Mitigation      string
 	NoQueue         bool
+	// After has the names or IDs of the jobs and ensembles that must succeed first.
+	After []string
+	// OutputOnly has the directories of the input whose contents are not uploaded.
+	OutputOnly []string
+	// The next three are set only by job files.
+	IsBatch      bool
+	EnsembleName string
+	EnsembleSize Count
 	// Line is the job's position in its file, or 0.
 	Line int
 }
@@ -61,9 +77,11 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "set `VAR`=VALUE, or pass a VAR that is left out by default (repeatable)")
 	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
 	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
+	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
+	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
-	flags.Int32Var(&j.Priority, "priority", j.Priority, "jobs with higher values start first")
+	flags.Int32Var(&j.Priority, "priority", j.Priority, "jobs with higher values start first, and preempt MPI jobs with lower ones")
 }
 
 // AddFlags declares all settings of an MPI job.

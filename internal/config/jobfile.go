@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -39,17 +40,26 @@ func parseJobs(contents []byte) ([]*Job, error) {
 	if len(nodes) == 0 || len(nodes) > maxJobCount {
 		return nil, fmt.Errorf("the file has %d jobs, expected 1 to %d", len(nodes), maxJobCount)
 	}
-	jobs := make([]*Job, len(nodes))
+	var jobs []*Job
 	linesByName := map[string]int{}
-	for index, node := range nodes {
-		job, err := parseJob(defaults, node)
+	for _, node := range nodes {
+		added, err := parseEntry(defaults, node)
 		if err != nil {
 			return nil, err
 		}
-		if line, exists := linesByName[job.Name]; exists && job.Name != "" {
-			return nil, fmt.Errorf("line %d: the job on line %d already has the name %q", job.Line, line, job.Name)
+		if jobs = append(jobs, added...); len(jobs) > maxJobCount {
+			return nil, fmt.Errorf("line %d: with the members of its ensembles, the file has more than %d jobs", node.Line, maxJobCount)
 		}
-		linesByName[job.Name], jobs[index] = job.Line, job
+		names := []string{added[0].EnsembleName}
+		for _, job := range added {
+			names = append(names, job.Name)
+		}
+		for _, name := range names {
+			if line, exists := linesByName[name]; exists && name != "" {
+				return nil, fmt.Errorf("line %d: the job on line %d already has the name %q", node.Line, line, name)
+			}
+			linesByName[name] = node.Line
+		}
 	}
 	return jobs, nil
 }
@@ -85,21 +95,23 @@ func splitJobFile(root *yaml.Node) (defaults []entry, jobs []*yaml.Node, err err
 }
 
 // parseJob applies defaults and then the job's own entries, which replace single values and
-// extend the lists env and mount.
-func parseJob(defaults []entry, node *yaml.Node) (*Job, error) {
-	entries, err := listEntries(node)
-	if err != nil {
-		return nil, err
-	}
+// extend lists. environment has the variables that the job starts with, as NAME=VALUE.
+func parseJob(defaults, entries []entry, line int, environment []string) (*Job, error) {
 	job := NewJob()
-	job.Line = node.Line
+	job.Line = line
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	job.AddFlags(flags)
+	flags.BoolVar(&job.IsBatch, "batch", false, "")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(resolveKeyAlias(name))
 	})
 	// The other keys can refer to the job's variables, wherever those are set.
 	variables := newExpander(os.LookupEnv)
+	job.Environment = environment
+	for _, variable := range environment {
+		name, value, _ := strings.Cut(variable, "=")
+		variables.variables[name] = value
+	}
 	for _, entry := range slices.Concat(defaults, entries) {
 		if resolveKeyAlias(entry.getFlagName()) == "env" {
 			texts, err := variables.expandVariables(entry)
@@ -115,9 +127,25 @@ func parseJob(defaults []entry, node *yaml.Node) (*Job, error) {
 		}
 	}
 	if len(job.Programs) == 0 {
-		return nil, fmt.Errorf("line %d: the job has no command", node.Line)
+		return nil, fmt.Errorf("line %d: the job has no command", line)
+	}
+	if job.IsBatch {
+		return job, job.dropMPISettings(entries)
 	}
 	return job, nil
+}
+
+// dropMPISettings lets a batch job ignore the defaults that are for MPI jobs, and refuses those among its own entries.
+func (j *Job) dropMPISettings(entries []entry) error {
+	common := pflag.NewFlagSet("", pflag.ContinueOnError)
+	NewJob().AddCommonFlags(common)
+	for _, entry := range entries {
+		if name := resolveKeyAlias(entry.getFlagName()); common.Lookup(name) == nil && !slices.Contains([]string{"batch", "command", "ensemble"}, name) {
+			return entry.wrapError(errors.New("a batch job does not take this key"))
+		}
+	}
+	j.RankCount, j.WarningSignal = 1, WarningSignal{}
+	return nil
 }
 
 func resolveKeyAlias(name string) string {
@@ -132,7 +160,7 @@ func (j *Job) applyEntries(entries []entry, flags *pflag.FlagSet, variables *exp
 	for _, entry := range entries {
 		setting := resolveKeyAlias(entry.getFlagName())
 		switch setting {
-		case "env":
+		case "env", "ensemble":
 		case "command":
 			setting, j.Programs = "programs", make([]Program, 1)
 			j.Programs[0].Command, err = variables.parseCommand(entry)
@@ -171,7 +199,7 @@ func (p *Program) parse(node *yaml.Node, variables *expander) error {
 		return err
 	}
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
-	flags.Var(&p.RankCount, "ranks", "")
+	p.AddFlags(flags)
 	for _, entry := range entries {
 		if entry.key == "command" {
 			p.Command, err = variables.parseCommand(entry)

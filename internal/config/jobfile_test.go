@@ -40,7 +40,7 @@ func TestJobFileSpellingsAreEqual(t *testing.T) {
 	atlantic.Programs = []Program{{Command: []string{"./ocean", "--title", "north sea", "010"}}}
 	coupled := *atlantic
 	coupled.Name, coupled.RankCount = "coupled", 10
-	coupled.Programs = []Program{{192, []string{"./ocean", "1e3"}}, {0, []string{"./waves"}}}
+	coupled.Programs = []Program{{RankCount: 192, Command: []string{"./ocean", "1e3"}}, {RankCount: 0, Command: []string{"./waves"}}}
 
 	for name, text := range map[string]string{
 		"clean":            nightFile,

@@ -66,12 +66,23 @@ func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
 	spec := &gangpb.JobSpec{
 		Kind:               gangpb.JobKind_JOB_KIND_MPI,
 		CpusPerRank:        uint32(job.CPUsPerRank),
-		MemoryBytesPerRank: uint64(job.MemoryPerRank),
 		CheckpointInterval: durationpb.New(time.Duration(job.CheckpointInterval)),
 		MitigationDisabled: job.Mitigation == config.MitigationOff,
 		NoQueue:            job.NoQueue,
 	}
-	return spec, s.completeSpec(spec, job)
+	if err := s.completeSpec(spec, job); err != nil {
+		return nil, err
+	}
+	// Every rank reserves the highest of the programs' limits.
+	for _, program := range job.Programs {
+		spec.MemoryBytesPerRank = max(spec.MemoryBytesPerRank, uint64(cmp.Or(program.MemoryPerRank, job.MemoryPerRank)))
+	}
+	for index, program := range job.Programs {
+		if limit := uint64(cmp.Or(program.MemoryPerRank, job.MemoryPerRank)); limit < spec.MemoryBytesPerRank {
+			spec.Programs[index].MemoryBytesPerRank = limit
+		}
+	}
+	return spec, nil
 }
 
 // BuildBatchSpec is BuildMPISpec for a batch job. An empty host selects the least loaded one.
@@ -91,6 +102,9 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	}
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
 	spec.Priority, spec.StackLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.Umask
+	for _, reference := range job.After {
+		spec.After = append(spec.After, &gangpb.Dependency{Job: strings.TrimSpace(reference)})
+	}
 	if warning := job.WarningSignal; warning.Signal != 0 {
 		spec.WarningSignal = &gangpb.WarningSignal{Number: int32(warning.Signal), LeadTime: durationpb.New(time.Duration(warning.LeadTime))}
 	}

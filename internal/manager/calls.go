@@ -66,6 +66,10 @@ func (d *driver) invokeAgent(ctx context.Context, call leader.Call) (result lead
 		_, result.Err = agent.Checkpoint(ctx, request)
 	case *gangpb.MigrateRequest:
 		_, result.Err = agent.Migrate(ctx, request)
+	case *gangpb.OverlayInputRequest:
+		result.Checkpoint, result.Err = agent.OverlayInput(ctx, request)
+	case *gangpb.DeliverOutputRequest:
+		result.Delivery, result.Err = agent.DeliverOutput(ctx, request)
 	default:
 		panic(fmt.Sprintf("call %d has a request of type %T, which gangpb.Agent lacks", call.ID, request))
 	}

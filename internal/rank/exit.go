@@ -63,7 +63,7 @@ func (r *Rank) describeExit(status sandbox.ExitStatus, leftovers sandbox.Leftove
 		exit.Code, exit.Description = int32(*r.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *r.abortCode)
 	case exit.Code != 0 && r.slot.WasOOMKilled():
 		exit.ExceededMemoryLimit = true
-		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().MemoryBytesPerRank))
+		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(r.index)))
 	case status.Signal != 0:
 		exit.UnexplainedKill = status.Signal == syscall.SIGKILL && !r.killRequested
 	case initialized && !finalized:

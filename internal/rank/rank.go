@@ -125,7 +125,7 @@ func (r *Rank) reserveSlot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	return retry.Until(ctx, slotRetryDelay, func() (final bool, err error) {
-		r.slot, err = r.group.host.Zones.Reserve(int(r.getSpec().CpusPerRank), r.getSpec().MemoryBytesPerRank)
+		r.slot, err = r.group.host.Zones.Reserve(int(r.getSpec().CpusPerRank), r.getSpec().GetRankMemoryLimit(r.index))
 		return !errors.Is(err, zone.ErrExhausted), err
 	})
 }

@@ -24,6 +24,8 @@ type QueuedJob struct {
 	WaitTime  time.Duration
 	// OvertakeCount is the number of jobs that have overtaken this one. Admit raises it.
 	OvertakeCount int
+	// MayPreempt lets the job take the slots of jobs with a lower priority.
+	MayPreempt bool
 }
 
 // RunningJob is a job that has a time limit and holds slots.
@@ -38,14 +40,17 @@ type Admission struct {
 	Job    *QueuedJob
 	Hosts  []string
 	Reason string
+	// IsPreempting is set if the job starts once VictimIDs, and the victims of the jobs before it, have left.
+	IsPreempting bool
+	VictimIDs    []string
 }
 
 // Admit decides on each job of queue, which is in order of submission, and reserves the slots of
-// those that start. The result is in order of priority.
-func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob) []Admission {
+// those that start. The result is in order of priority. The jobs of placed may be preempted.
+func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob, placed ...PlacedJob) []Admission {
 	queue = slices.Clone(queue)
 	slices.SortStableFunc(queue, func(a, b *QueuedJob) int { return cmp.Compare(b.Priority, a.Priority) })
-	pass := admissionPass{cluster: c, running: running, shortages: map[shape]string{}}
+	pass := admissionPass{cluster: c, running: running, placed: placed, shortages: map[shape]string{}}
 	admissions := make([]Admission, len(queue))
 	for index, job := range queue {
 		admissions[index] = pass.decide(job)
@@ -72,6 +77,10 @@ func (r *Request) getShape() shape {
 type admissionPass struct {
 	cluster *Cluster
 	running []RunningJob
+	placed  []PlacedJob
+	// preemption is set once a job has selected victims. No later job starts, since it might take their slots.
+	preemption   *Preemption
+	preemptingID string
 	// shortages holds the shapes that did not fit. Free room only shrinks during a pass.
 	shortages map[shape]string
 	// blocked is the first job that waits for running jobs to end.
@@ -81,24 +90,46 @@ type admissionPass struct {
 }
 
 func (p *admissionPass) decide(job *QueuedJob) Admission {
+	if p.preemption != nil {
+		return p.preempt(job, p.preemption, explainKeptSlots(p.preemptingID))
+	}
 	if reason, found := p.shortages[job.Request.getShape()]; found {
 		return Admission{Job: job, Reason: reason}
 	}
 	delaysBlocked := p.blocked != nil && (job.TimeLimit == 0 || job.TimeLimit > p.backfillWindow)
 	if delaysBlocked && (p.blocked.OvertakeCount >= MaxOvertakeCount || p.blocked.WaitTime >= MaxOvertakeTime) {
-		return Admission{Job: job, Reason: fmt.Sprintf("free slots are kept for job %s, which is ahead in the queue", p.blocked.ID)}
+		return Admission{Job: job, Reason: explainKeptSlots(p.blocked.ID)}
 	}
 	hosts, err := p.cluster.Place(job.Request)
 	if err != nil {
 		p.shortages[job.Request.getShape()] = err.Error()
 		p.noteBlocked(job)
-		return Admission{Job: job, Reason: err.Error()}
+		if !slices.ContainsFunc(p.placed, func(other PlacedJob) bool { return other.Priority < job.Priority }) {
+			return Admission{Job: job, Reason: err.Error()}
+		}
+		return p.preempt(job, NewPreemption(p.cluster, p.placed), err.Error())
 	}
 	if delaysBlocked {
 		p.blocked.OvertakeCount++
 	}
 	p.cluster.Reserve(hosts, job.Request.Demand)
 	return Admission{Job: job, Hosts: hosts}
+}
+
+func explainKeptSlots(jobID string) string {
+	return fmt.Sprintf("free slots are kept for job %s, which is ahead in the queue", jobID)
+}
+
+// preempt selects victims for a job that cannot start now for reason.
+func (p *admissionPass) preempt(job *QueuedJob, preemption *Preemption, reason string) Admission {
+	admission := Admission{Job: job, Reason: reason}
+	if job.MayPreempt {
+		admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.Priority)
+	}
+	if admission.IsPreempting && p.preemption == nil {
+		p.preemption, p.preemptingID = preemption, job.ID
+	}
+	return admission
 }
 
 // noteBlocked protects job from starvation, unless an earlier job has that protection or job waits

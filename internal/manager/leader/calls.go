@@ -30,6 +30,10 @@ type CallResult struct {
 	InstanceID string
 	// Holder is the reply to CopyImage.
 	Holder *gangpb.Holder
+	// Checkpoint is the reply to OverlayInput.
+	Checkpoint *gangpb.Checkpoint
+	// Delivery is the reply to DeliverOutput.
+	Delivery *gangpb.DeliverOutputResponse
 }
 
 // CompleteCall takes the result of a Call. It ignores repeated results and those of canceled calls.

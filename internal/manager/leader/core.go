@@ -168,7 +168,9 @@ func (c *Core) Flush() Effects {
 func (c *Core) reconcile() {
 	c.sendWarnings()
 	c.enforceDeadlines()
+	c.advanceChains()
 	c.scheduleJobs()
+	c.deliverOutputs()
 	c.repairImages()
 	c.verifyIdleCopies()
 	c.drainHosts()

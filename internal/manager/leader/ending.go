@@ -48,7 +48,8 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 	c.releaseJob(j, result.GetState(), joinClauses("; ", truncateText(result.GetReason(), maxReasonLength-maxAdviceLength), c.adviseResumption(j, result)))
 	j.ExitCode, j.EndTime, j.Cause = result.GetExitCode(), timestamppb.New(c.now), result.GetCause()
 	j.HasUnfetchedOutput = j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0 && !isUnchanged
-	j.record.PreviousHosts = nil
+	j.record.PreviousHosts, j.PreemptedBy = nil, ""
+	j.requestDelivery()
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobEnded,
 		Message: joinClauses(": ", fmt.Sprintf("job %s %s", j.GetId(), j.GetState().FormatName()), j.GetReason()),

@@ -24,7 +24,7 @@ var leaderEventTypes = []string{
 	gangpb.EventJobSuspended, gangpb.EventJobResumed, gangpb.EventJobEnded, gangpb.EventJobExpired, gangpb.EventCheckpointCommitted,
 	gangpb.EventReplicaRepaired, gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostStopped, gangpb.EventHostDrained,
 	gangpb.EventLeaderElected, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,
-	gangpb.EventTimeLimitWarning,
+	gangpb.EventTimeLimitWarning, gangpb.EventJobPreempted, gangpb.EventDependenciesMet, gangpb.EventOutputWritten, gangpb.EventOutputNotWritten,
 }
 
 // PublishEvents implements gangpb.ControlServer.PublishEvents for the agent on host caller. It skips

@@ -32,6 +32,8 @@ type host struct {
 	jobs          map[string]*job
 	// replicaCount is the number of second copies that the jobs' current plans send here.
 	replicaCount int
+	// taskCount is the number of outstanding calls of a hostTask.
+	taskCount int
 	// stragglers covers this term only.
 	stragglers scheduler.StragglerHistory
 

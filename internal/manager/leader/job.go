@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -63,6 +64,13 @@ type job struct {
 	// drainCall is the outstanding move or handover for a drain.
 	drainCall CallID
 	drainAt   time.Duration
+	// suspendCall is the outstanding suspension for a preemption, and suspendAt the earliest time of the next.
+	suspendCall CallID
+	suspendAt   time.Duration
+	// isSuspendRequested is set if a user has asked to suspend the placed incarnation.
+	isSuspendRequested bool
+	// task is the overlay of a queued job's input, or the delivery of an ended job's output.
+	task hostTask
 }
 
 func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }
@@ -73,6 +81,12 @@ func (j *job) isPlaced() bool { return holdsHosts(j.Job) }
 func holdsHosts(record *gangpb.Job) bool {
 	return record.GetCoordinator() != "" && !record.GetState().IsFinal()
 }
+
+func (j *job) formatReference() string {
+	return fmt.Sprintf("job %s (%s)", j.GetId(), j.GetSpec().GetName())
+}
+
+func compareEndTimes(a, b *job) int { return a.GetEndTime().AsTime().Compare(b.GetEndTime().AsTime()) }
 
 func (j *job) buildFence() *gangpb.JobIncarnation {
 	return &gangpb.JobIncarnation{JobId: j.GetId(), Incarnation: j.GetIncarnation()}

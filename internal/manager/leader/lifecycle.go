@@ -56,7 +56,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 	j.record.LastMigrationOperation, j.record.CommittedMigrationOperation = 0, 0
 	recent := append(j.record.GetRecentCoordinators(), j.GetCoordinator())
 	j.record.RecentCoordinators = recent[max(len(recent)-maxRecentCoordinators, 0):]
-	j.waitReason, j.overtakeCount = "", 0
+	j.waitReason, j.overtakeCount, j.PreemptedBy = "", 0, ""
 	event.Host = j.GetCoordinator()
 	event.Numbers = map[string]float64{"incarnation": float64(j.GetIncarnation()), "checkpoint": float64(j.GetCheckpoint().GetId())}
 	c.saveJob(j, event)
@@ -84,6 +84,9 @@ func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
 	c.setReplicas(j, nil)
 	c.cancelCall(&j.drainCall)
+	c.cancelCall(&j.suspendCall)
+	c.resetTask(&j.task)
+	j.isSuspendRequested = false
 }
 
 // interruptJob ends the placed incarnation after a failure.

@@ -102,7 +102,7 @@ func (c *Core) KillJob(caller pki.Identity, reference string) error {
 
 func (c *Core) cancelJob(caller pki.Identity, reference string, isForced bool) error {
 	j, err := c.findOwnJob(caller, reference)
-	if err == nil && !j.GetState().IsFinal() {
+	if err == nil && (!j.GetState().IsFinal() || j.isStoppedByDependency()) {
 		c.stopJob(j, &gangpb.JobResult{
 			State: stateCanceled, ExitCode: exitCodeCanceled, Reason: "canceled by " + caller.Name, IsForced: isForced,
 			Cause: &gangpb.Cause{Kind: gangpb.CauseCanceled},
@@ -135,6 +135,11 @@ func (c *Core) SuspendWaitingJob(caller pki.Identity, reference string) (isSuspe
 	j, err := c.findOwnJob(caller, reference)
 	if err != nil {
 		return false, err
+	}
+	if j.isSuspendRequested = j.isPlaced(); j.GetPreemptedBy() != "" {
+		// It must not resume by itself.
+		j.PreemptedBy, j.waitReason = "", ""
+		c.saveJob(j)
 	}
 	if !j.isBatch() && !j.isPlaced() && (j.GetState() == stateQueued || j.GetState() == stateRecovering) {
 		c.suspendJob(j)

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/state/statepb"
@@ -40,6 +43,9 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 	if !j.GetState().IsFinal() {
 		return newStateError("remove", j)
 	}
+	if dependent := c.findDependent(j); dependent != nil {
+		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s runs after it and needs its output", j.GetId(), dependent.formatReference())
+	}
 	c.removeJob(j)
 	return nil
 }
@@ -47,6 +53,7 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
+	c.resetTask(&j.task)
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}
@@ -82,7 +89,9 @@ func (c *Core) expireRecords() {
 	}
 }
 
-func (j *job) mayExpire() bool { return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() }
+func (j *job) mayExpire() bool {
+	return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() && !j.IsDeliveryPending()
+}
 
 // expireJobs removes the finished jobs that include selects, in the order of their ends. A job must also have
 // been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
@@ -94,10 +103,10 @@ func (c *Core) expireJobs(include func(*job) bool) {
 			finished = append(finished, j)
 		}
 	}
-	slices.SortStableFunc(finished, func(a, b *job) int { return a.GetEndTime().AsTime().Compare(b.GetEndTime().AsTime()) })
+	slices.SortStableFunc(finished, compareEndTimes)
 	for index, j := range finished {
 		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
-		if isOld || len(finished)-index > MaxFinishedJobs {
+		if (isOld || len(finished)-index > MaxFinishedJobs) && c.findDependent(j) == nil {
 			c.expireJob(j)
 		}
 	}

@@ -31,11 +31,12 @@ func (c *Core) scheduleJobs() {
 		switch {
 		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
 		case c.failIfLost(j):
+		case j.GetAwaitsDependencies():
 		case j.isBatch():
 			batch = append(batch, j)
 		case j.GetState() == stateRecovering:
 			recovering = append(recovering, j)
-		case j.GetState() == stateQueued:
+		case j.GetState() == stateQueued || j.isPreempted():
 			queued = append(queued, j)
 		}
 	}
@@ -88,7 +89,13 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 			hosts, err = c.placeRestart(unheld, j, request)
 		}
 		if err != nil {
-			c.setWaitReason(j, c.mentionFullDisks(err.Error()))
+			reason := c.mentionFullDisks(err.Error())
+			if firstBlocked == nil {
+				if victimIDs, _ := scheduler.NewPreemption(cluster, c.listPlacedJobs()).SelectVictims(request, j.GetSpec().GetPriority()); len(victimIDs) > 0 {
+					reason = c.preemptJobs(j, victimIDs)
+				}
+			}
+			c.setWaitReason(j, reason)
 			cluster.Reserve(listHeldSlots(j), request.Demand)
 			if _, err := cluster.CloneEmpty().Place(request); err == nil {
 				firstBlocked = cmp.Or(firstBlocked, j)
@@ -124,7 +131,7 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 	var queue []*scheduler.QueuedJob
 	for _, j := range jobs {
 		obstacle := c.findObstacle(cluster, j)
-		if recovering != nil {
+		if recovering != nil && recovering.GetSpec().GetPriority() >= j.GetSpec().GetPriority() {
 			obstacle = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
 		}
 		if obstacle != "" {
@@ -139,14 +146,18 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 			TimeLimit:     timeLimit,
 			WaitTime:      c.uptime - j.waitingSince,
 			OvertakeCount: j.overtakeCount,
+			MayPreempt:    !j.GetSpec().GetNoQueue() || j.GetIncarnation() > 0,
 		})
 	}
-	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs()) {
+	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs(), c.listPlacedJobs()...) {
 		j := c.jobsByID[admission.Job.ID]
 		j.overtakeCount = admission.Job.OvertakeCount
-		if admission.Hosts != nil {
+		switch {
+		case admission.Hosts != nil:
 			c.startJob(j, admission.Hosts)
-		} else {
+		case admission.IsPreempting:
+			c.setWaitReason(j, c.preemptJobs(j, admission.VictimIDs))
+		default:
 			c.keepQueued(j, c.mentionFullDisks(admission.Reason))
 		}
 	}
@@ -246,7 +257,7 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 		Demand:        j.getDemand(),
 		PreviousHosts: j.record.GetPreviousHosts(),
 		AvoidHosts:    c.listSuspects(j),
-		KeepSpare:     j.GetState() == stateQueued,
+		KeepSpare:     j.GetState() != stateRecovering,
 	}
 	for _, image := range j.GetCheckpoint().GetRanks() {
 		request.Holders = append(request.Holders, listHolderHosts(image))

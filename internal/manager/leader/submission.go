@@ -42,6 +42,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err != nil {
 		return nil, convertSpecError(err)
 	}
+	if err := c.resolveDependencies(caller, spec); err != nil {
+		return nil, err
+	}
 	if activeCount >= MaxActiveJobs {
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
 	}
@@ -49,6 +52,8 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		Spec:       spec,
 		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
 		SubmitTime: timestamppb.New(c.now),
+
+		AwaitsDependencies: len(spec.GetAfter()) > 0,
 	}}
 	if spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH {
 		record.UploadHosts, err = c.checkBatchAdmission(spec)

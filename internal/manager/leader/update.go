@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,6 +27,11 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	}
 	if err := checkUpdatable(j, request.GetResume()); err != nil {
 		return err
+	}
+	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
+		if failure := c.explainFailedDependency(j); failure != "" {
+			return status.Errorf(codes.FailedPrecondition, "cannot resume job %s: %s", j.GetId(), failure)
+		}
 	}
 	spec := buildUpdatedSpec(j.GetSpec(), request)
 	isResumed := request.GetResume() && (j.GetState() == stateSuspended || j.GetState().IsFinal())
@@ -80,6 +86,9 @@ func buildUpdatedSpec(current *gangpb.JobSpec, request *gangpb.UpdateJobRequest)
 	}
 	if request.MemoryBytesPerRank != nil {
 		spec.MemoryBytesPerRank = request.GetMemoryBytesPerRank()
+		for _, program := range spec.GetPrograms() {
+			program.MemoryBytesPerRank = 0
+		}
 	}
 	return spec
 }
@@ -93,8 +102,11 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 		return status.Errorf(codes.FailedPrecondition, "job %s has run for %v, so a time limit of %v is used up; --time-limit takes a higher total, or 0 for no limit",
 			j.GetId(), runTime.Round(time.Second), limit.AsDuration())
 	}
+	hasHigherLimit := slices.ContainsFunc(j.GetSpec().GetPrograms(), func(program *gangpb.Program) bool {
+		return spec.GetMemoryBytesPerRank() > j.GetSpec().GetMemoryLimit(program)
+	}) && !slices.ContainsFunc(spec.GetPrograms(), func(program *gangpb.Program) bool { return program.GetMemoryBytesPerRank() > 0 })
 	switch current := j.GetSpec().GetMemoryBytesPerRank(); {
-	case j.GetCause().GetKind() == gangpb.CauseMemoryLimit && spec.GetMemoryBytesPerRank() <= current:
+	case j.GetCause().GetKind() == gangpb.CauseMemoryLimit && (!hasHigherLimit || spec.GetMemoryBytesPerRank() < current):
 		return status.Errorf(codes.FailedPrecondition, "job %s exceeded its memory limit of %s, and would again; resume it with a higher --memory-per-rank",
 			j.GetId(), humanize.IBytes(current))
 	case spec.GetMemoryBytesPerRank() == current:
@@ -118,6 +130,7 @@ func (c *Core) requeueJob(j *job) {
 	}
 	j.State, j.waitingSince = stateQueued, c.uptime
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
-	j.HasUnfetchedOutput, j.Cause = false, nil
+	j.HasUnfetchedOutput, j.Cause, j.OutputDelivery, j.PreemptedBy = false, nil, nil, ""
+	c.resetTask(&j.task)
 	j.record.FailureCount, j.record.SuspectHosts = 0, nil
 }

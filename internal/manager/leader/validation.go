@@ -61,7 +61,7 @@ func NormalizeSpec(spec *gangpb.JobSpec) (*gangpb.JobSpec, error) {
 			program.Arguments = []string{program.GetPath()}
 		}
 	}
-	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateAmounts(spec), validateWarningSignal(spec), validateGuestStrings(spec)); err != nil {
+	if err := cmp.Or(ValidateName("name", spec.GetName()), validateKind(spec), validateChain(spec), validateAmounts(spec), validateWarningSignal(spec), validateGuestStrings(spec)); err != nil {
 		return nil, err
 	}
 	return spec, nil
@@ -114,10 +114,32 @@ func validateKind(spec *gangpb.JobSpec) error {
 	return nil
 }
 
+func validateChain(spec *gangpb.JobSpec) error {
+	switch name := spec.GetName(); {
+	case len(spec.GetAfter()) > MaxDependencyCount:
+		return fmt.Errorf("it runs after %d jobs, above the limit of %d", len(spec.GetAfter()), MaxDependencyCount)
+	case len(spec.GetAfter()) > 0 && spec.GetNoQueue():
+		return errors.New("it has both after and no_queue, but it must wait for the jobs that it runs after")
+	case len(spec.GetOutputIdentities()) > 0 && !path.IsAbs(spec.GetOutputDirectory()):
+		return fmt.Errorf("output_directory %q is not an absolute path", spec.GetOutputDirectory())
+	case spec.GetEnsemble() != nil && (strings.Contains(name, "/") || name == "." || name == ".."):
+		return fmt.Errorf("name %q of a member of an ensemble is not a valid name for a directory", name)
+	case spec.GetEnsemble() != nil:
+		return cmp.Or(ValidateName("ensemble.id", spec.GetEnsemble().GetId()), ValidateName("ensemble.name", spec.GetEnsemble().GetName()))
+	}
+	return nil
+}
+
 // errAboveLimit marks a job that is valid in form but larger than any cluster takes.
 var errAboveLimit = errors.New("above the limit")
 
 func validateAmounts(spec *gangpb.JobSpec) error {
+	for _, program := range spec.GetPrograms() {
+		if limit := program.GetMemoryBytesPerRank(); limit != 0 && (limit < MinMemoryBytesPerRank || limit > spec.GetMemoryBytesPerRank()) {
+			return fmt.Errorf("program %q has memory_bytes_per_rank %s, expected %s to the job's %s",
+				program.GetPath(), humanize.IBytes(limit), humanize.IBytes(MinMemoryBytesPerRank), humanize.IBytes(spec.GetMemoryBytesPerRank()))
+		}
+	}
 	interval, timeLimit := spec.GetCheckpointInterval().AsDuration(), spec.GetTimeLimit().AsDuration()
 	switch memoryBytes := spec.GetMemoryBytesPerRank(); {
 	case spec.CountRanks() > MaxRankCount:

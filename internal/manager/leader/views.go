@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -73,9 +74,21 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 	return view
 }
 
+// buildTaskView returns what the host of a hostTask needs of the job.
+func (c *Core) buildTaskView(j *job) *gangpb.Job {
+	view := c.buildFullView(j)
+	hideSecrets(view)
+	checkpoint := copyShallow(view.GetCheckpoint())
+	checkpoint.Ranks = nil
+	return &gangpb.Job{Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(), Checkpoint: checkpoint, Addresses: view.GetAddresses()}
+}
+
 func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	view := copyShallow(j.saved.GetJob())
 	view.Progress, view.TimeAccount, view.IsResumable = j.progress, c.buildTimeAccount(j), j.isResumable()
+	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
+		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
+	}
 	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
 	if directory := view.GetCheckpoint().GetDirectory(); view.GetState().IsFinal() && directory != nil && len(directory.GetHolders()) == 0 {
 		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")

@@ -1,0 +1,102 @@
+// Package delivery writes files on behalf of a job, in a child process of the agent: its output to
+// its output directory, and a user's file into its job directory.
+package delivery
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+const (
+	// A directory's token is in tokenAttribute or, if it cannot have that, in the file tokenFileName.
+	// It is never removed, because all jobs that write there share it.
+	tokenAttribute = "user.gang.directory"
+	tokenFileName  = ".gang-directory"
+	maxTokenLength = 64
+	maxLinkCount   = 64
+)
+
+// MarkOutputDirectory creates outputDirectory, and returns the value for JobSpec.OutputIdentities. That
+// includes the directories on other file systems to which both it and inputDirectory have a link.
+func MarkOutputDirectory(outputDirectory, inputDirectory string) ([]*gangpb.DirectoryIdentity, error) {
+	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
+		return nil, err
+	}
+	identity, err := markDirectory(outputDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("mark output directory %s: %w", outputDirectory, err)
+	}
+	identities := []*gangpb.DirectoryIdentity{identity}
+	// A link that stays unmarked only leaves the output to a client.
+	_ = fs.WalkDir(os.DirFS(inputDirectory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if link := filepath.Join(outputDirectory, name); err == nil && entry.Type() == fs.ModeSymlink && len(identities) <= maxLinkCount && !isSameFileSystem(link, outputDirectory) {
+			if identity, err := markDirectory(link); err == nil {
+				identities = append(identities, identity)
+			}
+		}
+		return nil
+	})
+	return identities, nil
+}
+
+func isSameFileSystem(first, second string) bool {
+	var firstStatus, secondStatus unix.Stat_t
+	return unix.Stat(first, &firstStatus) == nil && unix.Stat(second, &secondStatus) == nil && firstStatus.Dev == secondStatus.Dev
+}
+
+func markDirectory(directory string) (*gangpb.DirectoryIdentity, error) {
+	if identity, err := readIdentity(directory); !errors.Is(err, errUnmarked) {
+		return identity, err
+	}
+	token := rand.Text()
+	err := unix.Setxattr(directory, tokenAttribute, []byte(token), unix.XATTR_CREATE)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		// A symbolic link is created with its contents in one step, and every user can read it.
+		err = os.Symlink(token, filepath.Join(directory, tokenFileName))
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return readIdentity(directory)
+}
+
+var errUnmarked = errors.New("the directory has no token")
+
+// readIdentity includes the inode number, because a copy of a directory may have its token.
+func readIdentity(directory string) (*gangpb.DirectoryIdentity, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(directory+"/.", &status); err != nil {
+		return nil, err
+	}
+	if token, err := os.Readlink(filepath.Join(directory, tokenFileName)); err == nil {
+		return &gangpb.DirectoryIdentity{Token: fmt.Sprintf("%.*x", maxTokenLength, token), Inode: status.Ino}, nil
+	}
+	buffer := make([]byte, maxTokenLength)
+	length, err := unix.Getxattr(directory, tokenAttribute, buffer)
+	if err != nil {
+		return nil, errUnmarked
+	}
+	return &gangpb.DirectoryIdentity{Token: fmt.Sprintf("%x", buffer[:length]), Inode: status.Ino}, nil
+}
+
+// checkIdentity returns an error unless directory has one of the expected identities.
+func checkIdentity(directory string, expected []*gangpb.DirectoryIdentity) error {
+	actual, err := readIdentity(directory)
+	if err != nil && !errors.Is(err, errUnmarked) {
+		return fmt.Errorf("directory %s: %w", directory, err)
+	}
+	for _, identity := range expected {
+		if err == nil && identity.GetToken() == actual.GetToken() && identity.GetInode() == actual.GetInode() {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is not the directory that had this path at the submission", directory)
+}

@@ -1,0 +1,99 @@
+package delivery
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
+)
+
+// WriteOutput applies the stream of jobfs.ExportChanges, which export writes, to the job's output
+// directory, with the rights of the job's owner. It writes nothing unless the directory is the one that
+// the submitter marked.
+func WriteOutput(ctx context.Context, job *gangpb.Job, export func(io.Writer) error) (*gangpb.DeliverOutputResponse, error) {
+	argument, err := encodeArgument(&gangpb.JobSpec{OutputDirectory: job.GetSpec().GetOutputDirectory(), OutputIdentities: job.GetSpec().GetOutputIdentities()})
+	if err != nil {
+		return nil, err
+	}
+	output, err := runChild(ctx, []string{outputWriterName, argument}, buildCredential(job.GetOwner()), export)
+	if err != nil {
+		return nil, err
+	}
+	response := &gangpb.DeliverOutputResponse{}
+	return response, proto.Unmarshal(output, response)
+}
+
+// buildCredential gives the owner the groups that this host's user database lists. It returns nil if
+// this process is the owner's, as in a user namespace, where it could not set groups.
+func buildCredential(owner *gangpb.Owner) *syscall.Credential {
+	if int(owner.GetUid()) == os.Geteuid() && int(owner.GetGid()) == os.Getegid() {
+		return nil
+	}
+	credential := &syscall.Credential{Uid: owner.GetUid(), Gid: owner.GetGid()}
+	if account, err := user.LookupId(fmt.Sprint(owner.GetUid())); err == nil {
+		groups, _ := account.GroupIds() // Without them, the owner only has fewer rights.
+		for _, group := range groups {
+			if id, err := strconv.ParseUint(group, 10, 32); err == nil {
+				credential.Groups = append(credential.Groups, uint32(id))
+			}
+		}
+	}
+	return credential
+}
+
+func runOutputWriter(arguments []string) error {
+	spec := &gangpb.JobSpec{}
+	if err := decodeArgument(arguments[0], spec); err != nil {
+		return err
+	}
+	directory, identities := spec.GetOutputDirectory(), spec.GetOutputIdentities()
+	if err := checkIdentity(directory, identities[:min(len(identities), 1)]); err != nil {
+		return err
+	}
+	if err := checkRootOwnership(directory); err != nil {
+		return err
+	}
+	summary, err := jobfs.ApplyCheckedChanges(context.Background(), os.Stdin, directory, func(link string) error {
+		if !isSameFileSystem(link, directory) {
+			if err := checkIdentity(link, identities); err != nil {
+				return err
+			}
+		}
+		return checkRootOwnership(link)
+	})
+	if err != nil {
+		return err
+	}
+	response := &gangpb.DeliverOutputResponse{FileCount: uint64(summary.WrittenFileCount), SizeBytes: summary.WrittenBytes, IsPartial: summary.IsPartial}
+	for _, warning := range summary.Warnings {
+		response.Warnings = append(response.Warnings, strings.ToValidUTF8(warning, "?"))
+	}
+	encoded, err := proto.Marshal(response)
+	if err == nil {
+		_, err = os.Stdout.Write(encoded)
+	}
+	return err
+}
+
+// checkRootOwnership keeps a job with user ID 0 out of other users' directories. Someone who submits
+// with an administrator's credentials would otherwise get files that only root can change.
+func checkRootOwnership(directory string) error {
+	var status unix.Stat_t
+	if err := unix.Stat(directory, &status); err != nil {
+		return fmt.Errorf("directory %s: %w", directory, err)
+	}
+	if os.Geteuid() == 0 && status.Uid != 0 {
+		return fmt.Errorf("the job has user ID 0, but %s belongs to user ID %d", directory, status.Uid)
+	}
+	return nil
+}

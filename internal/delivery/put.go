@@ -1,0 +1,69 @@
+package delivery
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// putPrefix begins the name of an unfinished file. The incarnation follows it.
+const putPrefix = ".gang-partial-put-"
+
+// PutFile atomically creates or replaces the file that header describes below mountPath. A child process
+// does so, because the process that serves a job directory must not access it.
+func PutFile(ctx context.Context, mountPath string, header *gangpb.PutFileRequest, contents io.Reader) error {
+	argument, err := encodeArgument(&gangpb.PutFileRequest{Incarnation: header.GetIncarnation(), Path: header.GetPath(), Mode: header.GetMode(), SizeBytes: header.GetSizeBytes()})
+	if err != nil {
+		return err
+	}
+	_, err = runChild(ctx, []string{fileWriterName, argument, mountPath}, nil, func(w io.Writer) error {
+		_, err := io.Copy(w, contents)
+		return err
+	})
+	return err
+}
+
+func runFileWriter(arguments []string) error {
+	header := &gangpb.PutFileRequest{}
+	if err := decodeArgument(arguments[0], header); err != nil {
+		return err
+	}
+	// The root keeps the job's symbolic links from leading to the host's files.
+	root, err := os.OpenRoot(arguments[1])
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	prefix := fmt.Sprint(putPrefix, header.GetIncarnation(), "-")
+	// A checkpoint may have caught an unfinished file of an earlier incarnation.
+	leftovers, _ := fs.Glob(root.FS(), putPrefix+"*")
+	for _, name := range leftovers {
+		if !strings.HasPrefix(name, prefix) {
+			_ = root.Remove(name)
+		}
+	}
+	name, temporaryName := string(header.GetPath()), prefix+rand.Text()
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, os.Stdin, int64(header.GetSizeBytes()))
+	if err = errors.Join(err, file.Chmod(fs.FileMode(header.GetMode()).Perm()), file.Close()); err == nil {
+		err = root.MkdirAll(path.Dir(name), 0o755)
+	}
+	if err == nil {
+		err = root.Rename(temporaryName, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporaryName)
+	}
+	return err
+}
