@@ -22,12 +22,15 @@ func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*
 	return c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
 }
 
-// WaitForDelivery returns the job once no host is about to write its output.
-func (c *Client) WaitForDelivery(ctx context.Context, job *gangpb.Job) (*gangpb.Job, error) {
-	if !job.IsDeliveryPending() {
-		return job, nil
+// WaitForDelivery returns the job once no host is about to write its output, and confirms an output that one wrote.
+func (c *Client) WaitForDelivery(ctx context.Context, job *gangpb.Job) (_ *gangpb.Job, err error) {
+	if job.IsDeliveryPending() {
+		job, err = c.followJobUntil(ctx, job.GetId(), nil, func(job *gangpb.Job) bool { return !job.IsDeliveryPending() })
 	}
-	return c.followJobUntil(ctx, job.GetId(), nil, func(job *gangpb.Job) bool { return !job.IsDeliveryPending() })
+	if err == nil && job.GetOutputDelivery().GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !job.GetHasUnfetchedOutput() {
+		c.confirmOutput(ctx, job)
+	}
+	return job, err
 }
 
 func (c *Client) followJobUntil(ctx context.Context, idOrName string, onChange func(*gangpb.Job), isDone func(*gangpb.Job) bool) (*gangpb.Job, error) {

@@ -596,7 +596,9 @@ type OutputDelivery struct {
 	// Why it failed.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The first of the paths at which the result differs from the job's directory, and why.
-	Warnings      []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// A client has seen the result.
+	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *OutputDelivery) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *OutputDelivery) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 type Program struct {
@@ -1983,11 +1992,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"?\n" +
 	"\x11DirectoryIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"r\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x95\x01\n" +
 	"\x0eOutputDelivery\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.gang.v1.DeliveryStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
-	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"\x8d\x01\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12!\n" +
+	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\"\x8d\x01\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +

@@ -43,7 +43,10 @@ func (f *fixture) expectFile(path, expected string) {
 
 func (f *fixture) waitForEvent(job, eventType string) {
 	f.t.Helper()
-	tc.Must(f.WaitForEvent(f.ctx, job, eventType, 0))(f.t)
+	f.check(tc.WaitUntil(f.ctx, fmt.Sprintf("job %s has the event %s", job, eventType), func() (bool, error) {
+		events, err := f.ListEvents(f.ctx, job)
+		return len(tc.FilterEvents(events, eventType)) > 0, err
+	}))
 }
 
 func TestNightRunsUnattendedThroughAPreemptionAndAHostFailure(t *testing.T) {
@@ -60,11 +63,11 @@ func TestNightRunsUnattendedThroughAPreemptionAndAHostFailure(t *testing.T) {
 	f.waitForState("model-0", "running")
 	f.waitForState("model-1", "running")
 	g.open(t, "alarm")
+	f.waitForEvent("forecast", "output_written")
 	f.waitForEvent("model-1", "job_resumed")
 	if preemptions := f.listEvents("", "job_preempted"); len(preemptions) != 1 {
 		t.Errorf("preemptions are %+v, expected one", preemptions)
 	}
-	f.waitForEvent("forecast", "output_written")
 	status := f.waitForState("model-1", "running")
 	f.check(f.KillNode(f.ctx, status.Ranks[0].Host))
 	tc.Must(f.WaitForRestart(f.ctx, "model-1", status.Incarnation))(t)

@@ -145,7 +145,7 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	c.accountStateChange(j)
 	j.publishCause(events)
 	j.pruneSignals()
-	if saved := j.saved.GetJob(); getRetentionFloor(j.Job).Compare(getRetentionFloor(saved)) != 0 || j.GetHasUnfetchedOutput() || saved.GetHasUnfetchedOutput() {
+	if saved := j.saved.GetJob(); getRetentionFloor(j.Job).Compare(getRetentionFloor(saved)) != 0 || isResultUnconfirmed(j.Job) || isResultUnconfirmed(saved) {
 		c.markStoringHostsStale(j.GetId())
 	}
 	c.publishJob(j)

@@ -62,7 +62,7 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 
 func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 	restored := record.GetJob()
-	restored.Reason, restored.Migration, restored.NetworkSecret = reason, nil, nil
+	restored.Reason, restored.Migration, restored.NetworkSecret, restored.PreemptedBy = reason, nil, nil, ""
 	record.StateTime = timestamppb.New(now)
 	isBatch := restored.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH
 	if !isBatch {

@@ -38,7 +38,8 @@ func (c *Core) ReportOutput(caller string, reported *gangpb.Job) error {
 		State: reported.GetState(), ExitCode: reported.GetExitCode(), Cause: reported.GetCause(),
 		Reason: joinClauses("; ", reported.GetReason(), "it ended after the managers' backup, and its output was recovered from host "+caller),
 	})
-	j.EndTime = reported.GetEndTime()
+	// A host may have written the output already, and the user may have changed it since.
+	j.EndTime, j.OutputDelivery, j.AwaitsDependencies = reported.GetEndTime(), nil, false
 	c.saveJob(j)
 	return nil
 }

@@ -27,11 +27,20 @@ const (
 // ConfirmOutput implements gangpb.ClusterServer.ConfirmOutput.
 func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputRequest) error {
 	j, err := c.findOwnJob(caller, request.GetJob())
-	if err == nil && j.GetHasUnfetchedOutput() && j.GetCheckpoint().GetId() == request.GetCheckpointId() {
+	if err == nil && isResultUnconfirmed(j.Job) && j.GetCheckpoint().GetId() == request.GetCheckpointId() {
+		if j.GetOutputDelivery().GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN {
+			j.OutputDelivery.IsConfirmed = true
+		}
 		j.HasUnfetchedOutput, j.waitingSince = false, c.uptime
 		c.saveJob(j)
 	}
 	return err
+}
+
+// isResultUnconfirmed reports whether no client has seen how the job ended. Its holders then keep its record.
+func isResultUnconfirmed(record *gangpb.Job) bool {
+	delivery := record.GetOutputDelivery()
+	return record.GetHasUnfetchedOutput() || delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed()
 }
 
 // RemoveJob implements gangpb.ClusterServer.RemoveJob.
@@ -73,7 +82,7 @@ func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 	}
 	saved := j.saved.GetJob()
 	retention := &gangpb.Retention{JobId: jobID, Floor: getRetentionFloor(saved)}
-	if saved.GetHasUnfetchedOutput() && slices.Contains(listHolderHosts(saved.GetCheckpoint().GetDirectory()), h.name) {
+	if isResultUnconfirmed(saved) && slices.Contains(listHolderHosts(saved.GetCheckpoint().GetDirectory()), h.name) {
 		retention.UnfetchedCheckpointId = saved.GetCheckpoint().GetId()
 	}
 	return retention
