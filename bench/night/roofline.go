@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,9 +16,11 @@ import (
 )
 
 const (
-	rooflineConnectionCount = 4
-	rooflineDuration        = 2 * time.Second
-	mebibyte                = 1 << 20
+	rooflineConnectionCount = 8
+	rooflineWriterCount     = 4
+	// The first warmupDuration of rooflineDuration does not count.
+	rooflineDuration, warmupDuration = 4 * time.Second, time.Second
+	mebibyte                         = 1 << 20
 )
 
 // roofline holds bytes per second of a host, while the others do the same.
@@ -25,8 +28,8 @@ type roofline struct {
 	LinkRate, DiskRate float64
 }
 
-// getSaveRate returns the most that a host can save, which writes both its own images and another's.
-func (r roofline) getSaveRate() float64 { return min(r.LinkRate, r.DiskRate/2) }
+// getSaveRate returns the most that a host can save, if the second copies all go to other disks.
+func (r roofline) getSaveRate() float64 { return min(r.LinkRate, r.DiskRate) }
 
 // measureRoofline returns the slowest link and disk among the hosts that are no spares. Each sends to the next.
 func (n *node) measureRoofline(ctx context.Context) (own roofline, err error) {
@@ -63,18 +66,36 @@ func generateBlock() []byte {
 	return block
 }
 
+// rateMeter counts the bytes written to it between the warm-up and the end of a measurement.
+type rateMeter struct {
+	start     time.Time
+	byteCount atomic.Int64
+}
+
+func (m *rateMeter) isRunning() bool { return time.Since(m.start) < rooflineDuration }
+
+func (m *rateMeter) Write(data []byte) (int, error) {
+	if m.isRunning() && time.Since(m.start) > warmupDuration {
+		m.byteCount.Add(int64(len(data)))
+	}
+	return len(data), nil
+}
+
+func (m *rateMeter) getRate() float64 {
+	return float64(m.byteCount.Load()) / (rooflineDuration - warmupDuration).Seconds()
+}
+
 // measureLink sends to address, and returns the rate at which it receives meanwhile.
 func measureLink(ctx context.Context, listener net.Listener, address string) (float64, error) {
 	var transfers errgroup.Group
-	var receivedBytes atomic.Int64
-	start, block := time.Now(), generateBlock()
+	meter, block := &rateMeter{start: time.Now()}, generateBlock()
 	for range rooflineConnectionCount {
 		transfers.Go(func() error {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp4", address)
 			if err != nil {
 				return err
 			}
-			for err == nil && time.Since(start) < rooflineDuration {
+			for err == nil && meter.isRunning() {
 				_, err = conn.Write(block)
 			}
 			return errors.Join(err, conn.Close())
@@ -84,30 +105,35 @@ func measureLink(ctx context.Context, listener net.Listener, address string) (fl
 			if err != nil {
 				return err
 			}
-			byteCount, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{conn}, slices.Clone(block))
-			receivedBytes.Add(byteCount)
+			_, err = io.CopyBuffer(meter, struct{ io.Reader }{conn}, slices.Clone(block))
 			return errors.Join(err, conn.Close())
 		})
 	}
 	err := transfers.Wait()
-	return float64(receivedBytes.Load()) / time.Since(start).Seconds(), err
+	return meter.getRate(), err
 }
 
 // measureDisk returns the rate of synced writes to the working directory.
 func measureDisk() (float64, error) {
-	const syncBytes, maxBytes = 64 * mebibyte, 1024 * mebibyte
-	file, err := os.CreateTemp(".", "roofline-")
-	if err != nil {
-		return 0, err
+	const fileBytes = 128 * mebibyte
+	var writers errgroup.Group
+	meter, block := &rateMeter{start: time.Now()}, bytes.Repeat(generateBlock(), 8)
+	for range rooflineWriterCount {
+		writers.Go(func() error {
+			file, err := os.CreateTemp(".", "roofline-")
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			err = os.Remove(file.Name())
+			for offset := 0; err == nil && meter.isRunning(); offset = (offset + len(block)) % fileBytes {
+				_, err = file.WriteAt(block, int64(offset))
+				err = errors.Join(err, file.Sync())
+				_, _ = meter.Write(block) // It never fails.
+			}
+			return err
+		})
 	}
-	defer file.Close()
-	err = os.Remove(file.Name())
-	start, block, writtenBytes := time.Now(), generateBlock(), 0
-	for err == nil && writtenBytes < maxBytes && (writtenBytes%syncBytes != 0 || time.Since(start) < rooflineDuration) {
-		_, err = file.Write(block)
-		if writtenBytes += len(block); writtenBytes%syncBytes == 0 {
-			err = errors.Join(err, file.Sync())
-		}
-	}
-	return float64(writtenBytes) / time.Since(start).Seconds(), err
+	err := writers.Wait()
+	return meter.getRate(), err
 }
