@@ -31,3 +31,17 @@ A pixel row of several ranks takes their maximum, because a mean would hide one 
 
 A rollback is measured between the coordinator's cut time and the leader's clock, so clock skew shows in it, bounded by the
 incarnation's length. The first start is not counted. In a run of 149 s with one restart the account summed to 145 s; the rest was that start.
+
+## Reading the night afterwards
+
+Tried the morning after, the first page said "No jobs", and a finished job had two empty charts and 99 checkpoints among its newest 100 events.
+
+| Where a finished job's timeline could live | Verdict |
+|---|---|
+| The coordinator's heat map, in each commit record | Not built. 256 ranks and 360 columns are 180 KiB, in a record that every host of the job receives |
+| The heat map, in the image of the logs | Not built. It rolls back with the job, so it would hide what the morning's reader looks for, and it expires with the output |
+| A number in each checkpoint's event | Not built. A job with the default interval would have a point every ten minutes, and a short job none |
+| The leader averages the step times in the heartbeats, and stores them whenever it stores the job | Chosen. At most 256 columns of doubling length, about 1.5 KiB, and no further write. A failover loses the columns since the last commit |
+
+Which rank was slow comes from the events instead. They now have a separate limit for checkpoints, both in the leader and in the dashboard:
+two nights of 40 jobs otherwise fill the log with checkpoints alone.

@@ -44,3 +44,8 @@ const (
 	EventClusterRestored    = "cluster_restored"
 	EventRestoreFinished    = "restore_finished"
 )
+
+// IsRoutine reports whether every undisturbed job has many such events.
+func (x *Event) IsRoutine() bool {
+	return x.GetType() == EventCheckpointStarted || x.GetType() == EventCheckpointCommitted
+}

@@ -842,8 +842,10 @@ type Job struct {
 	// The job for which this one is being or has been suspended. It resumes by itself.
 	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy,proto3" json:"preempted_by,omitempty"`
 	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery,proto3" json:"output_delivery,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Filled in replies to GetJob and WatchJob for users.
+	StepHistory   *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1061,6 +1063,13 @@ func (x *Job) GetPreemptedBy() string {
 func (x *Job) GetOutputDelivery() *OutputDelivery {
 	if x != nil {
 		return x.OutputDelivery
+	}
+	return nil
+}
+
+func (x *Job) GetStepHistory() *StepHistory {
+	if x != nil {
+		return x.StepHistory
 	}
 	return nil
 }
@@ -1955,7 +1964,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2007,7 +2016,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xa4\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xdd\n" +
 	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
@@ -2041,7 +2050,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +
 	"\x13awaits_dependencies\x18< \x01(\bR\x12awaitsDependencies\x12!\n" +
 	"\fpreempted_by\x18= \x01(\tR\vpreemptedBy\x12@\n" +
-	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x1aR\n" +
+	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x127\n" +
+	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
@@ -2196,6 +2206,7 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
 	(*Cause)(nil),                 // 28: gang.v1.Cause
 	(*JobSignal)(nil),             // 29: gang.v1.JobSignal
+	(*StepHistory)(nil),           // 30: gang.v1.StepHistory
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	1,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
@@ -2224,32 +2235,33 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	28, // 23: gang.v1.Job.cause:type_name -> gang.v1.Cause
 	29, // 24: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
 	7,  // 25: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	2,  // 26: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	28, // 27: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	15, // 28: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	17, // 29: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	17, // 30: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	17, // 31: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	17, // 32: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	27, // 33: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	27, // 34: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	25, // 35: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	20, // 36: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	18, // 37: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	25, // 38: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	25, // 39: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	25, // 40: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	20, // 41: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	27, // 42: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	23, // 43: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	24, // 44: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	28, // 45: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	12, // 46: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	30, // 26: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	2,  // 27: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	28, // 28: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	15, // 29: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	17, // 30: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	17, // 31: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	17, // 32: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	17, // 33: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	27, // 34: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	27, // 35: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	25, // 36: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	20, // 37: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	18, // 38: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	25, // 39: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	25, // 40: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	25, // 41: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	20, // 42: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	27, // 43: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	23, // 44: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	24, // 45: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	28, // 46: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	12, // 47: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -2259,6 +2271,7 @@ func file_api_gangpb_job_proto_init() {
 	}
 	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_signal_proto_init()
+	file_api_gangpb_timeline_proto_init()
 	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_gangpb_job_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

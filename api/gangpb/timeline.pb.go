@@ -211,6 +211,77 @@ func (x *TimelineColumn) GetDelayPercents() []byte {
 	return nil
 }
 
+// StepHistory is the step time of a job's whole life, over all incarnations. It outlasts the job.
+type StepHistory struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// It doubles whenever the columns would exceed their limit.
+	ColumnDuration *durationpb.Duration `protobuf:"bytes,2,opt,name=column_duration,json=columnDuration,proto3" json:"column_duration,omitempty"`
+	// By column: the mean of the step times that the coordinator reported, and the number of those reports.
+	StepSeconds   []float32 `protobuf:"fixed32,3,rep,packed,name=step_seconds,json=stepSeconds,proto3" json:"step_seconds,omitempty"`
+	SampleCounts  []uint32  `protobuf:"varint,4,rep,packed,name=sample_counts,json=sampleCounts,proto3" json:"sample_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepHistory) Reset() {
+	*x = StepHistory{}
+	mi := &file_api_gangpb_timeline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepHistory) ProtoMessage() {}
+
+func (x *StepHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_timeline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepHistory.ProtoReflect.Descriptor instead.
+func (*StepHistory) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_timeline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StepHistory) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *StepHistory) GetColumnDuration() *durationpb.Duration {
+	if x != nil {
+		return x.ColumnDuration
+	}
+	return nil
+}
+
+func (x *StepHistory) GetStepSeconds() []float32 {
+	if x != nil {
+		return x.StepSeconds
+	}
+	return nil
+}
+
+func (x *StepHistory) GetSampleCounts() []uint32 {
+	if x != nil {
+		return x.SampleCounts
+	}
+	return nil
+}
+
 var File_api_gangpb_timeline_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_timeline_proto_rawDesc = "" +
@@ -229,7 +300,13 @@ const file_api_gangpb_timeline_proto_rawDesc = "" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
 	"\fstep_seconds\x18\x02 \x01(\x01R\vstepSeconds\x12)\n" +
 	"\x10compute_percents\x18\x03 \x01(\fR\x0fcomputePercents\x12%\n" +
-	"\x0edelay_percents\x18\x04 \x01(\fR\rdelayPercentsB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x0edelay_percents\x18\x04 \x01(\fR\rdelayPercents\"\xd4\x01\n" +
+	"\vStepHistory\x129\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12B\n" +
+	"\x0fcolumn_duration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ecolumnDuration\x12!\n" +
+	"\fstep_seconds\x18\x03 \x03(\x02R\vstepSeconds\x12#\n" +
+	"\rsample_counts\x18\x04 \x03(\rR\fsampleCountsB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_timeline_proto_rawDescOnce sync.Once
@@ -243,25 +320,28 @@ func file_api_gangpb_timeline_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_timeline_proto_rawDescData
 }
 
-var file_api_gangpb_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_gangpb_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_gangpb_timeline_proto_goTypes = []any{
 	(*GetTimelineRequest)(nil),    // 0: gang.v1.GetTimelineRequest
 	(*Timeline)(nil),              // 1: gang.v1.Timeline
 	(*TimelineColumn)(nil),        // 2: gang.v1.TimelineColumn
-	(*durationpb.Duration)(nil),   // 3: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
+	(*StepHistory)(nil),           // 3: gang.v1.StepHistory
+	(*durationpb.Duration)(nil),   // 4: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_api_gangpb_timeline_proto_depIdxs = []int32{
-	3, // 0: gang.v1.GetTimelineRequest.span:type_name -> google.protobuf.Duration
-	4, // 1: gang.v1.GetTimelineRequest.start_time:type_name -> google.protobuf.Timestamp
-	3, // 2: gang.v1.Timeline.column_duration:type_name -> google.protobuf.Duration
+	4, // 0: gang.v1.GetTimelineRequest.span:type_name -> google.protobuf.Duration
+	5, // 1: gang.v1.GetTimelineRequest.start_time:type_name -> google.protobuf.Timestamp
+	4, // 2: gang.v1.Timeline.column_duration:type_name -> google.protobuf.Duration
 	2, // 3: gang.v1.Timeline.columns:type_name -> gang.v1.TimelineColumn
-	4, // 4: gang.v1.TimelineColumn.start_time:type_name -> google.protobuf.Timestamp
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: gang.v1.TimelineColumn.start_time:type_name -> google.protobuf.Timestamp
+	5, // 5: gang.v1.StepHistory.start_time:type_name -> google.protobuf.Timestamp
+	4, // 6: gang.v1.StepHistory.column_duration:type_name -> google.protobuf.Duration
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_timeline_proto_init() }
@@ -275,7 +355,7 @@ func file_api_gangpb_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_timeline_proto_rawDesc), len(file_api_gangpb_timeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

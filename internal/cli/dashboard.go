@@ -26,7 +26,8 @@ func (a *application) newDashboardCommand() *cobra.Command {
 			}
 			a.printMessage("open the newest URL below in a browser; Ctrl-C stops the dashboard")
 			return web.Serve(ctx, web.Config{
-				Cluster: cluster, ListenAddress: listenAddress, OnLoginURL: func(loginURL string) { fmt.Fprintln(a.stdout, loginURL) },
+				Cluster: cluster, ListenAddress: listenAddress, FormatError: formatError,
+				OnLoginURL: func(loginURL string) { fmt.Fprintln(a.stdout, loginURL) },
 			})
 		}),
 	}

@@ -53,7 +53,7 @@ func expectText(t *testing.T, page *rod.Page, selector, expected string) {
 
 func TestBrowser(t *testing.T) {
 	browser := startBrowser(t)
-	loginURL := <-startDashboard(t)
+	loginURL := <-startDashboard(t, newFakeCluster())
 	page := browser.MustPage().MustSetViewport(1440, 900, 1, false).MustNavigate(loginURL)
 
 	expectText(t, page, "#queue", markup)
@@ -67,7 +67,7 @@ func TestBrowser(t *testing.T) {
 	saveScreenshot(page, "cluster")
 	page.MustElement(".host.down").MustHover()
 	expectText(t, page, "#tooltip", "host-17: down")
-	page.MustElement("input").MustInput("host-1199")
+	page.MustElement(`input[aria-label="Filter hosts"]`).MustInput("host-1199")
 	page.MustWait(`() => document.querySelectorAll(".host:not(.excluded)").length === 1`)
 
 	page.MustElement(`#jobs a[href="#job=j0"]`).MustClick()

@@ -1,13 +1,18 @@
 package web
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-const maxEventCount = 100_000
+// Incidents and checkpoints have separate limits, so that checkpoints displace no incident.
+const (
+	maxIncidentCount   = 100_000
+	maxCheckpointCount = 50_000
+)
 
 type eventView struct {
 	TimeMilliseconds int64   `json:"time_milliseconds"`
@@ -15,38 +20,103 @@ type eventView struct {
 	Job              string  `json:"job"`
 	Rank             *uint32 `json:"rank"`
 	Message          string  `json:"message"`
+	sequence         uint64
 }
 
 // eventLog mirrors the cluster's newest events, so that a refresh costs the leader nothing for them.
 type eventLog struct {
-	mu     sync.Mutex
-	events []eventView
+	mu                     sync.Mutex
+	incidents, checkpoints []eventView
+	// summaries covers the jobs that have an event in incidents.
+	summaries map[string]*jobSummary
+}
+
+type jobSummary struct {
+	eventCounts         map[string]int
+	requeueMilliseconds int64
+	lastSequence        uint64
 }
 
 func (l *eventLog) add(event *gangpb.Event) error {
 	if event.GetType() == gangpb.EventCheckpointStarted || event.GetType() == gangpb.EventMigrationStarted {
 		return nil // The event for the outcome follows.
 	}
+	view := eventView{convertTime(event.GetTime()), event.GetType(), event.GetJob(), event.Rank, event.GetMessage(), event.GetSequence()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.events = append(l.events[max(0, len(l.events)+1-maxEventCount):], eventView{
-		TimeMilliseconds: convertTime(event.GetTime()), Type: event.GetType(), Job: event.GetJob(), Rank: event.Rank, Message: event.GetMessage(),
-	})
+	if event.IsRoutine() {
+		l.checkpoints = append(l.checkpoints[max(0, len(l.checkpoints)+1-maxCheckpointCount):], view)
+		return nil
+	}
+	if len(l.incidents) == maxIncidentCount {
+		if oldest := l.incidents[0]; l.summaries[oldest.Job].lastSequence == oldest.sequence {
+			delete(l.summaries, oldest.Job)
+		}
+		l.incidents = l.incidents[1:]
+	}
+	l.incidents = append(l.incidents, view)
+	l.addToSummaryLocked(view)
 	return nil
 }
 
-// listNewest returns up to limit events that match, newest first.
-func (l *eventLog) listNewest(limit int, matches func(eventView) bool) []eventView {
+func (l *eventLog) addToSummaryLocked(event eventView) {
+	if l.summaries == nil {
+		l.summaries = map[string]*jobSummary{}
+	}
+	if l.summaries[event.Job] == nil {
+		l.summaries[event.Job] = &jobSummary{eventCounts: map[string]int{}}
+	}
+	summary := l.summaries[event.Job]
+	summary.eventCounts[event.Type]++
+	summary.lastSequence = event.sequence
+	if event.Type == gangpb.EventJobResumed || event.Type == gangpb.EventJobPreempted {
+		summary.requeueMilliseconds = event.TimeMilliseconds
+	}
+}
+
+// summarizeJob returns the number of a job's incidents by type, and the time at which it last returned to the queue, or 0.
+func (l *eventLog) summarizeJob(jobID string) (eventCounts map[string]int, requeueMilliseconds int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	selected := []eventView{}
-	for _, event := range slices.Backward(l.events) {
-		if len(selected) == limit {
-			break
-		}
-		if matches(event) {
-			selected = append(selected, event)
+	if summary := l.summaries[jobID]; summary != nil {
+		return maps.Clone(summary.eventCounts), summary.requeueMilliseconds
+	}
+	return nil, 0
+}
+
+// clusterIncidentTypes leaves out what each job has many of, and the steps of its ordinary life.
+var clusterIncidentTypes = []string{
+	gangpb.EventJobRestarted, gangpb.EventJobHeld, gangpb.EventJobPreempted, gangpb.EventJobSuspended, gangpb.EventJobResumed,
+	gangpb.EventJobExpired, gangpb.EventOutputNotWritten, gangpb.EventSignalMissed, gangpb.EventCheckpointAborted,
+}
+
+// listIncidents returns up to limit of the events that concern the cluster, newest first, and the number of all.
+func (l *eventLog) listIncidents(limit int) (events []eventView, totalCount int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	events = []eventView{}
+	for _, event := range slices.Backward(l.incidents) {
+		if event.Job == "" && event.Type != gangpb.EventHostJoined || slices.Contains(clusterIncidentTypes, event.Type) {
+			if totalCount++; totalCount <= limit {
+				events = append(events, event)
+			}
 		}
 	}
-	return selected
+	return events, totalCount
+}
+
+// listJobEvents returns all events of a job, newest first.
+func (l *eventLog) listJobEvents(jobID string) []eventView {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	events := []eventView{}
+	for _, list := range [][]eventView{l.incidents, l.checkpoints} {
+		for _, event := range list {
+			if event.Job == jobID {
+				events = append(events, event)
+			}
+		}
+	}
+	slices.SortFunc(events, func(a, b eventView) int { return int(b.sequence - a.sequence) })
+	return events
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type fakeCluster struct {
 	hosts  []*gangpb.Host
 	jobs   []*gangpb.Job
 	events []*gangpb.Event
+	isDown atomic.Bool
 }
 
 func newFakeCluster() *fakeCluster {
@@ -73,6 +75,9 @@ func newFakeCluster() *fakeCluster {
 func (c *fakeCluster) GetUserName() string { return "ada" }
 
 func (c *fakeCluster) ListHosts(context.Context, *emptypb.Empty, ...grpc.CallOption) (*gangpb.ListHostsResponse, error) {
+	if c.isDown.Load() {
+		return nil, status.Error(codes.Unavailable, "no manager runs")
+	}
 	return &gangpb.ListHostsResponse{Hosts: c.hosts}, nil
 }
 
@@ -107,7 +112,8 @@ func (c *fakeCluster) GetTimeline(_ context.Context, job *gangpb.Job, span time.
 }
 
 func (c *fakeCluster) ReadEvents(ctx context.Context, _ string, _ bool, handle func(*gangpb.Event) error) error {
-	for _, event := range c.events {
+	for index, event := range c.events {
+		event.Sequence = uint64(index + 1)
 		if err := handle(event); err != nil {
 			return err
 		}
@@ -116,12 +122,15 @@ func (c *fakeCluster) ReadEvents(ctx context.Context, _ string, _ bool, handle f
 	return ctx.Err()
 }
 
-// startDashboard serves a fakeCluster until the test ends, and returns its login URLs.
-func startDashboard(t *testing.T) <-chan string {
+// startDashboard serves cluster until the test ends, and returns its login URLs.
+func startDashboard(t *testing.T, cluster Cluster) <-chan string {
 	loginURLs, result := make(chan string, 8), make(chan error, 1)
 	go func() {
 		defer close(loginURLs)
-		result <- Serve(t.Context(), Config{Cluster: newFakeCluster(), ListenAddress: "127.0.0.1:0", OnLoginURL: func(url string) { loginURLs <- url }})
+		result <- Serve(t.Context(), Config{
+			Cluster: cluster, ListenAddress: "127.0.0.1:0", FormatError: func(err error) string { return status.Convert(err).Message() },
+			OnLoginURL: func(url string) { loginURLs <- url },
+		})
 	}()
 	t.Cleanup(func() {
 		if err := <-result; err != nil {

@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	requestTimeout        = 5 * time.Second
+	// requestTimeout is below that of the page, so that the page can show the cause.
+	requestTimeout        = 3 * time.Second
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
@@ -51,11 +52,14 @@ type Config struct {
 	ListenAddress string
 	// OnLoginURL receives a URL that admits one browser: at the start, and after each use.
 	OnLoginURL func(loginURL string)
+	// FormatError words an error of Cluster as the commands do.
+	FormatError func(error) string
 }
 
 type server struct {
-	cluster Cluster
-	events  eventLog
+	cluster     Cluster
+	formatError func(error) string
+	events      eventLog
 }
 
 // Serve serves the dashboard until ctx ends, and then returns nil.
@@ -67,7 +71,7 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	s := &server{cluster: config.Cluster}
+	s := &server{cluster: config.Cluster, formatError: config.FormatError}
 	logins := newSessions(func(token string) { config.OnLoginURL(fmt.Sprintf("http://%s/#token=%s", listener.Addr(), token)) })
 	httpServer := &http.Server{Handler: s.newHandler(logins), ReadHeaderTimeout: requestTimeout}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -92,8 +96,8 @@ func (s *server) newHandler(logins *sessions) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("POST /api/session", logins.handleLogin)
-	mux.Handle("GET /api/cluster", logins.requireSession(serveJSON(s.getCluster)))
-	mux.Handle("GET /api/job", logins.requireSession(serveJSON(s.getJob)))
+	mux.Handle("GET /api/cluster", logins.requireSession(serveJSON(s, s.getCluster)))
+	mux.Handle("GET /api/job", logins.requireSession(serveJSON(s, s.getJob)))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isLoopback(request.Host) {
 			http.Error(writer, "the dashboard answers only at a loopback address", http.StatusForbidden)
@@ -110,7 +114,7 @@ func (s *server) newHandler(logins *sessions) http.Handler {
 // errBadQuery marks a malformed query parameter.
 var errBadQuery = errors.New("malformed query")
 
-func serveJSON[Reply any](get func(context.Context, url.Values) (Reply, error)) http.Handler {
+func serveJSON[Reply any](s *server, get func(context.Context, url.Values) (Reply, error)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
@@ -123,8 +127,11 @@ func serveJSON[Reply any](get func(context.Context, url.Values) (Reply, error)) 
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		case status.Code(err) == codes.NotFound:
 			http.Error(writer, status.Convert(err).Message(), http.StatusNotFound)
+		case ctx.Err() != nil:
+			message := fmt.Sprintf("the cluster is unavailable: no manager answered within %v; `gang doctor` checks the connection", requestTimeout)
+			http.Error(writer, message, http.StatusBadGateway)
 		default:
-			http.Error(writer, "the cluster is unavailable: "+status.Convert(err).Message(), http.StatusBadGateway)
+			http.Error(writer, s.formatError(err), http.StatusBadGateway)
 		}
 	})
 }

@@ -29,7 +29,7 @@ func sendRequest(t *testing.T, method, url, host, token string) (statusCode int,
 }
 
 func TestDataNeedsASessionAndALoopbackHost(t *testing.T) {
-	baseURL, loginToken, _ := strings.Cut(<-startDashboard(t), "#token=")
+	baseURL, loginToken, _ := strings.Cut(<-startDashboard(t, newFakeCluster()), "#token=")
 	statusCode, session := sendRequest(t, http.MethodPost, baseURL+"api/session", "", loginToken)
 	if statusCode != http.StatusOK {
 		t.Fatalf("login: status %d", statusCode)

@@ -15,10 +15,8 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-const (
-	clusterEventCount = 40
-	jobEventCount     = 2000
-)
+// clusterEventCount is the number of incidents on the cluster's page. A job's page has all of its own.
+const clusterEventCount = 300
 
 type clusterView struct {
 	User             string      `json:"user"`
@@ -26,6 +24,7 @@ type clusterView struct {
 	Hosts            []hostView  `json:"hosts"`
 	Jobs             []jobView   `json:"jobs"`
 	Events           []eventView `json:"events"`
+	EventCount       int         `json:"event_count"`
 }
 
 type hostView struct {
@@ -66,14 +65,29 @@ type jobView struct {
 	IntervalSeconds    float64       `json:"interval_seconds"`
 	ProductiveSeconds  float64       `json:"productive_seconds"`
 	Losses             []gangpb.Loss `json:"losses"`
+	IsMitigationOff    bool          `json:"is_mitigation_off"`
+	IsResumable        bool          `json:"is_resumable"`
+	ExitCode           int32         `json:"exit_code"`
+	// Output is empty while the job has not ended.
+	Output                 string `json:"output"`
+	CheckpointMilliseconds int64  `json:"checkpoint_milliseconds"`
+	// WaitMilliseconds is when the job last entered the queue.
+	WaitMilliseconds int64 `json:"wait_milliseconds"`
+	// EventCounts is by type, without routine events.
+	EventCounts map[string]int `json:"event_counts"`
 }
 
 type jobDetailView struct {
-	User             string      `json:"user"`
-	TimeMilliseconds int64       `json:"time_milliseconds"`
-	Job              jobView     `json:"job"`
-	RankHosts        []string    `json:"rank_hosts"`
-	Events           []eventView `json:"events"`
+	User             string     `json:"user"`
+	TimeMilliseconds int64      `json:"time_milliseconds"`
+	Job              jobView    `json:"job"`
+	RankHosts        []string   `json:"rank_hosts"`
+	Commands         [][]string `json:"commands"`
+	OutputDirectory  string     `json:"output_directory"`
+	// History has the step times of the job's whole life, in columns of HistoryMilliseconds.
+	History             []columnView `json:"history"`
+	HistoryMilliseconds int64        `json:"history_milliseconds"`
+	Events              []eventView  `json:"events"`
 	// TimelineError says why Columns is empty although the job runs.
 	TimelineError      string       `json:"timeline_error"`
 	ColumnMilliseconds int64        `json:"column_milliseconds"`
@@ -103,8 +117,23 @@ func newHostView(host *gangpb.Host) hostView {
 	}
 }
 
-func newJobView(job *gangpb.Job) jobView {
+func describeOutput(job *gangpb.Job) string {
+	switch delivery := job.GetOutputDelivery(); {
+	case !job.GetState().IsFinal() || job.GetIncarnation() == 0:
+		return ""
+	case job.GetHasUnfetchedOutput() && delivery.GetReason() != "":
+		return "not fetched: " + delivery.GetReason()
+	case job.GetHasUnfetchedOutput():
+		return "not fetched"
+	case job.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
+		return "kept for gang fetch"
+	}
+	return "written"
+}
+
+func (s *server) newJobView(job *gangpb.Job) jobView {
 	spec, progress := job.GetSpec(), job.GetProgress()
+	eventCounts, requeueMilliseconds := s.events.summarizeJob(job.GetId())
 	return jobView{
 		ID: job.GetId(), Name: spec.GetName(), Owner: job.GetOwner().GetName(), State: job.GetState().FormatName(),
 		Reason: job.GetReason(), Mitigation: progress.GetMitigation(),
@@ -114,6 +143,9 @@ func newJobView(job *gangpb.Job) jobView {
 		StepSeconds: progress.GetStepTime().AsDuration().Seconds(), QuietStepSeconds: progress.GetQuietStepTime().AsDuration().Seconds(),
 		WorkAtRiskSeconds: progress.GetWorkAtRisk().AsDuration().Seconds(), IntervalSeconds: spec.GetCheckpointInterval().AsDuration().Seconds(),
 		ProductiveSeconds: job.GetTimeAccount().GetProductiveSeconds(), Losses: job.GetTimeAccount().ListLosses(),
+		IsMitigationOff: spec.GetMitigationDisabled(), IsResumable: job.GetIsResumable(), ExitCode: job.GetExitCode(), Output: describeOutput(job),
+		CheckpointMilliseconds: convertTime(job.GetCheckpoint().GetCommitTime()), EventCounts: eventCounts,
+		WaitMilliseconds: max(convertTime(job.GetSubmitTime()), requeueMilliseconds),
 	}
 }
 
@@ -128,15 +160,23 @@ func (s *server) getCluster(ctx context.Context, _ url.Values) (*clusterView, er
 	}
 	view := &clusterView{
 		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Hosts: []hostView{}, Jobs: []jobView{},
-		Events: s.events.listNewest(clusterEventCount, func(event eventView) bool { return event.Type != gangpb.EventCheckpointCommitted }),
 	}
+	view.Events, view.EventCount = s.events.listIncidents(clusterEventCount)
 	for _, host := range hosts.GetHosts() {
 		view.Hosts = append(view.Hosts, newHostView(host))
 	}
 	for _, job := range jobs.GetJobs() {
-		view.Jobs = append(view.Jobs, newJobView(job))
+		view.Jobs = append(view.Jobs, s.newJobView(job))
 	}
 	return view, nil
+}
+
+func listHistoryColumns(history *gangpb.StepHistory) (columns []columnView, columnMilliseconds int64) {
+	columns, columnMilliseconds = []columnView{}, history.GetColumnDuration().AsDuration().Milliseconds()
+	for index, seconds := range history.GetStepSeconds() {
+		columns = append(columns, columnView{StartMilliseconds: convertTime(history.GetStartTime()) + int64(index)*columnMilliseconds, StepSeconds: float64(seconds)})
+	}
+	return columns, columnMilliseconds
 }
 
 // getJob takes the parameters job, span_milliseconds and start_milliseconds.
@@ -151,9 +191,13 @@ func (s *server) getJob(ctx context.Context, query url.Values) (*jobDetailView, 
 		return nil, err
 	}
 	view := &jobDetailView{
-		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Job: newJobView(job), RankHosts: []string{}, Columns: []columnView{},
-		Events: s.events.listNewest(jobEventCount, func(event eventView) bool { return event.Job == job.GetId() }),
+		User: s.cluster.GetUserName(), TimeMilliseconds: time.Now().UnixMilli(), Job: s.newJobView(job), RankHosts: []string{}, Columns: []columnView{},
+		Events: s.events.listJobEvents(job.GetId()), OutputDirectory: job.GetSpec().GetOutputDirectory(),
 	}
+	for _, program := range job.GetSpec().GetPrograms() {
+		view.Commands = append(view.Commands, program.GetArguments())
+	}
+	view.History, view.HistoryMilliseconds = listHistoryColumns(job.GetStepHistory())
 	for _, placement := range job.GetRanks() {
 		view.RankHosts = append(view.RankHosts, placement.GetHost())
 	}

@@ -6,14 +6,16 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// The event log keeps the newest events within three limits, so that its size follows the number of
+// The event log keeps the newest events within four limits, so that its size follows the number of
 // jobs and not the cluster's age, and one job cannot displace the history of the others.
 const (
 	// MaxEventCount bounds the whole log.
 	MaxEventCount = 100_000
+	// MaxRoutineEventCount bounds the routine events, so that they never displace an incident.
+	MaxRoutineEventCount = MaxEventCount / 2
 	// MaxJobEventCount bounds the events of one type and job.
 	MaxJobEventCount = 1000
-	// MaxRemovedJobEventCount bounds the events of all removed jobs together.
+	// MaxRemovedJobEventCount bounds the events of all removed jobs together. Their routine events are dropped.
 	MaxRemovedJobEventCount = 2000
 
 	// The log is trimmed once it has grown by minTrimCount events and by 1/trimGrowthDivisor.
@@ -68,6 +70,7 @@ func (l *eventLog) trim(jobs map[string]*job) (removed []uint64) {
 	type group struct{ job, eventType string }
 	counts := map[group]int{}
 	var kept []*gangpb.Event
+	routineCount := 0
 	for _, event := range slices.Backward(l.events) {
 		key, limit := group{event.GetJob(), event.GetType()}, MaxJobEventCount
 		if event.GetJob() == "" {
@@ -75,8 +78,16 @@ func (l *eventLog) trim(jobs map[string]*job) (removed []uint64) {
 		} else if jobs[event.GetJob()] == nil {
 			key, limit = group{}, MaxRemovedJobEventCount
 		}
-		if counts[key]++; counts[key] <= limit && len(kept) < MaxEventCount {
+		hasRoom := len(kept) < MaxEventCount
+		if event.IsRoutine() {
+			hasRoom = hasRoom && routineCount < MaxRoutineEventCount && (key != group{} || len(kept) == 0)
+		}
+		if hasRoom && counts[key] < limit {
+			counts[key]++
 			kept = append(kept, event)
+			if event.IsRoutine() {
+				routineCount++
+			}
 		} else {
 			removed = append(removed, event.GetSequence())
 			delete(l.keys, getEventKey(event))

@@ -40,6 +40,8 @@ type job struct {
 	savedAt time.Duration
 
 	progress *gangpb.JobProgress
+	// stepHistory changes with each report. It is stored whenever the job is.
+	stepHistory *gangpb.StepHistory
 	// waitReason is the scheduler's part of the job's reason. It changes too often to be stored.
 	waitReason string
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
@@ -133,7 +135,7 @@ func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool
 }
 
 func (c *Core) addJob(record *statepb.JobRecord) *job {
-	added := &job{Job: record.GetJob(), record: record, waitingSince: c.uptime}
+	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime}
 	c.jobs = append(c.jobs, added)
 	c.jobsByID[added.GetId()] = added
 	return added
@@ -141,7 +143,7 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 
 // saveJob stores the working copy, with events about the job in the same transaction.
 func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
-	j.record.RunTime = durationpb.New(c.getRunTime(j))
+	j.record.RunTime, j.record.StepHistory = durationpb.New(c.getRunTime(j)), j.stepHistory
 	c.accountStateChange(j)
 	j.publishCause(events)
 	j.pruneSignals()

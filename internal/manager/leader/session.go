@@ -103,7 +103,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	}
 	for id, progress := range report.GetProgress() {
 		if j := h.jobs[id]; j != nil && j.GetCoordinator() == name {
-			j.progress = progress
+			j.progress, j.stepHistory = progress, addStepSample(j.stepHistory, c.now, progress)
 		}
 	}
 	return nil

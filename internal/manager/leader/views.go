@@ -44,6 +44,9 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 // buildView returns the job as caller may see it.
 func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
 	view := c.buildFullView(j)
+	if caller.Role != pki.RoleAgent {
+		view.StepHistory = j.stepHistory
+	}
 	switch h := c.hostsByName[caller.Name]; {
 	case caller.Role == pki.RoleAgent && h != nil && h.jobs[j.GetId()] != nil:
 	case mayControl(caller, j):

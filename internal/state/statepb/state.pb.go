@@ -469,7 +469,8 @@ type JobRecord struct {
 	// The request IDs of the newest signals, newest last.
 	SignalRequestIds []string `protobuf:"bytes,51,rep,name=signal_request_ids,json=signalRequestIds,proto3" json:"signal_request_ids,omitempty"`
 	// The warning signal for the current time limit has been accepted.
-	IsWarned      bool `protobuf:"varint,52,opt,name=is_warned,json=isWarned,proto3" json:"is_warned,omitempty"`
+	IsWarned      bool                `protobuf:"varint,52,opt,name=is_warned,json=isWarned,proto3" json:"is_warned,omitempty"`
+	StepHistory   *gangpb.StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +631,13 @@ func (x *JobRecord) GetIsWarned() bool {
 	return false
 }
 
+func (x *JobRecord) GetStepHistory() *gangpb.StepHistory {
+	if x != nil {
+		return x.StepHistory
+	}
+	return nil
+}
+
 // Link is the network between two hosts.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -741,7 +749,7 @@ var File_internal_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x02\n" +
+	"\"internal/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x02\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -781,7 +789,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\x91\x06\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xca\x06\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -803,7 +811,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"state_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\tstateTime\x12'\n" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\x12,\n" +
 	"\x12signal_request_ids\x183 \x03(\tR\x10signalRequestIds\x12\x1b\n" +
-	"\tis_warned\x184 \x01(\bR\bisWarned\"\x1c\n" +
+	"\tis_warned\x184 \x01(\bR\bisWarned\x127\n" +
+	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\"\x1c\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"p\n" +
 	"\tJoinToken\x12\x12\n" +
@@ -846,6 +855,7 @@ var file_internal_state_statepb_state_proto_goTypes = []any{
 	(*gangpb.HostDescription)(nil), // 11: gang.v1.HostDescription
 	(*gangpb.Job)(nil),             // 12: gang.v1.Job
 	(*durationpb.Duration)(nil),    // 13: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 14: gang.v1.StepHistory
 }
 var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
@@ -866,12 +876,13 @@ var file_internal_state_statepb_state_proto_depIdxs = []int32{
 	6,  // 15: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
 	13, // 16: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
 	10, // 17: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	10, // 18: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 18: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	10, // 19: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_state_statepb_state_proto_init() }

@@ -1,15 +1,16 @@
 // The charts of one job. Both draw a scene: {startTime, endTime, columnDuration, columns, events,
-// rankCount, rankHosts, field, notice}, with times in Unix milliseconds.
+// rankCount, rankHosts, field, notice, stragglers}, with times in Unix milliseconds.
 import { attachTooltip, createElement } from "./elements.js";
 import { formatClock, formatDuration } from "./format.js";
 import { eventColors } from "./jobs.js";
 
 const margin = { left: 64, right: 8, top: 14, bottom: 22 };
-const tickSeconds = [5, 10, 15, 30, 60, 300, 600, 1800, 3600, 7200];
+const tickSeconds = [5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600, 7200, 14400, 43200, 86400];
 const maxPercent = 100;
 
 export const markerNames = {
   checkpoint_committed: "checkpoint", migration_completed: "move", straggler_detected: "straggler", zone_throttled: "throttle", job_restarted: "restart",
+  job_preempted: "preemption",
 };
 
 // Lightness rises along the ramp, so that it reads without color vision.
@@ -20,6 +21,8 @@ const rampPixels = Array.from({ length: maxPercent + 1 }, (_, percent) => {
   const index = Math.min(Math.floor(position), rampStops.length - 2);
   return [...rampStops[index].map((low, channel) => low + (position - index) * (rampStops[index + 1][channel] - low)), 255];
 });
+
+const isRestart = (event) => event.type === "job_restarted";
 
 const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
@@ -46,7 +49,7 @@ class Chart {
     context.textBaseline = "middle";
     this.drawTimeAxis();
     this.drawData();
-    if (scene.columns.length === 0) this.drawText(scene.notice, margin.left + this.width / 2, margin.top + this.height / 2, "center");
+    if (scene.columns.length === 0 && !scene.stragglers?.length) this.drawText(scene.notice, margin.left + this.width / 2, margin.top + this.height / 2, "center");
   }
 
   getX(time) {
@@ -67,7 +70,8 @@ class Chart {
 
   drawTimeAxis() {
     const { startTime, endTime } = this.scene;
-    const step = 1000 * (tickSeconds.find((seconds) => this.getX(startTime + 1000 * seconds) - margin.left >= 90) ?? tickSeconds.at(-1));
+    const minSpacing = Math.min(90, Math.max(this.width / 5, 52));
+    const step = 1000 * (tickSeconds.find((seconds) => this.getX(startTime + 1000 * seconds) - margin.left >= minSpacing) ?? tickSeconds.at(-1));
     for (let time = Math.ceil(startTime / step) * step; this.getX(time) < this.getX(endTime) - 16; time += step) {
       this.drawRectangle("line", Math.round(this.getX(time)), margin.top + this.height, 1, 5);
       this.drawText(formatClock(time), this.getX(time), margin.top + this.height + 14, "center");
@@ -108,6 +112,10 @@ export class HeatMap extends Chart {
     context.drawImage(this.createImage(), margin.left, margin.top, this.width, this.height);
     const labelStep = 2 ** Math.max(0, Math.ceil(Math.log2((20 * scene.rankCount) / this.height)));
     for (let rank = 0; rank < scene.rankCount; rank += labelStep) this.drawText(`rank ${rank}`, margin.left - 8, this.getY(rank + 0.5), "right");
+    for (const { rank, startTime, endTime } of scene.stragglers) {
+      const x = this.getX(Math.max(startTime, scene.startTime));
+      this.drawRectangle("straggler", x, this.getY(rank), Math.max(this.getX(endTime) - x, 3), Math.max(this.height / scene.rankCount, 3));
+    }
     Object.assign(context, { fillStyle: getColor("migration"), strokeStyle: "#fff", lineWidth: 1.5 });
     for (const event of scene.events.filter(({ type }) => type === "migration_completed")) {
       context.beginPath();
@@ -120,7 +128,11 @@ export class HeatMap extends Chart {
   describePoint(x, y) {
     const column = this.findColumn(x);
     const rank = Math.floor(((y - margin.top) * this.scene.rankCount) / this.height);
-    if (!(column?.compute[rank] <= maxPercent)) return "";
+    if (!(column?.compute[rank] <= maxPercent)) {
+      const isNear = (straggler) => Math.abs(this.getY(straggler.rank + 0.5) - y) <= 4 + this.height / this.scene.rankCount / 2 &&
+        this.getX(straggler.startTime) - 3 <= x && x <= this.getX(straggler.endTime) + 3;
+      return this.scene.stragglers.find(isNear)?.message ?? "";
+    }
     const host = this.scene.rankHosts[rank];
     return `Rank ${rank} at ${formatClock(column.time)}${host ? `, now on ${host}` : ""}\n` +
       `${column.compute[rank]}% outside MPI, ${column.delay[rank]}% waiting for a CPU`;
@@ -149,7 +161,11 @@ export class StepChart extends Chart {
       this.drawRectangle("line", margin.left, Math.round(getY(tick * tickStep)), this.width, 1);
       this.drawText(formatDuration(tick * tickStep), margin.left - 8, getY(tick * tickStep), "right");
     }
-    scene.events.forEach((event) => this.drawMarker(event));
+    // Checkpoints are drawn only where they leave room for the incidents.
+    const isRoutine = (event) => event.type === "checkpoint_committed";
+    const checkpoints = scene.events.filter(isRoutine);
+    if (10 * checkpoints.length < this.width) checkpoints.forEach((event) => this.drawMarker(event));
+    scene.events.filter((event) => !isRoutine(event)).sort((a, b) => isRestart(a) - isRestart(b)).forEach((event) => this.drawMarker(event));
 
     context.beginPath();
     columns.forEach((column, index) => {

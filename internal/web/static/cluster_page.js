@@ -1,79 +1,124 @@
 // The page of the whole cluster.
-import { createCard, createChoice, createElement, createLegendEntry, createMeter, createTable, createTile, updateChildren } from "./elements.js";
-import { formatBytes, formatCount, formatDuration, formatPercent, sumBy } from "./format.js";
+import {
+  createCard, createChoice, createElement, createLegendEntry, createLimitedTable, createMeter, createSearchBox, createTile, updateChildren,
+} from "./elements.js";
+import { formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
 import { HostMap } from "./hosts.js";
 import {
-  createEventTable, createJobLink, createStateBadge, formatElapsed, formatGoodput, getGoodput, getTotalSeconds, listRiskSegments, listTimeShares,
+  createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, getGoodput, getTotalSeconds,
+  listRiskSegments, listTimeShares,
 } from "./jobs.js";
 
 const maxJobRowCount = 200;
+const dayMilliseconds = 86400e3;
 const causes = ["productive", "checkpoint", "migration", "straggler", "hold", "rollback", "recovery"];
 
 const isQueued = (job) => job.state === "queued" || job.state === "uploading";
-const isActive = (job) => !job.end_milliseconds && !isQueued(job);
+const isActive = (job) => !job.end_milliseconds && !isQueued(job) && job.state !== "suspended";
+const hasFailed = (job) => job.state === "failed";
+const isRecent = (job, now) => !isQueued(job) && (!job.end_milliseconds || job.end_milliseconds > now - dayMilliseconds);
 
 const jobSelections = [
-  { label: "Active", select: (jobs) => jobs.filter((job) => isActive(job) && !job.is_batch) },
-  { label: "Batch", select: (jobs) => jobs.filter((job) => isActive(job) && job.is_batch) },
-  { label: "Finished", select: (jobs) => jobs.filter((job) => job.end_milliseconds).sort((a, b) => b.end_milliseconds - a.end_milliseconds) },
+  { label: "Last 24 h", matches: (job, now) => isRecent(job, now) && (!job.is_batch || hasFailed(job)) },
+  { label: "Active", matches: (job) => isActive(job) && !job.is_batch },
+  { label: "Failed", matches: hasFailed },
+  { label: "Batch", matches: (job) => job.is_batch },
+  { label: "All", matches: () => true },
 ];
 
-function createTiles({ hosts, jobs }) {
+// The filter outlasts a visit to a job's page.
+const filter = { selection: jobSelections[0], text: "" };
+
+// Failures come first, then the jobs that have not ended, then the newest.
+const compareJobs = (a, b) => hasFailed(b) - hasFailed(a) || !b.end_milliseconds - !a.end_milliseconds || b.end_milliseconds - a.end_milliseconds;
+
+function createNightTiles(jobs, now) {
+  const recent = jobs.filter((job) => isRecent(job, now));
+  const countState = (state) => recent.filter((job) => job.state === state).length;
+  const endedCount = recent.filter((job) => job.end_milliseconds).length;
+  const measured = recent.filter(getTotalSeconds);
+  const goodput = sumBy(measured, getGoodput) / measured.length;
+  const unfetchedCount = recent.filter((job) => job.output.startsWith("not fetched")).length;
+  return [
+    createTile("Ended in the last 24 h", `${formatCount(countState("failed"))} failed`,
+      `${formatCount(countState("succeeded"))} succeeded, ${countState("canceled")} canceled, ${unfetchedCount} with output to fetch`,
+      [{ share: countState("succeeded") / endedCount, color: "productive" }, { share: countState("failed") / endedCount, color: "rollback" }]),
+    createTile("Goodput, mean of the last 24 h", formatGoodput(goodput),
+      measured.length ? `worst job ${formatGoodput(Math.min(...measured.map(getGoodput)))}; ${describeIncidents(recent) || "no incident"}` : "no MPI job ran",
+      [{ share: goodput, color: "productive" }]),
+  ];
+}
+
+function createTiles({ hosts, jobs, time_milliseconds: now }) {
   const up = hosts.filter((host) => host.state !== "down");
   const sumHosts = (field) => sumBy(up, (host) => host[field]);
-  const cpuShare = sumHosts("cpus_used") / sumHosts("cpus_total") || 0;
-  const active = jobSelections[0].select(jobs);
-  const measured = active.filter(getTotalSeconds);
-  const goodput = sumBy(measured, getGoodput) / measured.length;
+  // A host that is not ready offers no further CPU.
+  const freeCPUCount = sumBy(up, (host) => (host.state === "ready" ? host.cpus_total - host.cpus_used : 0));
+  const cpuShare = sumHosts("cpus_used") / (sumHosts("cpus_used") + freeCPUCount) || 0;
+  const active = jobs.filter(jobSelections[1].matches);
   const throttledCount = up.filter((host) => host.commodity_share < 1).length;
   return [
-    createTile("Goodput, mean of active jobs", formatGoodput(goodput), measured.length ? `worst job ${formatGoodput(Math.min(...measured.map(getGoodput)))}` : "no job has run",
-      [{ share: goodput, color: "productive" }]),
-    createTile("Active jobs", formatCount(active.length), `${formatCount(sumBy(active, (job) => job.rank_count))} ranks, ${jobs.filter(isQueued).length} queued`),
+    ...createNightTiles(jobs, now),
+    createTile("Active jobs", formatCount(active.length), `${formatCount(sumBy(active, (job) => job.rank_count))} ranks, ` +
+      `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
     createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down, ${up.filter((host) => host.state !== "ready").length} draining or drained`,
       [{ share: up.length / hosts.length, color: "productive" }, { share: 1 - up.length / hosts.length, color: "rollback" }]),
-    createTile("Reserved CPUs in use", formatPercent(cpuShare), `${formatCount(sumHosts("cpus_used"))} CPUs, ${formatBytes(sumHosts("memory_bytes_used"))}`,
+    createTile("Reserved CPUs in use", formatPercent(cpuShare),
+      `${formatCount(sumHosts("cpus_used"))} CPUs with ${formatBytes(sumHosts("memory_bytes_used"))}, ${formatCount(freeCPUCount)} free`,
       [{ share: cpuShare, color: "productive" }]),
     createTile("Commodity zones throttled", formatCount(throttledCount), `batch jobs running: ${formatCount(sumHosts("batch_job_count"))}`,
       [{ share: throttledCount / up.length, color: "checkpoint" }]),
   ];
 }
 
-function createJobTable(jobs, nowMilliseconds) {
-  const headers = ["Job", "Owner", "State", "Ranks", "Elapsed", "Step", "Work at risk", "Goodput", "Note"];
-  return createTable(headers, jobs.slice(0, maxJobRowCount).map((job) => [
-    createJobLink(job), job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, nowMilliseconds),
-    job.step_seconds ? formatDuration(job.step_seconds) : "–",
-    job.work_at_risk_seconds ? createMeter(`${job.work_at_risk_seconds.toFixed(0)} s`, listRiskSegments(job)) : "–",
-    getTotalSeconds(job) ? createMeter(formatGoodput(getGoodput(job)), listTimeShares(job)) : "–",
-    job.reason || job.mitigation,
-  ]), "No jobs.");
+function describeProgress(job) {
+  if (job.end_milliseconds) return `ended ${formatTime(job.end_milliseconds)}`;
+  return job.work_at_risk_seconds ? createMeter(`${job.work_at_risk_seconds.toFixed(0)} s`, listRiskSegments(job)) : "–";
 }
 
-function createQueueTable(jobs, nowMilliseconds) {
-  const queue = jobs.filter(isQueued).sort((a, b) => b.priority - a.priority).slice(0, maxJobRowCount);
-  return createTable(["Job", "Ranks", "Priority", "Waiting", "Reason"], queue.map((job) => [
-    createJobLink(job), formatCount(job.rank_count), job.priority, formatDuration(Math.max(0, nowMilliseconds - job.submit_milliseconds) / 1000),
-    job.state === "uploading" ? "the input is being uploaded" : job.reason,
-  ]), "No job is waiting.");
+function createJobTable({ jobs, time_milliseconds: now }) {
+  // A search covers all jobs.
+  const matches = filter.text ? (job) => `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text) : filter.selection.matches;
+  return createLimitedTable({
+    headers: ["Job", "ID", "Owner", "State", "Ranks", "Elapsed", "Step", "Work at risk", "Goodput", "Note"],
+    items: jobs.filter((job) => matches(job, now)).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
+    createRow: (job) => [
+      createJobLink(job), job.id, job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, now),
+      job.step_seconds ? formatDuration(job.step_seconds) : "–", describeProgress(job),
+      getTotalSeconds(job) ? createMeter(formatGoodput(getGoodput(job)), listTimeShares(job)) : "–",
+      [describeJob(job), describeIncidents([job]), job.output && `output ${job.output}`].filter(Boolean).join("; "),
+    ],
+  });
+}
+
+function createQueueTable({ jobs, time_milliseconds: now }) {
+  return createLimitedTable({
+    headers: ["Job", "ID", "Owner", "Ranks", "Priority", "Waiting", "Reason"], items: jobs.filter(isQueued).sort((a, b) => b.priority - a.priority),
+    maxRowCount: maxJobRowCount, emptyText: "No job is waiting.", advice: "Search the jobs for the others.",
+    createRow: (job) => [
+      createJobLink(job), job.id, job.owner, formatCount(job.rank_count), job.priority, formatDuration(Math.max(0, now - job.wait_milliseconds) / 1000),
+      job.state === "uploading" ? "the input is being uploaded" : job.reason,
+    ],
+  });
 }
 
 export class ClusterPage {
   #reply;
-  #selection = jobSelections[0];
   #tiles = createElement("div.tiles");
   #jobs = createElement("div.scroll", { id: "jobs" });
-  #queue = createElement("div.scroll", { id: "queue" });
-  #events = createElement("div.scroll");
+  #queue = createElement("div.scroll.short", { id: "queue" });
+  #queueCard = createCard("Queue", [], this.#queue);
+  #events = createElement("div.scroll", { id: "events" });
   #hostMap = new HostMap();
 
   constructor() {
-    const choice = createChoice(jobSelections, (selection) => { this.#selection = selection; this.update(this.#reply); });
-    const legend = createElement("div.legend", {}, ...causes.map((cause) => createLegendEntry(cause, cause)));
-    this.elements = [
-      this.#tiles, createCard("Jobs", [legend, choice], this.#jobs), this.#hostMap.element,
-      createElement("div.columns", {}, createCard("Queue", [], this.#queue), createCard("Events", [], this.#events)),
+    const changeFilter = (change) => { Object.assign(filter, change); this.update(this.#reply); };
+    const controls = [
+      createElement("div.legend", {}, ...causes.map((cause) => createLegendEntry(cause, cause))),
+      createSearchBox("Name, ID, owner or state", "Search jobs", (text) => changeFilter({ text }), filter.text),
+      createChoice(jobSelections, (selection) => changeFilter({ selection }), filter.selection),
     ];
+    this.elements = [this.#tiles, this.#queueCard, createCard("Jobs", controls, this.#jobs), createCard("Incidents", [], this.#events), this.#hostMap.element];
   }
 
   getTitle() { return "Cluster"; }
@@ -83,9 +128,10 @@ export class ClusterPage {
   update(reply) {
     this.#reply = reply;
     updateChildren(this.#tiles, createTiles(reply));
-    updateChildren(this.#jobs, [createJobTable(this.#selection.select(reply.jobs), reply.time_milliseconds)]);
-    updateChildren(this.#queue, [createQueueTable(reply.jobs, reply.time_milliseconds)]);
-    updateChildren(this.#events, [createEventTable(reply.events, new Map(reply.jobs.map((job) => [job.id, job])))]);
+    updateChildren(this.#jobs, createJobTable(reply));
+    updateChildren(this.#queue, createQueueTable(reply));
+    this.#queueCard.hidden = !reply.jobs.some(isQueued);
+    updateChildren(this.#events, createEventTable(reply.events, reply.event_count, new Map(reply.jobs.map((job) => [job.id, job]))));
     this.#hostMap.update(reply.hosts);
   }
 }

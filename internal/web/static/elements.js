@@ -1,4 +1,5 @@
 // Generic elements. Strings always become text nodes, never markup.
+import { formatCount } from "./format.js";
 
 // createElement takes "tag.class1.class2". Attributes that start with "--" are CSS properties.
 export function createElement(selector, attributes = {}, ...children) {
@@ -61,10 +62,23 @@ export function createTable(headers, rows, emptyText) {
     createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))));
 }
 
-// createChoice returns a group of buttons, one for each option's label, with the first selected.
-export function createChoice(options, onSelect) {
-  const buttons = options.map((option, index) => {
-    const button = createElement("button", { "aria-pressed": index === 0 }, option.label);
+// createLimitedTable shows the first maxRowCount of totalCount items, and says if there are more.
+export function createLimitedTable({ headers, items, createRow, emptyText, maxRowCount, totalCount = items.length, advice }) {
+  const rows = items.slice(0, maxRowCount).map(createRow);
+  const notice = rows.length < totalCount ? `${formatCount(rows.length)} of ${formatCount(totalCount)} are shown. ${advice}` : "";
+  return [createElement("p.muted.notice", {}, notice), createTable(headers, rows, emptyText)];
+}
+
+export function createSearchBox(placeholder, label, onInput, value = "") {
+  const input = createElement("input", { type: "search", placeholder, "aria-label": label, value });
+  input.addEventListener("input", () => onInput(input.value.trim().toLowerCase()));
+  return input;
+}
+
+// createChoice returns a group of buttons, one for each option's label, of which one is selected.
+export function createChoice(options, onSelect, selected = options[0]) {
+  const buttons = options.map((option) => {
+    const button = createElement("button", { "aria-pressed": option === selected }, option.label);
     button.addEventListener("click", () => {
       buttons.forEach((other) => other.setAttribute("aria-pressed", other === button));
       onSelect(option);

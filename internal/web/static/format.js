@@ -6,6 +6,14 @@ export const formatPercent = (share, digitCount = 0) => `${(100 * share).toFixed
 
 export const formatClock = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");
 
+// formatTime adds the date, unless it is today.
+export function formatTime(milliseconds) {
+  const isToday = new Date(milliseconds).toDateString() === new Date().toDateString();
+  return isToday ? formatClock(milliseconds) : formatDateTime(milliseconds);
+}
+
+export const formatDateTime = (milliseconds) => `${new Date(milliseconds).toLocaleDateString("sv-SE")} ${formatClock(milliseconds)}`;
+
 export function formatDuration(seconds) {
   if (seconds > 0 && seconds < 1) return `${Number((1000 * seconds).toFixed(seconds < 0.1 ? 1 : 0))} ms`;
   if (seconds < 60) return `${Number(seconds.toFixed(seconds < 10 ? 1 : 0))} s`;

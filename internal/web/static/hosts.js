@@ -1,12 +1,14 @@
 // The host map: one cell per host, and a table of the hosts that rank highest in the chosen measure.
 import {
-  attachTooltip, createBadge, createCard, createChoice, createElement, createLegendEntry, createMeter, createTable, updateChildren,
+  attachTooltip, createBadge, createCard, createChoice, createElement, createLegendEntry, createMeter, createSearchBox, createTable, updateChildren,
 } from "./elements.js";
 import { formatBytes, formatCount, formatPercent } from "./format.js";
 
-const maxRowCount = 8;
+const minRowCount = 8;
 const nameOrder = new Intl.Collator("en", { numeric: true });
 const stateColors = { ready: "productive", down: "rollback", draining: "migration", drained: "migration" };
+
+const getUrgency = (host) => (host.state === "down") + (host.state !== "ready");
 
 const getStoreShare = (host) => host.store_used_bytes / (host.store_used_bytes + host.store_free_bytes) || 0;
 
@@ -45,15 +47,15 @@ function createRow(host) {
 export class HostMap {
   #hosts = [];
   #measure = measures[0];
-  #filter = createElement("input", { type: "search", placeholder: "Name, rack or state", "aria-label": "Filter hosts" });
+  #filter = "";
   #grid = createElement("div.hosts");
-  #details = createElement("div.scroll");
+  #details = createElement("div.scroll", { id: "hosts" });
 
   constructor() {
     const choice = createChoice(measures, (measure) => { this.#measure = measure; this.#render(); });
-    this.#filter.addEventListener("input", () => this.#render());
+    const search = createSearchBox("Name, rack or state", "Filter hosts", (text) => { this.#filter = text; this.#render(); });
     attachTooltip(this.#grid, ({ target }) => target.dataset.index && describeHost(this.#hosts[target.dataset.index]));
-    this.element = createCard("Hosts", [this.#filter, choice], this.#grid, this.#details);
+    this.element = createCard("Hosts", [search, choice], this.#grid, this.#details);
   }
 
   update(hosts) {
@@ -63,18 +65,18 @@ export class HostMap {
 
   #render() {
     const { color, getShare, legend } = this.#measure;
-    const filter = this.#filter.value.trim().toLowerCase();
-    const matches = (host) => `${host.name} ${host.rack} ${host.state}`.toLowerCase().includes(filter);
+    const matches = (host) => `${host.name} ${host.rack} ${host.state}`.toLowerCase().includes(this.#filter);
     this.#grid.style.setProperty("--color", `var(--${color})`);
     updateChildren(this.#grid, this.#hosts.map((host, index) => createElement(
       `div.host.${host.state}${matches(host) ? "" : ".excluded"}`, { "data-index": index, "--level": formatPercent(getShare(host)) })));
 
-    const selected = this.#hosts.filter(matches).sort((a, b) => (b.state !== "ready") - (a.state !== "ready") || getShare(b) - getShare(a));
+    const selected = this.#hosts.filter(matches).sort((a, b) => getUrgency(b) - getUrgency(a) || getShare(b) - getShare(a));
+    const rowCount = Math.max(minRowCount, selected.filter((host) => host.state === "down").length);
     const headers = ["Host", "State", "Rack", "Reserved CPUs", "Reserved memory", "Noise", "Commodity zone", "Storage", "Version"];
     updateChildren(this.#details, [
       createElement("div.legend", {}, createLegendEntry(legend, color), createLegendEntry("down", "rollback"), createLegendEntry("draining or drained", "migration"),
-        selected.length > maxRowCount ? `The table has ${maxRowCount} of ${formatCount(selected.length)} hosts: those not ready, then the highest.` : ""),
-      createTable(headers, selected.slice(0, maxRowCount).map(createRow), "No hosts."),
+        selected.length > rowCount ? `The table has ${rowCount} of ${formatCount(selected.length)} hosts: all that are down, then the drained and the highest.` : ""),
+      createTable(headers, selected.slice(0, rowCount).map(createRow), "No hosts."),
     ]);
   }
 }

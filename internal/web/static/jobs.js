@@ -1,6 +1,8 @@
 // What both pages show of jobs and events.
-import { createBadge, createElement, createTable } from "./elements.js";
-import { formatClock, formatDuration, formatPercent, sumBy } from "./format.js";
+import { createBadge, createElement, createLimitedTable } from "./elements.js";
+import { formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
+
+const maxEventRowCount = 1000;
 
 const stateColors = {
   running: "productive", succeeded: "productive", starting: "checkpoint", recovering: "straggler", held: "straggler", failed: "rollback",
@@ -8,7 +10,8 @@ const stateColors = {
 
 export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
-  job_restarted: "rollback", host_failed: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
+  job_restarted: "rollback", host_failed: "rollback", rank_repinned: "productive",
+  job_preempted: "migration", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
 };
 
 export const getDisplayedState = (job) => (job.is_held ? "held" : job.state);
@@ -37,12 +40,32 @@ export function formatElapsed(job, nowMilliseconds) {
   return job.start_milliseconds ? formatDuration(Math.max(0, (job.end_milliseconds || nowMilliseconds) - job.start_milliseconds) / 1000) : "–";
 }
 
+// describeJob returns why the job waits, is held or has failed, or else the latest remedy.
+export function describeJob(job) {
+  if (job.is_held) return "held until a checkpoint is saved";
+  return job.reason || job.mitigation || (job.is_mitigation_off && !job.end_milliseconds ? "mitigation is off" : "");
+}
+
+const incidentNames = {
+  job_restarted: "restart", job_preempted: "preemption", job_held: "hold", migration_completed: "move", rank_repinned: "re-pin",
+  zone_throttled: "throttle", straggler_detected: "straggler",
+};
+
+export function describeIncidents(jobs) {
+  return Object.entries(incidentNames).map(([type, name]) => [name, sumBy(jobs, (job) => job.event_counts?.[type] ?? 0)]).filter(([, count]) => count)
+    .map(([name, count]) => `${formatCount(count)} ${name}${count === 1 ? "" : "s"}`).join(", ");
+}
+
 // createEventTable links each event to its job if jobsByID is given.
-export function createEventTable(events, jobsByID) {
-  return createTable(["Time", "Event", ...(jobsByID ? ["Job"] : []), "Detail"], events.map((event) => [
-    formatClock(event.time_milliseconds),
-    createBadge(event.type.replaceAll("_", " "), eventColors[event.type] ?? "hold"),
-    ...(jobsByID ? [jobsByID.has(event.job) ? createJobLink(jobsByID.get(event.job)) : ""] : []),
-    event.message,
-  ]), "No events.");
+export function createEventTable(events, totalCount, jobsByID) {
+  return createLimitedTable({
+    headers: ["Time", "Event", ...(jobsByID ? ["Job"] : []), "Detail"], items: events, totalCount, maxRowCount: maxEventRowCount, emptyText: "No events.",
+    advice: jobsByID ? "Each job's page has all of its own." : "Search, or select Incidents, for the older ones.",
+    createRow: (event) => [
+      formatTime(event.time_milliseconds),
+      createBadge(event.type.replaceAll("_", " "), eventColors[event.type] ?? "hold"),
+      ...(jobsByID ? [jobsByID.has(event.job) ? createJobLink(jobsByID.get(event.job)) : ""] : []),
+      event.message,
+    ],
+  });
 }

@@ -1,9 +1,11 @@
 // Login, routing and the refresh loop. The URL's fragment is empty, job=ID or token=LOGIN_TOKEN.
 import { ClusterPage } from "./cluster_page.js";
+import { createElement } from "./elements.js";
 import { formatClock } from "./format.js";
 import { JobPage } from "./job_page.js";
 
 const refreshMilliseconds = 1000;
+const requestTimeoutMilliseconds = 4000;
 const sessionKey = "gang-session";
 
 const main = document.querySelector("main");
@@ -14,18 +16,23 @@ let timer;
 let refreshCount = 0;
 
 async function sendRequest(method, path, token) {
-  const response = await fetch(path, { method, headers: { Authorization: `Bearer ${token}` } })
-    .catch(() => { throw new Error("gang dashboard does not answer."); });
+  const response = await fetch(path, { method, headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(requestTimeoutMilliseconds) })
+    .catch(() => { throw new Error("gang dashboard does not answer. The figures are old; this page keeps trying."); });
   if (response.status === 401) throw new Error("Open the newest URL that gang dashboard printed. Each one works once.");
+  if (response.status === 502) throw new Error(`${(await response.text()).trim()}. This page keeps trying.`);
   if (!response.ok) throw new Error(await response.text());
   return response;
+}
+
+function setTitle(title) {
+  document.title = title ? `${title} – gang` : "gang";
+  document.getElementById("title").textContent = title;
 }
 
 function showReply(reply) {
   if (!page.elements[0].isConnected) main.replaceChildren(...page.elements);
   page.update(reply);
-  document.title = `${page.getTitle()} – gang`;
-  document.getElementById("title").textContent = page.getTitle();
+  setTitle(page.getTitle());
   document.getElementById("connection").textContent = `${reply.user}, updated ${formatClock(reply.time_milliseconds)}`;
 }
 
@@ -40,6 +47,7 @@ async function refreshPage() {
     message = error.message;
   }
   if (number !== refreshCount) return;
+  if (!page.elements[0].isConnected) main.replaceChildren();
   Object.assign(errorBanner, { textContent: message, hidden: !message });
   if (!document.hidden) timer = setTimeout(refreshPage, refreshMilliseconds);
 }
@@ -54,7 +62,8 @@ async function openPage() {
   }
   page = parameters.has("job") ? new JobPage(parameters.get("job"), refreshPage) : new ClusterPage();
   document.getElementById("tooltip").hidden = true;
-  main.replaceChildren();
+  setTitle("");
+  main.replaceChildren(createElement("p.muted", {}, "Loading…"));
   await refreshPage();
 }
 
