@@ -27,7 +27,7 @@ const (
 func (a *agent) commitBatchOutput(ctx context.Context, job *gangpb.Job, output batch.Output, result *gangpb.JobResult) error {
 	planRequest := &gangpb.PlanCheckpointRequest{Job: getIncarnation(job)}
 	checkpoint := &gangpb.Checkpoint{
-		Id: 1, Generation: &gangpb.Generation{Incarnation: job.Incarnation, Operation: 1}, StoredBytes: output.StoredBytes, CutTime: timestamppb.Now(),
+		Id: job.Checkpoint.GetId() + 1, Generation: &gangpb.Generation{Incarnation: job.Incarnation, Operation: 1}, StoredBytes: output.StoredBytes, CutTime: timestamppb.Now(),
 	}
 	var lastMessage string
 	return retry.Until(ctx, batchCommitRetryDelay, func() (bool, error) {

@@ -58,11 +58,15 @@ type Runner struct {
 	mu sync.Mutex
 	// jobs keeps a job until it is withdrawn, so that it never starts twice.
 	jobs map[string]*job
+	// descriptions is the latest assignment.
+	descriptions []*gangpb.Job
+	// isRunning has the IDs of the jobs, also withdrawn ones, that still use their directories.
+	isRunning map[string]bool
 }
 
 // NewRunner returns a Runner with no jobs.
 func NewRunner(config Config) *Runner {
-	r := &Runner{config: config, savePermit: semaphore.NewWeighted(1), jobs: map[string]*job{}}
+	r := &Runner{config: config, savePermit: semaphore.NewWeighted(1), jobs: map[string]*job{}, isRunning: map[string]bool{}}
 	r.assigned.Store(new(r.jobs))
 	return r
 }
@@ -71,13 +75,23 @@ func NewRunner(config Config) *Runner {
 func (r *Runner) Assign(descriptions []*gangpb.Job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.descriptions = descriptions
+	r.applyAssignmentLocked()
+}
+
+func (r *Runner) applyAssignmentLocked() {
 	previous := maps.Clone(r.jobs)
 	r.jobs = map[string]*job{}
-	for _, description := range descriptions {
+	for _, description := range r.descriptions {
 		j := previous[description.Id]
-		if j == nil {
-			j = r.newJob(description)
-			r.tasks.Go(j.run)
+		if j == nil || j.description.Incarnation != description.Incarnation {
+			if r.isRunning[description.Id] {
+				continue
+			}
+			j = r.startJobLocked(description)
+			if replaced := previous[description.Id]; replaced != nil {
+				replaced.cancel()
+			}
 		}
 		if description.StopRequest != nil {
 			j.requestStop(description.StopRequest)
@@ -89,6 +103,23 @@ func (r *Runner) Assign(descriptions []*gangpb.Job) {
 	for _, j := range previous {
 		j.cancel()
 	}
+}
+
+// startJobLocked starts an incarnation. Its end lets the job's next one start.
+func (r *Runner) startJobLocked(description *gangpb.Job) *job {
+	if err := r.Remove(description.Id); err != nil {
+		r.config.Logger.Warn("cannot remove the log of a batch job's earlier run", "job", description.Id, "error", err)
+	}
+	j := r.newJob(description)
+	r.isRunning[description.Id] = true
+	r.tasks.Go(func() {
+		j.run()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.isRunning, description.Id)
+		r.applyAssignmentLocked()
+	})
+	return j
 }
 
 // Close kills all jobs and waits for them.

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -20,6 +21,8 @@ const (
 	outputWriterName = "gang-output-writer"
 	fileWriterName   = "gang-file-writer"
 )
+
+const killDelay = 10 * time.Second
 
 // init turns any binary with this package into the child process, if it was started as one.
 func init() {
@@ -43,6 +46,8 @@ func runChild(ctx context.Context, arguments []string, credential *syscall.Crede
 	child.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
 	stdin, err := child.StdinPipe()
 	if err == nil {
+		// At a truncated input the child removes its unfinished file, which SIGKILL would leave.
+		child.Cancel, child.WaitDelay = stdin.Close, killDelay
 		err = child.Start()
 	}
 	if err != nil {

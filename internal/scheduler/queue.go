@@ -90,11 +90,11 @@ type admissionPass struct {
 }
 
 func (p *admissionPass) decide(job *QueuedJob) Admission {
-	if p.preemption != nil {
-		return p.preempt(job, p.preemption, explainKeptSlots(p.preemptingID))
-	}
 	if reason, found := p.shortages[job.Request.getShape()]; found {
 		return Admission{Job: job, Reason: reason}
+	}
+	if p.preemption != nil {
+		return p.preempt(job, p.preemption, explainKeptSlots(p.preemptingID))
 	}
 	delaysBlocked := p.blocked != nil && (job.TimeLimit == 0 || job.TimeLimit > p.backfillWindow)
 	if delaysBlocked && (p.blocked.OvertakeCount >= MaxOvertakeCount || p.blocked.WaitTime >= MaxOvertakeTime) {
@@ -123,10 +123,14 @@ func explainKeptSlots(jobID string) string {
 // preempt selects victims for a job that cannot start now for reason.
 func (p *admissionPass) preempt(job *QueuedJob, preemption *Preemption, reason string) Admission {
 	admission := Admission{Job: job, Reason: reason}
-	if job.MayPreempt {
-		admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.Priority)
+	// A later job of this shape may find victims, unless this one has tried and found none.
+	delete(p.shortages, job.Request.getShape())
+	if !job.MayPreempt {
+		return admission
 	}
-	if admission.IsPreempting && p.preemption == nil {
+	if admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.Priority); !admission.IsPreempting {
+		p.shortages[job.Request.getShape()] = reason
+	} else if p.preemption == nil {
 		p.preemption, p.preemptingID = preemption, job.ID
 	}
 	return admission

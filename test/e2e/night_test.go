@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -101,6 +102,7 @@ func TestChainContinuesAfterItsFailedJobIsResumed(t *testing.T) {
 	f.runIn(directory, "run", "-d", "-J", "first", "--mount", string(g), "sh", "-c", `test -e "$0/fixed" && echo grid >grid`, string(g))
 	f.runIn(directory, "batch", "-d", "-J", "second", "--after", "first", "--output", "moved", "cp", "grid", "copy")
 	f.expectRefusal("which ended as failed", "wait", "second")
+	f.expectRefusal("which ended as failed", "run", "--after", "second", "true")
 	f.expectRefusal(`"missing" does not exist`, "run", "--after", "missing", "true")
 	// Hosts must not write into another directory at that path, which leaves the output to the client.
 	f.check(os.Rename(filepath.Join(directory, "moved"), filepath.Join(directory, "elsewhere")))
@@ -144,4 +146,42 @@ func TestEachProgramHasItsOwnMemoryLimit(t *testing.T) {
 	f.expectRefusal("memory limit of 64 MiB", strings.Fields("run -J subject true : -n 1 --memory-per-rank 64MiB "+allocate)...)
 	f.run("resume", jobName, "--memory-per-rank", "512MiB")
 	f.waitForState(jobName, "succeeded")
+}
+
+func TestResumedBatchJobStartsOverAndContinuesItsChain(t *testing.T) {
+	t.Parallel()
+	f, g, directory := newFixture(t, defaultOptions), gates(t.TempDir()), t.TempDir()
+	const script = `echo attempt | tee -a history; [ -e "$0/fixed" ] || { touch error; exit 7; }`
+	f.runIn(directory, "batch", "-d", "-J", "first", "--host", "host-1", "--mount", string(g), "sh", "-c", script, string(g))
+	f.runIn(t.TempDir(), "run", "-d", "-J", "second", "--after", "first", "cat", "history")
+	f.expectRefusal("continues the chain", "wait", "second")
+	f.expectRefusal("exit code 7", "wait", "first")
+	g.open(t, "fixed")
+	f.run("resume", "first")
+	f.run("wait", "first", "second")
+	f.check(tc.CompareText(f.run("logs", "first")+f.run("logs", "second"), "attempt\nattempt\n"))
+	if entries := tc.Must(os.ReadDir(directory))(t); len(entries) != 1 {
+		t.Errorf("the output directory has %v, expected only the history", entries)
+	}
+}
+
+func TestOutputFollowsOnlyTheSubmittersLinkToAnotherFileSystem(t *testing.T) {
+	t.Parallel()
+	f, g := newFixture(t, defaultOptions), gates(t.TempDir())
+	scratch := tc.Must(os.MkdirTemp("/dev/shm", "gang-test-"))(t)
+	t.Cleanup(func() { f.check(os.RemoveAll(scratch)) })
+	for _, name := range []string{"kept", "replaced"} {
+		directory, target := t.TempDir(), filepath.Join(scratch, name)
+		f.check(errors.Join(os.Mkdir(target, 0o755), os.WriteFile(filepath.Join(target, "old"), nil, 0o644), os.Symlink(target, filepath.Join(directory, "out"))))
+		const script = `until [ -e "$0/exit" ]; do sleep 0.1; done; ls out >out/listing`
+		f.runIn(directory, "batch", "-d", "-J", name, "--output-only", "out", "--mount", string(g), "sh", "-c", script, string(g))
+	}
+	f.check(errors.Join(os.Rename(filepath.Join(scratch, "replaced"), filepath.Join(scratch, "moved")), os.Mkdir(filepath.Join(scratch, "replaced"), 0o755)))
+	g.open(t, "exit")
+	f.waitForEvent("kept", "output_written")
+	f.expectFile(filepath.Join(scratch, "kept", "listing"), "listing\n")
+	f.waitForEvent("replaced", "output_not_written")
+	if entries := tc.Must(os.ReadDir(filepath.Join(scratch, "replaced")))(t); len(entries) > 0 {
+		t.Errorf("a host wrote %v into another directory", entries)
+	}
 }

@@ -62,7 +62,7 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 func (c *Core) adviseResumption(j *job, result *gangpb.JobResult) string {
 	remaining, isLimited := c.getRemainingTime(j)
 	switch resumePoint := j.getResumePoint(); {
-	case result.GetState() != stateFailed || !isRestorable(resumePoint):
+	case result.GetState() != stateFailed || j.isBatch() || !isRestorable(resumePoint):
 		return ""
 	case result.GetCause().GetKind() == gangpb.CauseMemoryLimit:
 		return fmt.Sprintf("`gang resume %s --memory-per-rank SIZE` continues it", j.GetId())
@@ -143,9 +143,6 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 
 // getResumePoint returns the saved state from which the job would run next, or nil if it has none.
 func (j *job) getResumePoint() *gangpb.Checkpoint {
-	if j.isBatch() {
-		return nil
-	}
 	if j.GetCheckpoint().IsOutput() {
 		return j.GetRetainedCheckpoint()
 	}

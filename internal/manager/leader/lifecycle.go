@@ -34,12 +34,12 @@ func (c *Core) startJob(j *job, hosts []string) {
 	case j.GetState() == stateRecovering:
 		event.Type = gangpb.EventJobRestarted
 		event.Message = fmt.Sprintf("job %s restarted from checkpoint %d: %s", j.GetId(), checkpointID, j.GetReason())
+	case j.isBatch():
+		j.State = stateRunning
 	case j.GetIncarnation() > 0:
 		event.Type = gangpb.EventJobResumed
 		event.Message = fmt.Sprintf("job %s resumed from checkpoint %d", j.GetId(), checkpointID)
 		j.State = stateStarting
-	case j.isBatch():
-		j.State = stateRunning
 	default:
 		j.State = stateStarting
 	}

@@ -215,3 +215,15 @@ func TestOutputThatNoHostCanWriteIsKept(t *testing.T) {
 	}
 	h.expectEventCount(gangpb.EventOutputNotWritten, 1)
 }
+
+func TestUrgentJobsOfOneShapePreemptAtTheSameTime(t *testing.T) {
+	h := newHarness(t, 2)
+	h.run(newSpec(2))
+	h.run(newSpec(2))
+	for range 3 {
+		h.submit(newUrgentSpec(2))
+	}
+	if calls := listCalls[*gangpb.CheckpointRequest](h); len(calls) != 2 {
+		t.Errorf("calls are %v, expected two suspensions", calls)
+	}
+}

@@ -89,7 +89,9 @@ func (r *randomRun) actAsUser() {
 		_ = r.core.ResumeJob(admin, id)
 	default:
 		if len(r.core.ListJobs(true)) < 5 {
-			_, _ = r.trySubmit(newSpec(1 + r.random.Uint32N(5)))
+			spec := newSpec(1 + r.random.Uint32N(5))
+			spec.Priority = int32(r.counter % 3)
+			_, _ = r.trySubmit(spec)
 		}
 	}
 }

@@ -73,6 +73,8 @@ func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 		restored.State, restored.ExitCode, restored.EndTime = stateFailed, exitCodeFailure, timestamppb.New(now)
 	default:
 		restored.State, restored.StopRequest = stateSuspended, nil
+	}
+	if restored.GetCheckpoint() != nil {
 		restored.Incarnation = max(restored.GetIncarnation()+1, uint64(now.Unix()))
 	}
 }

@@ -90,7 +90,7 @@ func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 
 func (c *Core) expireRecords() {
 	c.expireJobs((*job).isBatch)
-	c.expireJobs((*job).isResumable)
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.isResumable() })
 	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.isResumable() })
 	c.expireJoinTokens()
 	for sequences := range slices.Chunk(c.events.trim(c.jobsByID), maxRemovedEventCount) {

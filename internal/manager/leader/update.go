@@ -68,8 +68,6 @@ func checkUpdatable(j *job, resume bool) error {
 		return status.Errorf(codes.FailedPrecondition, "cannot update job %s in state %s; `gang resume` continues it with new limits", j.GetId(), j.GetState().FormatName())
 	case !resume || j.GetState() == stateSucceeded:
 		return newStateError(operation, j)
-	case j.isBatch():
-		return newBatchError(operation, j)
 	}
 	return status.Errorf(codes.FailedPrecondition, "cannot resume job %s in state %s: it has no complete checkpoint", j.GetId(), j.GetState().FormatName())
 }
@@ -98,7 +96,7 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 	if err := validateAmounts(spec); err != nil {
 		return convertSpecError(err)
 	}
-	if limit, runTime := spec.GetTimeLimit(), c.getRunTime(j); limit != nil && limit.AsDuration() <= runTime {
+	if limit, runTime := spec.GetTimeLimit(), c.getRunTime(j); limit != nil && limit.AsDuration() <= runTime && (!j.isBatch() || j.isPlaced()) {
 		return status.Errorf(codes.FailedPrecondition, "job %s has run for %v, so a time limit of %v is used up; --time-limit takes a higher total, or 0 for no limit",
 			j.GetId(), runTime.Round(time.Second), limit.AsDuration())
 	}
@@ -111,6 +109,8 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 			j.GetId(), humanize.IBytes(current))
 	case spec.GetMemoryBytesPerRank() == current:
 		return nil
+	case j.isBatch():
+		return newBatchError("change the memory of", j)
 	case j.isPlaced() || j.GetState() == stateRecovering:
 		// The ledger and the hosts' slots hold the current size (P4).
 		return status.Errorf(codes.FailedPrecondition, "cannot change the memory of job %s in state %s; `gang suspend` it first", j.GetId(), j.GetState().FormatName())
@@ -127,6 +127,10 @@ func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
 func (c *Core) requeueJob(j *job) {
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
+	}
+	if j.isBatch() {
+		// It starts over from its input.
+		j.Ranks, j.Coordinator, j.record.RunTime = nil, "", nil
 	}
 	j.State, j.waitingSince = stateQueued, c.uptime
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
