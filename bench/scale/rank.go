@@ -102,6 +102,7 @@ func (r *modelledRank) EndCapture()                { r.captured = nil }
 func (*modelledRank) Freeze(context.Context) error { return nil }
 func (*modelledRank) Resume() error                { return nil }
 func (*modelledRank) Stop(context.Context) error   { return nil }
+func (*modelledRank) ForkBase()                    {}
 func (*modelledRank) Abandon()                     {}
 func (*modelledRank) Close()                       {}
 func (*modelledRank) GetPID() int                  { return 0 }

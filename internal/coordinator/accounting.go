@@ -18,15 +18,12 @@ const (
 
 // accountTime attributes the time since the previous event to what the ranks did meanwhile.
 func (c *Coordinator) accountTime(elapsed time.Duration) {
-	pause, seconds := noPause, elapsed.Seconds()
-	if c.active != nil {
-		pause = c.active.pause
-	}
+	pause, seconds := c.getPause(), elapsed.Seconds()
 	switch {
-	case !c.started || c.done:
+	case !c.isRunning():
 	case c.isHeld():
 		c.account.HoldSeconds += seconds
-	case pause == checkpointPause || c.ending.stopped:
+	case pause == checkpointPause || c.ending.phase == endStopped:
 		c.account.CheckpointSeconds += seconds
 	case pause == migrationPause:
 		c.account.MigrationSeconds += seconds

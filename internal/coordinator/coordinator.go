@@ -3,7 +3,9 @@
 // goroutine. Package driver connects it to the network.
 //
 // Invariants:
-//   - At most one operation is active, and operation numbers increase.
+//   - Operation numbers increase. One cut and one migration may be open together. Any other operation
+//     is open alone.
+//   - At most one operation pauses the ranks, and the placement changes only in that pause.
 //   - A checkpoint is sent for commit only if every host froze, captured and saved under the same
 //     operation number, and the stream counters of that operation agree.
 //   - Once a commit has been sent, its operation ends only on a definite answer from the leader.
@@ -11,6 +13,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +28,25 @@ import (
 	"github.com/gang-cluster/gang/internal/timeline"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
+
+// jobPhase is how far the incarnation has come.
+type jobPhase int
+
+const (
+	// jobOpening loads the job directory and the logs.
+	jobOpening jobPhase = iota
+	// jobPreparing reserves slots and loads the ranks' images.
+	jobPreparing
+	jobStarting
+	// jobRunning includes pauses, and the end up to its commit.
+	jobRunning
+	// jobOver means that the incarnation is over, or that its end is in the leader's hands.
+	jobOver
+)
+
+func (p jobPhase) String() string {
+	return [...]string{"opening", "preparing", "starting", "running", "over"}[p]
+}
 
 // Coordinator runs one incarnation. It is not safe for concurrent use.
 type Coordinator struct {
@@ -43,14 +65,18 @@ type Coordinator struct {
 	heldHosts []string
 	// isRestored is set if the ranks continue from images.
 	isRestored bool
-	started    bool
-	// done is set once the incarnation is over, or its end is in the leader's hands.
-	done bool
+	phase      jobPhase
 
 	lastOperation  uint64
 	savedOperation uint64
-	active         *operation
-	queue          []Task
+	// operations are the open ones, oldest first. cut and migration are nil or among them.
+	operations []protocol
+	cut        *cut
+	migration  *migration
+	// placementOperation is the newest migration that has changed the placement, or 0.
+	placementOperation uint64
+	// checkpointTasks wait for a cut to begin, and migrationTasks for their turn.
+	checkpointTasks, migrationTasks []Task
 
 	schedule  cutSchedule
 	ending    ending
@@ -90,17 +116,34 @@ func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	c.now = now
 	event.applyTo(c)
 	c.runDueTimers()
-	if !c.done && c.started {
+	if c.isRunning() {
 		c.sendSignals()
 	}
-	if !c.done {
+	if !c.isOver() {
 		c.advanceEnding()
 	}
-	if !c.done && c.started && c.active == nil && !c.ending.isPending() {
-		c.startNextOperation()
+	c.advanceOperations()
+	if c.isRunning() && !c.ending.isPending() {
+		c.startOperations()
 	}
 	return c.takeEffects()
 }
+
+// String names the phases of the job and of its open operations.
+func (c *Coordinator) String() string {
+	text := c.phase.String()
+	if c.ending.isPending() {
+		text += fmt.Sprintf(", end: %v", c.ending.phase)
+	}
+	for _, open := range c.operations {
+		text += fmt.Sprintf(", operation %d: %v", open.getOperation().number, open)
+	}
+	return text
+}
+
+func (c *Coordinator) isRunning() bool { return c.phase == jobRunning }
+
+func (c *Coordinator) isOver() bool { return c.phase == jobOver }
 
 // GetProgress summarizes the job for display.
 func (c *Coordinator) GetProgress() *gangpb.JobProgress {
@@ -142,8 +185,8 @@ func (c *Coordinator) adoptPlacement() {
 
 func (c *Coordinator) updateWatch() {
 	hosts := c.listHosts()
-	if c.active != nil && c.active.candidate != "" {
-		hosts = append(hosts, c.active.candidate)
+	for _, open := range c.operations {
+		hosts = slices.AppendSeq(hosts, maps.Keys(open.getOperation().reportUptimes))
 	}
 	c.effects.Watch = map[string]string{}
 	for _, host := range hosts {
@@ -166,12 +209,12 @@ func (c *Coordinator) emit(event *gangpb.Event) {
 
 // finish ends the coordinator's work. Waiting tasks get cause.
 func (c *Coordinator) finish(cause error) {
-	c.done = true
-	if c.active != nil {
-		c.endOperation(cause)
+	c.phase = jobOver
+	for len(c.operations) > 0 {
+		c.endOperation(c.operations[0], cause)
 	}
-	for _, task := range c.queue {
+	for _, task := range slices.Concat(c.checkpointTasks, c.migrationTasks) {
 		c.completeTask(task, cause)
 	}
-	c.queue = nil
+	c.checkpointTasks, c.migrationTasks = nil, nil
 }

@@ -18,211 +18,258 @@ import (
 // maxTaskAttemptCount is the number of aborted cuts after which a requested checkpoint fails.
 const maxTaskAttemptCount = 8
 
-// cut takes one checkpoint: plan, freeze, capture, save, commit.
+// cutPhase is what a cut, or its save, waits for. The phases are in their order.
+type cutPhase int
+
+const (
+	// cutDeferred waits for other jobs' cuts, or for the end of a migration's switchover.
+	cutDeferred cutPhase = iota
+	// cutPlanning waits for the leader's choice of replica hosts.
+	cutPlanning
+	cutFreezing
+	cutCapturing
+	// cutResuming ends the cut proper. A cut that keeps the ranks frozen skips it.
+	cutResuming
+	// cutSaving runs in the background. Ranks may move meanwhile: their former hosts finish the save.
+	cutSaving
+	// cutCommitting ends only on a definite answer from the leader.
+	cutCommitting
+)
+
+func (p cutPhase) String() string {
+	return [...]string{"deferred", "planning", "freezing", "capturing", "resuming", "saving", "committing"}[p]
+}
+
+// cut takes and saves one checkpoint.
 type cut struct {
-	*Coordinator
+	operation
+	phase cutPhase
 	// tasks wait for this cut. They share one continuation.
 	tasks        []Task
 	continuation gangpb.Continuation
-	plan         *gangpb.CheckpointPlan
-	wasHeld      bool
-	// freezeTime is zero until the ranks are asked to freeze, and resumeTime until they may resume.
+	// planTime is the earliest end of cutDeferred.
+	planTime time.Time
+	// placementOperation is the coordinator's when the plan was requested, and canWait what that request said.
+	placementOperation uint64
+	canWait            bool
+
+	// These are set from cutFreezing on.
+	plan       *gangpb.CheckpointPlan
 	freezeTime time.Time
-	resumeTime time.Time
-	// resumeAccount is the job's time account at resumeTime.
+	wasHeld    bool
+	// These are set from cutResuming on. resumeAccount is the job's time account at resumeTime.
+	captured      results
+	resumeTime    time.Time
 	resumeAccount *gangpb.TimeAccount
+	// checkpoint is set in cutCommitting.
+	checkpoint *gangpb.Checkpoint
 }
 
 func (c *Coordinator) startCut() {
-	t := &cut{Coordinator: c}
-	for len(c.queue) > 0 && c.queue[0].Checkpoint != nil {
-		continuation := c.queue[0].Checkpoint.Continuation
-		if len(t.tasks) > 0 && continuation != t.continuation {
+	t := &cut{}
+	for len(c.checkpointTasks) > 0 {
+		task := c.checkpointTasks[0]
+		if len(t.tasks) > 0 && task.Checkpoint.Continuation != t.continuation {
 			break
 		}
-		t.tasks, t.continuation, c.queue = append(t.tasks, c.queue[0]), continuation, c.queue[1:]
+		t.tasks, t.continuation, c.checkpointTasks = append(t.tasks, task), task.Checkpoint.Continuation, c.checkpointTasks[1:]
 	}
-	c.beginOperation(true, t.end)
-	t.requestPlan()
+	c.beginOperation(t)
+	c.cut = t
+	t.advance(c)
 }
 
-func (t *cut) requestPlan() {
-	request, current := t.newPlanRequest(), t.active
-	request.CanWait = len(t.tasks) == 0 && t.canCutWait()
-	t.askLeader(request, func(reply proto.Message) {
-		if t.plan = reply.(*gangpb.CheckpointPlan); !request.CanWait || t.plan.Delay.AsDuration() <= 0 {
-			t.freeze()
+func (t *cut) String() string { return fmt.Sprintf("cut %v", t.phase) }
+
+func (t *cut) isInterruptible() bool { return t.phase != cutCommitting }
+
+func (t *cut) keepsRanksFrozen() bool { return t.continuation != gangpb.Continuation_CONTINUATION_RUN }
+
+// ownsRanks reports whether some host may have its ranks frozen for the cut.
+func (t *cut) ownsRanks() bool {
+	return t.phase >= cutFreezing && (t.phase <= cutResuming || t.keepsRanksFrozen())
+}
+
+func (t *cut) pausesRanks() bool { return t.ownsRanks() && t.phase != cutResuming }
+
+// isSaving reports whether the images of a cut are being written or sent.
+func (c *Coordinator) isSaving() bool { return c.cut != nil && c.cut.phase == cutSaving }
+
+func (t *cut) advance(c *Coordinator) {
+	if t.phase != cutDeferred || c.now.Before(t.planTime) || c.isSwitchingOver() {
+		return
+	}
+	t.phase, t.placementOperation, t.canWait = cutPlanning, c.placementOperation, len(t.tasks) == 0 && c.canCutWait()
+	request := c.newPlanRequest()
+	request.CanWait = t.canWait
+	c.askLeader(t, request)
+}
+
+func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
+	switch {
+	case t.phase == cutCommitting && reply.Err != nil:
+		c.handleCommitRefusal(t, reply.Err)
+	case t.phase == cutCommitting:
+		t.recordCommit(c)
+	case reply.Err != nil:
+		c.endOperation(t, reply.Err)
+	default:
+		t.handlePlan(c, reply.Message.(*gangpb.CheckpointPlan))
+	}
+}
+
+func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
+	switch delay := plan.Delay.AsDuration(); {
+	case c.isSwitchingOver() || c.placementOperation != t.placementOperation:
+		// The plan may put the second copy of a rank's image on the rank's new host.
+		t.phase = cutDeferred
+	case t.canWait && delay > 0:
+		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
+	default:
+		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
+		c.emitCutEvent(gangpb.EventCheckpointStarted, "", "started")
+		c.runStep(t, c.listHosts(), pauseTimeout, newFreezeCommand(nil))
+	}
+}
+
+func (t *cut) completeStep(c *Coordinator, answers results) {
+	switch t.phase {
+	case cutFreezing:
+		t.phase = cutCapturing
+		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())
+	case cutCapturing:
+		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, proto.CloneOf(c.account)
+		c.mitigator.NotePause(t.freezeTime, t.resumeTime)
+		if t.keepsRanksFrozen() {
+			t.save(c)
 			return
 		}
-		t.runAfter(t.plan.Delay.AsDuration(), func() {
-			if t.active == current {
-				t.requestPlan()
-			}
-		})
-	})
-}
-
-func (t *cut) freeze() {
-	t.freezeTime, t.wasHeld = t.now, t.isHeld()
-	t.emit(&gangpb.Event{
-		Type:    gangpb.EventCheckpointStarted,
-		Message: fmt.Sprintf("checkpoint %d started", t.getNextCheckpointID()),
-		Numbers: map[string]float64{"checkpoint": float64(t.getNextCheckpointID())},
-	})
-	t.freezeAndCapture(nil, func(captured results) {
-		t.resumeTime, t.resumeAccount = t.now, proto.CloneOf(t.account)
-		if t.continuation == gangpb.Continuation_CONTINUATION_RUN {
-			t.active.pause = noPause
-		}
-		t.mitigator.NotePause(t.freezeTime, t.resumeTime)
-		save := &workerpb.Save{Plan: t.plan, KeepFrozen: t.continuation != gangpb.Continuation_CONTINUATION_RUN}
-		t.runSave(t.listHosts(), save, func(saved results) {
-			// The counters are checked here, and not during the pause, because only the commit depends on them.
-			if t.verifyStreams(captured) {
-				t.commit(saved)
-			}
-		})
-	})
-}
-
-// freezeAndCapture stops the whole gang, then captures the streams of movingRanks, or all streams.
-func (c *Coordinator) freezeAndCapture(movingRanks []uint32, next func(results)) {
-	if c.active.pause = checkpointPause; len(movingRanks) > 0 {
-		c.active.pause = migrationPause
+		c.runStep(t, c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Resume{Resume: &workerpb.Resume{}}})
+	case cutResuming:
+		t.save(c)
+	case cutSaving:
+		t.commit(c, answers)
+	default:
+		panic(fmt.Sprintf("%v has no step", t))
 	}
-	freeze := &workerpb.Command{Step: &workerpb.Command_Freeze{Freeze: &workerpb.Freeze{MovingRanks: movingRanks}}}
-	c.runStep(c.listHosts(), pauseTimeout, freeze, func(results) {
-		c.runStep(c.listHosts(), pauseTimeout, newCaptureCommand(), next)
-	})
+}
+
+func newFreezeCommand(movingRanks []uint32) *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Freeze{Freeze: &workerpb.Freeze{MovingRanks: movingRanks}}}
 }
 
 func newCaptureCommand() *workerpb.Command {
 	return &workerpb.Command{Step: &workerpb.Command_Capture{Capture: &workerpb.Capture{}}}
 }
 
+// save checks the counters here, and not during the pause, because only the commit depends on them.
+func (t *cut) save(c *Coordinator) {
+	if c.verifyStreams(t, t.captured) {
+		t.phase, t.captured = cutSaving, nil
+		c.requireHosts(&t.operation, c.listHosts()...)
+		c.runSave(t, c.listHosts(), t.plan)
+	}
+}
+
 // verifyStreams reports whether written == consumed + captured for every captured stream. If not,
-// it fails the active operation.
-func (c *Coordinator) verifyStreams(captured results) bool {
+// it fails the operation.
+func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
 	var counters []*vnetpb.StreamCounters
 	for _, answer := range captured {
 		counters = append(counters, answer.Counters...)
 	}
 	err := vnetpb.VerifyCounters(counters)
 	if err != nil {
-		c.failOperation(workerpb.NewFailure(workerpb.Transient, err))
+		c.failOperation(owner, workerpb.NewFailure(workerpb.Transient, err))
 	}
 	return err == nil
 }
 
-func (t *cut) commit(saved results) {
-	checkpoint, err := t.assembleCheckpoint(saved, len(t.job.Ranks))
+func (t *cut) commit(c *Coordinator, saved results) {
+	checkpoint, err := c.assembleCheckpoint(t.number, saved, len(c.job.Ranks))
 	if err != nil {
-		t.failOperation(workerpb.NewFailure(workerpb.Broken, err))
+		c.failOperation(t, workerpb.NewFailure(workerpb.Broken, err))
 		return
 	}
 	checkpoint.CutTime = timestamppb.New(t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
-	if t.continuation == gangpb.Continuation_CONTINUATION_RUN {
+	if !t.keepsRanksFrozen() {
 		checkpoint.TimeAccount = t.resumeAccount
 	}
-	request := &gangpb.CommitCheckpointRequest{Job: t.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation}
-	t.askLeaderToCommit(request, func() {
-		t.job.Checkpoint, t.savedOperation = checkpoint, t.active.number
-		maps.Copy(t.job.Addresses, t.plan.Addresses)
-		t.done = t.continuation.EndsIncarnation()
-		t.endOperation(nil)
-		if t.done {
-			t.finish(ErrStale)
-		}
-	})
+	t.phase, t.checkpoint = cutCommitting, checkpoint
+	c.askLeader(t, &gangpb.CommitCheckpointRequest{Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation})
 }
 
-func (c *Coordinator) getNextCheckpointID() uint64 {
-	return c.job.Checkpoint.GetId() + 1
+func (t *cut) recordCommit(c *Coordinator) {
+	c.job.Checkpoint, c.savedOperation = t.checkpoint, t.number
+	maps.Copy(c.job.Addresses, t.plan.Addresses)
+	// Settle also ends the hold on the hosts that ranks have moved to during the save.
+	t.involveHosts(c.listHosts())
+	if t.continuation.EndsIncarnation() {
+		c.phase = jobOver
+	}
+	c.endOperation(t, nil)
+	if c.isOver() {
+		c.finish(ErrStale)
+	}
 }
 
-// assembleCheckpoint builds the active operation's commit record, which has rankCount rank images.
-func (c *Coordinator) assembleCheckpoint(saved results, rankCount int) (*gangpb.Checkpoint, error) {
-	checkpoint := &gangpb.Checkpoint{
-		Id:          c.getNextCheckpointID(),
-		Generation:  &gangpb.Generation{Incarnation: c.job.Incarnation, Operation: c.active.number},
-		Ranks:       make([]*gangpb.SavedImage, rankCount),
-		CutTime:     timestamppb.New(c.now),
-		TimeAccount: proto.CloneOf(c.account),
-	}
-	for _, answer := range saved {
-		checkpoint.StoredBytes += answer.StoredBytes
-		if answer.Directory != nil {
-			checkpoint.Directory, checkpoint.Logs, checkpoint.HostFiles = answer.Directory, answer.Logs, answer.HostFiles
-		}
-		for _, image := range answer.Images {
-			if int(image.Rank) >= rankCount || checkpoint.Ranks[image.Rank] != nil {
-				return nil, fmt.Errorf("checkpoint %d has an unexpected image of rank %d", checkpoint.Id, image.Rank)
-			}
-			checkpoint.Ranks[image.Rank] = image.Image
-		}
-	}
-	for rank, image := range checkpoint.Ranks {
-		if image == nil {
-			return nil, fmt.Errorf("checkpoint %d has no image of rank %d", checkpoint.Id, rank)
-		}
-	}
-	if checkpoint.Directory == nil || checkpoint.Logs == nil {
-		return nil, fmt.Errorf("checkpoint %d has no image of the job directory or the logs", checkpoint.Id)
-	}
-	return checkpoint, nil
-}
-
-func (t *cut) end(cause error) {
+func (t *cut) end(c *Coordinator, cause error) {
+	c.cut = nil
 	if cause != nil {
-		t.abort(cause)
+		t.abort(c, cause)
 		return
 	}
 	for _, task := range t.tasks {
-		t.completeTask(task, nil)
+		c.completeTask(task, nil)
 	}
-	if t.done {
+	if c.isOver() {
 		return
 	}
-	checkpoint, duration := t.job.Checkpoint, t.now.Sub(t.freezeTime)
+	checkpoint, duration := t.checkpoint, c.now.Sub(t.freezeTime)
 	sizes := make([]uint64, len(checkpoint.Ranks))
 	for rank, image := range checkpoint.Ranks {
 		sizes[rank] = image.SizeBytes
 	}
-	t.mitigator.NoteCheckpoint(sizes, checkpoint.StoredBytes, duration, checkpoint.Pause.AsDuration())
-	t.recordCommittedCut(duration)
+	c.mitigator.NoteCheckpoint(sizes, checkpoint.StoredBytes, duration, checkpoint.Pause.AsDuration())
+	c.recordCommittedCut(duration)
 	savedTime := t.resumeTime
 	if t.wasHeld {
 		// Held ranks have not run since the cut.
-		savedTime = t.now
+		savedTime = c.now
 	}
-	t.releaseHolds()
-	t.scheduleCut(savedTime)
+	c.releaseHolds()
+	c.scheduleCut(savedTime)
 }
 
-func (t *cut) abort(cause error) {
-	if !t.freezeTime.IsZero() {
-		if t.resumeTime.IsZero() {
-			t.mitigator.NotePause(t.freezeTime, t.now)
-		}
-		t.emit(&gangpb.Event{
-			Type:    gangpb.EventCheckpointAborted,
-			Host:    getBlamedHost(cause),
-			Message: fmt.Sprintf("checkpoint %d aborted: %v", t.getNextCheckpointID(), cause),
-			Numbers: map[string]float64{"checkpoint": float64(t.getNextCheckpointID())},
-		})
+func (t *cut) abort(c *Coordinator, cause error) {
+	if t.phase == cutFreezing || t.phase == cutCapturing {
+		c.mitigator.NotePause(t.freezeTime, c.now)
+	}
+	if t.phase >= cutFreezing {
+		c.emitCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause))
 	}
 	var retried []Task
 	for _, task := range t.tasks {
-		if task.attemptCount++; task.attemptCount < maxTaskAttemptCount {
+		task.attemptCount++
+		if task.attemptCount < maxTaskAttemptCount {
 			retried = append(retried, task)
 		} else {
-			t.completeTask(task, cause)
+			c.completeTask(task, cause)
 		}
 	}
-	t.queue = append(retried, t.queue...)
-	if !t.done && !errors.Is(cause, ErrEnding) {
-		t.backOffAfterAbort(cause)
-		t.restartIfHoldCannotEnd(cause)
+	c.checkpointTasks = append(retried, c.checkpointTasks...)
+	if !c.isOver() && !errors.Is(cause, ErrEnding) {
+		c.backOffAfterAbort(cause)
+		c.restartIfHoldCannotEnd(cause)
 	}
+}
+
+func (c *Coordinator) emitCutEvent(eventType, host, predicate string) {
+	c.emit(&gangpb.Event{
+		Type:    eventType,
+		Host:    host,
+		Message: fmt.Sprintf("checkpoint %d %s", c.getNextCheckpointID(), predicate),
+		Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
+	})
 }

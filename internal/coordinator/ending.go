@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -21,12 +19,25 @@ const (
 	abnormalExitGracePeriod = time.Second
 	// terminationGracePeriod separates SIGTERM from SIGKILL after a stop request, as in Slurm.
 	terminationGracePeriod = 30 * time.Second
-	// maxFinalSaveCount is the number of attempts to save a finished job's output.
-	maxFinalSaveCount = 8
-	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled. It
-	// outlasts the restart of a replica host.
-	finalSavePeriod = 10 * time.Minute
 )
+
+// endPhase is how far the job's end has come.
+type endPhase int
+
+const (
+	// endUndecided has no result. Ranks may have exited, and a stop may have been requested.
+	endUndecided endPhase = iota
+	// endCutting has queued the cut that precedes a requested stop.
+	endCutting
+	// endDecided has a result, and stops the ranks once no operation is open.
+	endDecided
+	// endStopped has every host's answer to Stop, and saves the output.
+	endStopped
+)
+
+func (p endPhase) String() string {
+	return [...]string{"undecided", "cutting", "decided", "stopped"}[p]
+}
 
 // ending tracks why and how the job ends.
 //
@@ -36,20 +47,17 @@ const (
 // A stop request becomes the result after one more cut, from which the job can be resumed. The ranks
 // stay frozen from that cut until they get SIGTERM.
 type ending struct {
+	phase       endPhase
 	stopRequest *gangpb.JobResult
-	// hasQueuedStopCut is set once that cut is requested, and previousCheckpointID is the job's checkpoint then.
-	hasQueuedStopCut     bool
+	// previousCheckpointID is the job's checkpoint when endCutting began.
 	previousCheckpointID uint64
 	exits                map[uint32]*workerpb.RankExit
 	// abnormalExitTime is when the first abnormal exit was reported.
 	abnormalExitTime time.Time
-	result           *gangpb.JobResult
-	gracePeriod      time.Duration
-	// sharedStateOpen is set once there is a job directory to save.
-	sharedStateOpen bool
-	// stopped is set once every host has answered Stop.
-	stopped   bool
-	saveCount int
+	// result is set from endDecided on.
+	result      *gangpb.JobResult
+	gracePeriod time.Duration
+	saveCount   int
 	// saveFailureTime is when the first attempt to save the output failed.
 	saveFailureTime time.Time
 }
@@ -61,7 +69,7 @@ func (e *ending) isPending() bool {
 // decide sets the job's result, unless it has one.
 func (e *ending) decide(result *gangpb.JobResult, gracePeriod time.Duration) {
 	if e.result == nil {
-		e.result, e.gracePeriod = result, gracePeriod
+		e.phase, e.result, e.gracePeriod = endDecided, result, gracePeriod
 	}
 }
 
@@ -118,7 +126,7 @@ func (e *ending) decideFromExits() {
 // requestStop takes the leader's newest stop request. A forced one ends a grace period in progress.
 func (c *Coordinator) requestStop(request *gangpb.JobResult) {
 	e := &c.ending
-	if request.IsForced && e.gracePeriod > 0 && !e.stopped && !c.done {
+	if request.IsForced && e.gracePeriod > 0 && e.phase == endDecided && !c.isOver() {
 		e.gracePeriod = 0
 		kill := &workerpb.Signal{Signal: int32(syscall.SIGKILL)}
 		c.broadcast(c.listHosts(), 0, &workerpb.Command{Step: &workerpb.Command_Signal{Signal: kill}}, func(results, *workerpb.Failure) {})
@@ -129,7 +137,7 @@ func (c *Coordinator) requestStop(request *gangpb.JobResult) {
 // advanceStopCut takes the cut that precedes a requested stop, and then decides the result.
 func (c *Coordinator) advanceStopCut() {
 	e := &c.ending
-	if !c.started || e.stopRequest.IsForced {
+	if !c.isRunning() || e.stopRequest.IsForced {
 		e.decideFromStopRequest("")
 		return
 	}
@@ -137,16 +145,16 @@ func (c *Coordinator) advanceStopCut() {
 		// The job is failing, and a cut would replace a checkpoint from which it can run.
 		return
 	}
-	if !e.hasQueuedStopCut {
-		if c.interruptOperation(); c.done || c.active != nil {
+	if e.phase == endUndecided {
+		if c.interruptOperations(); !c.isIdle() {
 			return
 		}
-		e.hasQueuedStopCut, e.previousCheckpointID, c.schedule.abortCount, c.schedule.retryTime = true, c.job.Checkpoint.GetId(), 0, time.Time{}
-		c.queue = slices.Insert(c.queue, 0, Task{Checkpoint: &gangpb.CheckpointRequest{Continuation: gangpb.Continuation_CONTINUATION_STOP}})
+		e.phase, e.previousCheckpointID, c.schedule.abortCount, c.schedule.retryTime = endCutting, c.job.Checkpoint.GetId(), 0, time.Time{}
+		c.checkpointTasks = slices.Insert(c.checkpointTasks, 0, Task{Checkpoint: &gangpb.CheckpointRequest{Continuation: gangpb.Continuation_CONTINUATION_STOP}})
 	}
 	switch {
-	case c.active != nil:
-	case slices.ContainsFunc(c.queue, isStopCut):
+	case !c.isIdle():
+	case slices.ContainsFunc(c.checkpointTasks, isStopCut):
 		if c.isCutDue() {
 			c.startCut()
 		}
@@ -161,16 +169,10 @@ func isStopCut(task Task) bool {
 	return task.Checkpoint.GetContinuation() == gangpb.Continuation_CONTINUATION_STOP
 }
 
-func (c *Coordinator) interruptOperation() {
-	if c.active != nil && c.active.interruptible {
-		c.endOperation(ErrEnding)
-	}
-}
-
 func (c *Coordinator) advanceEnding() {
 	e := &c.ending
 	graceExpired := !e.abnormalExitTime.IsZero() && c.now.Sub(e.abnormalExitTime) >= abnormalExitGracePeriod
-	if e.result == nil && c.started && (len(e.exits) == len(c.job.Ranks) || graceExpired) {
+	if e.result == nil && c.isRunning() && (len(e.exits) == len(c.job.Ranks) || graceExpired) {
 		e.decideFromExits()
 		c.reportMissedSignals()
 	}
@@ -180,85 +182,17 @@ func (c *Coordinator) advanceEnding() {
 	if e.result == nil {
 		return
 	}
-	c.interruptOperation()
+	c.interruptOperations()
 	switch {
-	case c.done || c.active != nil:
-	case !e.sharedStateOpen || !c.started && len(c.job.Checkpoint.GetRanks()) > 0:
+	case !c.isIdle():
+	case c.phase == jobOpening || !c.isRunning() && len(c.job.Checkpoint.GetRanks()) > 0:
 		// A commit would replace a checkpoint that may be restorable once the cause is removed.
 		c.endWithoutSaving(e.result)
-	case !e.stopped:
+	case e.phase == endDecided:
 		c.stopRanks()
 	case !c.now.Before(c.schedule.retryTime):
 		c.saveOutput()
 	}
-}
-
-func (c *Coordinator) stopRanks() {
-	c.beginOperation(false, func(cause error) {
-		if cause != nil && !c.done {
-			c.restartAfter(cause)
-		}
-	})
-	stop := &workerpb.Stop{GracePeriod: durationpb.New(c.ending.gracePeriod)}
-	c.runStep(c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Stop{Stop: stop}}, func(results) {
-		c.ending.stopped, c.schedule.abortCount, c.schedule.retryTime = true, 0, time.Time{}
-		c.endOperation(nil)
-		c.saveOutput()
-	})
-}
-
-// saveOutput commits the job directory and the logs together with the job's result.
-func (c *Coordinator) saveOutput() {
-	c.beginOperation(false, c.retrySavingOutput)
-	hosts := []string{c.job.Coordinator}
-	c.askLeader(c.newPlanRequest(), func(plan proto.Message) {
-		c.runStep(hosts, pauseTimeout, newCaptureCommand(), func(results) {
-			c.runSave(hosts, &workerpb.Save{Plan: plan.(*gangpb.CheckpointPlan)}, c.commitOutput)
-		})
-	})
-}
-
-func (c *Coordinator) commitOutput(saved results) {
-	checkpoint, err := c.assembleCheckpoint(saved, 0)
-	if err != nil {
-		c.failOperation(workerpb.NewFailure(workerpb.Broken, err))
-		return
-	}
-	c.askLeaderToCommit(&gangpb.CommitCheckpointRequest{
-		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: c.ending.result,
-	}, func() { c.finish(ErrEnding) })
-}
-
-// retrySavingOutput handles a failed save. A job that succeeded never ends so without its output: it
-// waits for a second host, restarts elsewhere, or is canceled.
-func (c *Coordinator) retrySavingOutput(cause error) {
-	if c.done {
-		return
-	}
-	e := &c.ending
-	c.backOffAfterAbort(cause)
-	e.saveCount++
-	e.saveFailureTime = cmp.Or(e.saveFailureTime, c.now)
-	switch {
-	case e.saveCount < maxFinalSaveCount:
-	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
-		c.abandonOutput(e.stopRequest, cause)
-	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
-		if !errors.Is(cause, ErrRefused) {
-			failure := workerpb.NewFailure(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
-			failure.Host = c.job.Coordinator
-			c.restartAfter(failure)
-		}
-	case c.now.Sub(e.saveFailureTime) >= finalSavePeriod:
-		c.abandonOutput(e.result, cause)
-	}
-}
-
-// abandonOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
-func (c *Coordinator) abandonOutput(result *gangpb.JobResult, cause error) {
-	result = proto.CloneOf(result)
-	result.Reason += "; " + c.job.Checkpoint.DescribeUnsavedOutput(cause.Error())
-	c.endWithoutSaving(result)
 }
 
 func (c *Coordinator) endWithoutSaving(result *gangpb.JobResult) {

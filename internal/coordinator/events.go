@@ -105,10 +105,10 @@ type Completion struct {
 func (t Tick) applyTo(c *Coordinator) {
 	c.detector.hostTimeout = cmp.Or(t.FailureTimeout, liveness.DefaultTimeout)
 	c.detector.configuredTimeout = cmp.Or(t.ConfiguredTimeout, liveness.DefaultTimeout)
-	if !c.done {
+	if !c.isOver() {
 		c.checkLiveness()
 	}
-	if !c.done && c.started && !c.ending.isPending() {
+	if c.isRunning() && !c.ending.isPending() {
 		c.mitigate()
 	}
 }
@@ -116,14 +116,14 @@ func (t Tick) applyTo(c *Coordinator) {
 func (r Reply) applyTo(c *Coordinator) {
 	if continuation := c.continuations[r.RequestID]; continuation != nil {
 		delete(c.continuations, r.RequestID)
-		if !c.done {
+		if !c.isOver() {
 			continuation(r)
 		}
 	}
 }
 
 func (r HostReport) applyTo(c *Coordinator) {
-	if !c.done {
+	if !c.isOver() {
 		c.observeHost(r.Host, r.Report)
 	}
 }
@@ -133,10 +133,13 @@ func (r StopRequest) applyTo(c *Coordinator) {
 }
 
 func (t Task) applyTo(c *Coordinator) {
-	if c.done {
+	switch {
+	case c.isOver():
 		c.completeTask(t, ErrStale)
-	} else {
-		c.queue = append(c.queue, t)
+	case t.Checkpoint != nil:
+		c.checkpointTasks = append(c.checkpointTasks, t)
+	default:
+		c.queueMigration(t)
 	}
 }
 

@@ -42,8 +42,7 @@ func formatRequest(message proto.Message) string {
 	case *workerpb.Command:
 		appendIf(true, "operation=%d", request.Operation)
 		appendIf(request.GetSettle() != nil && request.SavedOperation == request.Operation, "committed")
-		appendIf(request.GetSave().GetKeepFrozen(), "keep_frozen")
-		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().AsDuration())
+		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:
 		appendIf(request.Deadline != nil, "deadline=%v", request.Deadline.AsDuration())
 		appendIf(len(request.AvoidHosts) > 0, "avoid=%v", request.AvoidHosts)

@@ -32,8 +32,6 @@ type hostState struct {
 	workAtRisk   time.Duration
 	// releaseTime is when the latest commit ended the host's hold.
 	releaseTime time.Time
-	// transferredBytes is the highest value that the host has reported.
-	transferredBytes uint64
 	// reportCount counts reports since output was last confirmed.
 	reportCount int
 	// sentSignal is the sequence of the newest signal that the host has, or that is on its way.
@@ -41,8 +39,8 @@ type hostState struct {
 }
 
 func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
-	if c.active != nil && c.active.candidate == host {
-		c.active.candidateReportUptime = c.detector.uptime
+	for _, open := range c.operations {
+		c.observeParticipant(open.getOperation(), host, report)
 	}
 	state := c.hosts[host]
 	if state == nil {
@@ -67,7 +65,6 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	}
 	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
 	c.recordSamples(host, report.Samples)
-	c.observeTransfers(host, report.TransferredBytes)
 	for _, exit := range report.Exits {
 		if int(exit.Rank) < len(c.job.Ranks) && c.job.Ranks[exit.Rank].Host == host {
 			c.observeExit(exit)
@@ -100,7 +97,7 @@ func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
 // alive at the previous confirmation, since at most one of the two was in flight then.
 func (c *Coordinator) confirmOutput(reporter *hostState) {
 	reporter.reportCount++
-	if c.done || c.ending.isPending() {
+	if c.isOver() || c.ending.isPending() {
 		return
 	}
 	for _, state := range c.hosts {
@@ -121,7 +118,7 @@ func (c *Coordinator) checkLiveness() {
 		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeouts.Failure), silent[0], c.job.Coordinator, c.listSilentHosts(timeouts.Suspicion))
 		return
 	}
-	c.checkOperationDeadline()
+	c.checkOperationDeadlines()
 }
 
 func (c *Coordinator) listSilentHosts(timeout time.Duration) []string {

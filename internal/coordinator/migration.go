@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,42 +14,73 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
+// maxFrozenCommitTime is how long the frozen gang waits for the leader to record a placement.
+const maxFrozenCommitTime = 250 * time.Millisecond
+
+// migrationPhase is what a migration waits for. The phases are in their order, and the two of
+// a pre-copy round repeat. Those from migrationFreezing on are the switchover.
+type migrationPhase int
+
 const (
-	// minRepeatedRoundTime is the duration of a pre-copy round from which another one is worth its cost.
-	minRepeatedRoundTime = time.Second
-	// maxFrozenCommitTime is how long the frozen gang waits for the leader to record a placement.
-	maxFrozenCommitTime = 250 * time.Millisecond
+	migrationReserving migrationPhase = iota
+	// migrationPrecopying waits for the source's copy of the running ranks, and migrationPreloading for
+	// the destinations to load it.
+	migrationPrecopying
+	migrationPreloading
+	// migrationDeferred waits for a cut to resume the ranks.
+	migrationDeferred
+	migrationFreezing
+	migrationCapturing
+	// migrationLoading is the last phase in which a failure only resumes the source.
+	migrationLoading
+	// migrationCommitting waits for the leader, for at most maxFrozenCommitTime.
+	migrationCommitting
+	// migrationPlacing is the first phase in which a failure restarts the job.
+	migrationPlacing
+	migrationStarting
+	// migrationConfirming waits for a leader that is late, while the gang runs.
+	migrationConfirming
 )
 
-// migration moves ranks of one host to another without a rollback.
-//
-// The source stays intact until the ranks are placed on their destination, which does not run before
-// then. A failure before that resumes the source. A failure after it restarts the job.
+func (p migrationPhase) String() string {
+	return [...]string{
+		"reserving", "pre-copying", "preloading", "deferred", "freezing", "capturing", "loading", "committing", "placing", "starting", "confirming",
+	}[p]
+}
+
+// migration moves ranks of one host to others without a rollback. The source stays intact until the
+// ranks are placed on their destinations, where they do not run before then.
 type migration struct {
-	*Coordinator
-	task        Task
-	ranks       []uint32
-	number      uint64
-	source      string
-	destination string
-	// isRequested is set once the leader is asked for a reservation.
-	isRequested bool
-	// isRecorded is set once the leader has committed the placement, and isPlaced once hosts are sent it.
-	isRecorded, isPlaced bool
-	startTime            time.Time
-	// freezeTime is zero until the gang is asked to freeze, and resumeTime until it runs with the new placement.
-	freezeTime, resumeTime time.Time
-	// lastStoredBytes is what the latest copy added. The last copy is the one inside the blackout.
-	lastStoredBytes uint64
+	operation
+	phase     migrationPhase
+	task      Task
+	ranks     []uint32
+	source    string
+	startTime time.Time
+	// destinations has an entry for each of ranks, from migrationPrecopying on.
+	destinations []string
+	precopy      precopy
+	// freezeTime is set from migrationFreezing on, commitTime from migrationCommitting on, and resumeTime
+	// in migrationConfirming.
+	freezeTime, commitTime, resumeTime time.Time
+	// blackoutBytes is what the destinations read while the gang is frozen.
+	blackoutBytes uint64
+	// isRecorded is set once the leader has committed the placement, in any phase from migrationCommitting on.
+	isRecorded bool
+}
+
+func (c *Coordinator) queueMigration(task Task) {
+	c.migrationTasks = append(c.migrationTasks, task)
 }
 
 func (c *Coordinator) startMigration(task Task) {
-	m := &migration{Coordinator: c, task: task, ranks: task.Migrate.Ranks, startTime: c.now}
-	m.number = c.beginOperation(true, m.end).number
-	if err := m.findSource(); err != nil {
-		c.endOperation(err)
+	m := &migration{task: task, ranks: task.Migrate.Ranks, startTime: c.now}
+	if err := m.findSource(c.job); err != nil {
+		m.reportOutcome(c, err, 0)
 		return
 	}
+	c.beginOperation(m)
+	c.migration = m
 	request := &gangpb.ReserveMigrationRequest{
 		Job:       c.getIncarnation(),
 		Migration: &gangpb.Migration{Operation: m.number, Ranks: m.ranks, Destination: task.Migrate.Destination},
@@ -56,19 +88,19 @@ func (c *Coordinator) startMigration(task Task) {
 	if task.remedy != nil {
 		request.AvoidHosts, request.MaxNoise = task.remedy.AvoidHosts, task.remedy.MaxNoise
 	}
-	m.isRequested = true
-	c.askLeader(request, m.precopy)
+	c.askLeader(m, request)
 }
 
-func (m *migration) findSource() error {
+func (m *migration) findSource(job *gangpb.Job) error {
 	if len(m.ranks) == 0 || len(slices.Compact(slices.Sorted(slices.Values(m.ranks)))) != len(m.ranks) {
 		return fmt.Errorf("%w: ranks %v, expected at least one and no repeats", ErrRefused, m.ranks)
 	}
 	for _, rank := range m.ranks {
-		if int(rank) >= len(m.job.Ranks) {
-			return fmt.Errorf("%w: rank %d does not exist; the job has %d ranks", ErrRefused, rank, len(m.job.Ranks))
+		if int(rank) >= len(job.Ranks) {
+			return fmt.Errorf("%w: rank %d does not exist; the job has %d ranks", ErrRefused, rank, len(job.Ranks))
 		}
-		if m.source = m.job.Ranks[rank].Host; m.source != m.job.Ranks[m.ranks[0]].Host {
+		m.source = job.Ranks[rank].Host
+		if m.source != job.Ranks[m.ranks[0]].Host {
 			return fmt.Errorf("%w: ranks %v are on different hosts", ErrRefused, m.ranks)
 		}
 	}
@@ -78,162 +110,184 @@ func (m *migration) findSource() error {
 	return nil
 }
 
-func (m *migration) precopy(reply proto.Message) {
-	reservation := reply.(*gangpb.ReserveMigrationResponse)
-	m.destination = reservation.Destination
-	m.job.Addresses[m.destination] = reservation.Address
-	m.watchCandidate(m.destination)
-	if m.task.remedy != nil {
-		m.mitigator.NoteCopyStart(m.now)
+func (m *migration) String() string { return fmt.Sprintf("migration %v", m.phase) }
+
+func (m *migration) isInterruptible() bool { return m.phase < migrationCommitting }
+
+func (m *migration) pausesRanks() bool {
+	return m.phase >= migrationFreezing && m.phase < migrationConfirming
+}
+
+// isSwitchingOver reports whether a migration has frozen the ranks, or the leader may not know where they are.
+func (c *Coordinator) isSwitchingOver() bool {
+	return c.migration != nil && c.migration.phase >= migrationFreezing
+}
+
+// isPrecopying reports whether the memory of running ranks is on its way to other hosts.
+func (c *Coordinator) isPrecopying() bool {
+	return c.migration != nil && (c.migration.phase == migrationPrecopying || c.migration.phase == migrationPreloading)
+}
+
+// listDestinationHosts returns each destination once, sorted.
+func (m *migration) listDestinationHosts() []string {
+	return slices.Compact(slices.Sorted(slices.Values(m.destinations)))
+}
+
+func (m *migration) handleLeaderReply(c *Coordinator, reply Reply) {
+	switch {
+	case reply.Err != nil:
+		c.endOperation(m, reply.Err)
+	case m.phase == migrationReserving:
+		m.beginPrecopy(c, reply.Message.(*gangpb.ReserveMigrationResponse))
+	case m.phase == migrationConfirming:
+		c.endOperation(m, nil)
+	default:
+		m.isRecorded = true
 	}
-	m.emitForEachRank(gangpb.EventMigrationStarted, "is moving", "", nil)
-	m.runPrecopyRound(transferTimeout)
 }
 
-// runPrecopyRound copies the running ranks' changes, and repeats that while it converges: as long as
-// a round is slow, but takes at most half of previousDuration.
-func (m *migration) runPrecopyRound(previousDuration time.Duration) {
-	startTime := m.now
-	step := &workerpb.Precopy{Ranks: m.ranks, DestinationAddress: m.job.Addresses[m.destination].GetControl()}
-	command := &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}}
-	m.runStep([]string{m.source}, transferTimeout, command, func(copied results) {
-		m.receive(copied, false, func(results) {
-			if duration := m.now.Sub(startTime); duration >= minRepeatedRoundTime && duration <= previousDuration/2 {
-				m.runPrecopyRound(duration)
-			} else {
-				m.switchOver()
-			}
-		})
-	})
+func (m *migration) advance(c *Coordinator) {
+	switch {
+	case m.phase == migrationDeferred && (c.cut == nil || !c.cut.ownsRanks()):
+		m.phase, m.freezeTime = migrationFreezing, c.now
+		c.runStep(m, c.listHosts(), pauseTimeout, newFreezeCommand(m.ranks))
+	case m.phase == migrationCommitting && (m.isRecorded || c.now.Sub(m.commitTime) >= maxFrozenCommitTime):
+		// The reservation covers all hosts until the leader records the placement, so the gang need not
+		// stay frozen while the managers stall. A refusal then restarts the job.
+		m.placeRanks(c)
+	}
 }
 
-// receive has the destination load the images in copied.
-func (m *migration) receive(copied results, final bool, next func(results)) {
-	step := &workerpb.Receive{Job: m.describeJob(), Source: m.source, Final: final}
-	m.lastStoredBytes = 0
-	for _, answer := range copied {
-		step.Images = append(step.Images, answer.Images...)
-		m.lastStoredBytes += answer.StoredBytes
-		if len(answer.Images) > 0 {
-			step.WorkAtRisk = answer.WorkAtRisk
+func (m *migration) completeStep(c *Coordinator, answers results) {
+	switch m.phase {
+	case migrationPrecopying:
+		m.phase = migrationPreloading
+		m.receive(c, answers[0])
+	case migrationPreloading:
+		m.finishPrecopyRound(c)
+	case migrationFreezing:
+		m.phase = migrationCapturing
+		c.runStep(m, c.listHosts(), pauseTimeout, newCaptureCommand())
+	case migrationCapturing:
+		if c.verifyStreams(m, answers) {
+			exported := answers[slices.Index(c.listHosts(), m.source)]
+			m.phase, m.blackoutBytes = migrationLoading, exported.StoredBytes
+			m.receive(c, exported)
 		}
+	case migrationLoading:
+		m.commit(c, answers)
+	case migrationPlacing:
+		m.phase = migrationStarting
+		c.requireHosts(&m.operation)
+		c.runStep(m, c.listHosts(), pauseTimeout, newStartCommand())
+	case migrationStarting:
+		m.phase, m.resumeTime = migrationConfirming, c.now
+		c.mitigator.NotePause(m.freezeTime, m.resumeTime)
+		if m.isRecorded {
+			c.endOperation(m, nil)
+		}
+	default:
+		panic(fmt.Sprintf("%v has no step", m))
 	}
-	m.runStep([]string{m.destination}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}}, next)
+}
+
+// receive has each destination load its part of the images that the source has exported.
+func (m *migration) receive(c *Coordinator, exported *workerpb.Result) {
+	hosts, description := m.listDestinationHosts(), c.describeJob()
+	commands := make([]*workerpb.Command, len(hosts))
+	for index, host := range hosts {
+		step := &workerpb.Receive{Job: description, Source: m.source, Final: m.phase == migrationLoading, WorkAtRisk: exported.WorkAtRisk}
+		for _, image := range exported.Images {
+			if position := slices.Index(m.ranks, image.Rank); position >= 0 && m.destinations[position] == host {
+				step.Images = append(step.Images, image)
+			}
+		}
+		commands[index] = &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}}
+	}
+	c.runCommands(m, hosts, transferTimeout, commands)
 }
 
 // describeJob returns a copy of the job for hosts, without the checkpoint that only a start needs.
-func (m *migration) describeJob() *gangpb.Job {
+func (c *Coordinator) describeJob() *gangpb.Job {
 	return proto.CloneOf(&gangpb.Job{
-		Id: m.job.Id, Spec: m.job.Spec, Owner: m.job.Owner, Incarnation: m.job.Incarnation, Ranks: m.job.Ranks,
-		Coordinator: m.job.Coordinator, NetworkSecret: m.job.NetworkSecret, Addresses: m.job.Addresses,
+		Id: c.job.Id, Spec: c.job.Spec, Owner: c.job.Owner, Incarnation: c.job.Incarnation, Ranks: c.job.Ranks,
+		Coordinator: c.job.Coordinator, NetworkSecret: c.job.NetworkSecret, Addresses: c.job.Addresses,
 	})
 }
 
-func (m *migration) switchOver() {
-	if m.task.remedy != nil && m.mitigator.HasNoiseEnded() {
-		m.endOperation(straggler.ErrNoiseEnded)
-		return
+func (m *migration) commit(c *Coordinator, received results) {
+	pids := map[uint32]int32{}
+	for _, answer := range received {
+		maps.Copy(pids, answer.Pids)
 	}
-	m.freezeTime = m.now
-	m.freezeAndCapture(m.ranks, func(captured results) {
-		if m.verifyStreams(captured) {
-			m.receive(captured, true, m.commit)
-		}
-	})
-}
-
-func (m *migration) commit(received results) {
-	request := &gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number, Commit: true}
+	request := &gangpb.FinishMigrationRequest{Job: c.getIncarnation(), Operation: m.number, Commit: true}
 	for _, rank := range m.ranks {
-		request.Pids = append(request.Pids, received[0].Pids[rank])
+		request.Pids = append(request.Pids, pids[rank])
 	}
-	m.active.interruptible = false
-	m.askLeader(request, func(proto.Message) {
-		m.isRecorded = true
-		m.placeRanks()
-		m.endIfComplete()
-	})
-	// The reservation covers both hosts until the leader records the placement, so the gang need not
-	// stay frozen while the managers stall. A refusal then restarts the job.
-	m.runAfter(maxFrozenCommitTime, m.placeRanks)
+	m.phase, m.commitTime = migrationCommitting, c.now
+	c.askLeader(m, request)
 }
 
-// placeRanks resumes the gang with the ranks on their destination. It acts once.
-func (m *migration) placeRanks() {
-	if m.isPlaced || m.active == nil || m.active.number != m.number {
-		return
+func (m *migration) placeRanks(c *Coordinator) {
+	m.phase, c.placementOperation = migrationPlacing, m.number
+	for position, rank := range m.ranks {
+		c.job.Ranks[rank].Host = m.destinations[position]
 	}
-	m.isPlaced = true
-	for _, rank := range m.ranks {
-		m.job.Ranks[rank].Host = m.destination
-	}
-	m.adoptPlacement()
-	m.watchCandidate(m.source)
-	place := &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: m.describeJob()}}}
-	m.runStep(m.active.involvedHosts, pauseTimeout, place, func(results) {
-		m.watchCandidate("")
-		m.runStep(m.listHosts(), pauseTimeout, newStartCommand(), func(results) {
-			m.resumeTime, m.active.pause = m.now, noPause
-			m.mitigator.NotePause(m.freezeTime, m.resumeTime)
-			m.endIfComplete()
-		})
-	})
+	c.adoptPlacement()
+	c.requireHosts(&m.operation, m.source)
+	c.runStep(m, m.involvedHosts, pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: c.describeJob()}}})
 }
 
-func (m *migration) endIfComplete() {
-	if m.isRecorded && !m.resumeTime.IsZero() {
-		m.endOperation(nil)
-	}
-}
-
-func (m *migration) end(cause error) {
-	if !m.freezeTime.IsZero() && m.resumeTime.IsZero() {
-		m.resumeTime = m.now
-		m.mitigator.NotePause(m.freezeTime, m.resumeTime)
+func (m *migration) end(c *Coordinator, cause error) {
+	c.migration = nil
+	if m.pausesRanks() {
+		m.resumeTime = c.now
+		c.mitigator.NotePause(m.freezeTime, m.resumeTime)
 	}
 	blackout := m.resumeTime.Sub(m.freezeTime)
-	refused := m.destination == "" && errors.Is(cause, ErrRefused)
-	if m.task.remedy != nil {
-		outcome := straggler.Outcome{Err: cause, JobTimeLost: blackout}
-		if refused {
-			outcome.Err = straggler.ErrNoDestination
-		}
-		m.mitigator.ReportOutcome(m.now, *m.task.remedy, outcome)
-	}
-	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": m.now.Sub(m.startTime).Seconds()}
+	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": c.now.Sub(m.startTime).Seconds()}
 	switch {
 	case cause == nil:
-		numbers["blackout_bytes"] = float64(m.lastStoredBytes)
-		m.emitForEachRank(gangpb.EventMigrationCompleted, "moved", fmt.Sprintf(" with a blackout of %v", blackout.Round(time.Millisecond)), numbers)
-	case m.destination != "":
-		m.emitForEachRank(gangpb.EventMigrationAborted, "did not move", ": "+cause.Error(), numbers)
+		numbers["blackout_bytes"] = float64(m.blackoutBytes)
+		m.emitForEachRank(c, gangpb.EventMigrationCompleted, "moved", fmt.Sprintf(" with a blackout of %v", blackout.Round(time.Millisecond)), numbers)
+	case m.phase != migrationReserving:
+		m.emitForEachRank(c, gangpb.EventMigrationAborted, "did not move", ": "+cause.Error(), numbers)
 	}
-	m.completeTask(m.task, cause)
+	m.reportOutcome(c, cause, blackout)
 	switch {
-	case cause == nil || m.done:
-	case m.isPlaced:
-		m.restartAfter(cause)
-	case m.isRequested:
+	case cause == nil || c.isOver():
+	case m.phase >= migrationPlacing:
+		c.restartAfter(cause)
+	default:
 		// A delayed duplicate of a refused request could still reserve slots.
-		m.callLeader(&gangpb.FinishMigrationRequest{Job: m.getIncarnation(), Operation: m.number}, func(Reply) {})
+		c.callLeader(&gangpb.FinishMigrationRequest{Job: c.getIncarnation(), Operation: m.number}, func(Reply) {})
 	}
 }
 
-func (m *migration) emitForEachRank(eventType, verb, suffix string, numbers map[string]float64) {
+func (m *migration) reportOutcome(c *Coordinator, cause error, blackout time.Duration) {
 	if m.task.remedy != nil {
-		if numbers == nil {
-			numbers = map[string]float64{}
+		outcome := straggler.Outcome{Err: cause, JobTimeLost: blackout}
+		if m.phase == migrationReserving && errors.Is(cause, ErrRefused) {
+			outcome.Err = straggler.ErrNoDestination
 		}
+		c.mitigator.ReportOutcome(c.now, *m.task.remedy, outcome)
+	}
+	c.completeTask(m.task, cause)
+}
+
+func (m *migration) emitForEachRank(c *Coordinator, eventType, verb, suffix string, numbers map[string]float64) {
+	if m.task.remedy != nil {
 		numbers["predicted_cost_seconds"] = m.task.remedy.PredictedCost.Seconds()
 	}
-	for _, rank := range m.ranks {
-		m.emit(&gangpb.Event{
+	for position, rank := range m.ranks {
+		destination := m.destinations[position]
+		c.emit(&gangpb.Event{
 			Type:    eventType,
 			Rank:    &rank,
-			Host:    m.destination,
-			Message: fmt.Sprintf("rank %d %s from %s to %s%s", rank, verb, m.source, m.destination, suffix),
+			Host:    destination,
+			Message: fmt.Sprintf("rank %d %s from %s to %s%s", rank, verb, m.source, destination, suffix),
 			Numbers: numbers,
-			Labels:  map[string]string{"source": m.source, "destination": m.destination},
+			Labels:  map[string]string{"source": m.source, "destination": destination},
 		})
 	}
 }

@@ -33,7 +33,7 @@ func (c *Coordinator) mitigate() {
 			for _, rank := range action.Ranks {
 				request.Ranks = append(request.Ranks, uint32(rank))
 			}
-			c.queue = append(c.queue, Task{Migrate: request, remedy: &action})
+			c.queueMigration(Task{Migrate: request, remedy: &action})
 		case straggler.Restart:
 			c.requestRestart(action.Reason, append([]string{action.Host}, action.AvoidHosts...)...)
 		}

@@ -2,12 +2,12 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -20,100 +20,132 @@ const (
 	retryDelay = 200 * time.Millisecond
 )
 
-// operation is a start, a cut, a migration or an end.
+// protocol is the state machine of an operation: a *startup, *cut, *migration, *stop or *outputSave.
+// Its phase alone decides what follows an answer. No method is called after end.
+type protocol interface {
+	// String names the operation and its phase.
+	fmt.Stringer
+	getOperation() *operation
+	// isInterruptible is false once the operation must run to its end or restart the job.
+	isInterruptible() bool
+	// completeStep follows runStep, if all hosts have succeeded.
+	completeStep(*Coordinator, results)
+	// end gets nil, or the reason for which the operation did not succeed.
+	end(c *Coordinator, cause error)
+}
+
+// leaderClient is a protocol that sends requests to the leader.
+type leaderClient interface {
+	protocol
+	// handleLeaderReply follows askLeader. An error in the reply is a refusal.
+	handleLeaderReply(*Coordinator, Reply)
+}
+
+// operation is what all protocols have.
 type operation struct {
-	// pause is why the ranks stand still now, if they do.
-	pause       pauseCause
 	number      uint64
 	startUptime time.Duration
 	// involvedHosts have received a command of this operation, and must be told when it ends.
 	involvedHosts []string
-	// deadline is the end of the current step's timeout. It is zero while the leader is asked.
+	// step is nil unless hosts have yet to answer one.
+	step *step
+	// reportUptimes dates the latest report of each host that the operation needs even if it has no rank:
+	// a migration's destinations and source, and the writers of a save. Their silence fails the operation.
+	reportUptimes map[string]time.Duration
+}
+
+func (o *operation) getOperation() *operation { return o }
+
+// step is one round of commands.
+type step struct {
+	hosts []string
+	// results holds the answers so far.
+	results  results
+	timeout  time.Duration
 	deadline time.Time
-	// stepHosts were sent the current step, and stepResults holds their answers so far.
-	stepHosts   []string
-	stepResults results
-	// stallTimeout, if not 0, renews the deadline whenever a host that has not answered transfers data.
-	stallTimeout time.Duration
-	// onTimeout, if not nil, runs after the operation has failed because overdueHosts did not answer.
-	onTimeout func(overdueHosts []string)
-	// interruptible is false once the operation must run to its end or restart the job.
-	interruptible bool
-	// candidate is a host that a migration needs and that may have no ranks: the destination before
-	// the commit, and the source after it. candidateReportUptime dates its latest report. Its silence
-	// fails the operation.
-	candidate             string
-	candidateReportUptime time.Duration
-	// onEnd runs once, with nil or the reason for which the operation did not succeed.
-	onEnd func(error)
+	// In a save, transferredBytes holds each host's highest report, and replicas the hosts that it sends to.
+	transferredBytes map[string]uint64
+	replicas         map[string][]string
 }
 
-func (c *Coordinator) beginOperation(interruptible bool, onEnd func(error)) *operation {
+func (s *step) isSave() bool { return s.replicas != nil }
+
+func (c *Coordinator) beginOperation(begun protocol) {
 	c.lastOperation++
-	c.active = &operation{number: c.lastOperation, startUptime: c.detector.uptime, interruptible: interruptible, onEnd: onEnd}
-	return c.active
+	*begun.getOperation() = operation{number: c.lastOperation, startUptime: c.detector.uptime}
+	c.operations = append(c.operations, begun)
 }
 
-// runStep sends one step of the active operation, and calls next if all hosts succeed.
-func (c *Coordinator) runStep(hosts []string, timeout time.Duration, command *workerpb.Command, next func(results)) {
-	current := c.active
-	current.deadline, current.stepHosts = c.now.Add(timeout), hosts
+func (c *Coordinator) isOpen(owner protocol) bool { return slices.Contains(c.operations, owner) }
+
+// isIdle reports whether an operation that must be open alone can begin.
+func (c *Coordinator) isIdle() bool { return !c.isOver() && len(c.operations) == 0 }
+
+// runStep is runCommands with the same command for all hosts.
+func (c *Coordinator) runStep(owner protocol, hosts []string, timeout time.Duration, command *workerpb.Command) {
+	c.runCommands(owner, hosts, timeout, slices.Repeat([]*workerpb.Command{command}, len(hosts)))
+}
+
+// runCommands sends one step of an operation. The first failure of a host ends the operation.
+func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.Duration, commands []*workerpb.Command) {
+	current := owner.getOperation()
+	current.involveHosts(hosts)
+	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout)}
+	current.step.results = c.sendCommands(hosts, current.number, commands, func(answers results, failure *workerpb.Failure) {
+		switch {
+		case !c.isOpen(owner):
+		case failure != nil:
+			c.failOperation(owner, failure)
+		default:
+			current.step = nil
+			owner.completeStep(c, answers)
+		}
+	})
+}
+
+func (o *operation) involveHosts(hosts []string) {
 	for _, host := range hosts {
-		if !slices.Contains(current.involvedHosts, host) {
-			current.involvedHosts = append(current.involvedHosts, host)
+		if !slices.Contains(o.involvedHosts, host) {
+			o.involvedHosts = append(o.involvedHosts, host)
 		}
 	}
-	current.stepResults = c.broadcast(hosts, current.number, command, func(answers results, failure *workerpb.Failure) {
-		switch {
-		case c.active != current:
-		case failure != nil:
-			c.failOperation(failure)
-		default:
-			current.deadline = time.Time{}
-			next(answers)
-		}
-	})
 }
 
-// askLeader sends a request of the active operation, and calls next unless the operation has ended
-// meanwhile. A refusal ends the operation.
-func (c *Coordinator) askLeader(request proto.Message, next func(proto.Message)) {
-	current := c.active
+func (c *Coordinator) askLeader(owner leaderClient, request proto.Message) {
 	c.callLeader(request, func(reply Reply) {
-		switch {
-		case c.active != current:
-		case reply.Err != nil:
-			c.endOperation(reply.Err)
-		default:
-			next(reply.Message)
+		if c.isOpen(owner) {
+			owner.handleLeaderReply(c, reply)
 		}
 	})
 }
 
-// askLeaderToCommit is askLeader for a checkpoint. Its refusal counts as a failed save, not as
-// ErrRefused, which the job would wait out: a delayed duplicate of a refused request may still
-// commit, after which the leader refuses every commit of this incarnation.
-func (c *Coordinator) askLeaderToCommit(request *gangpb.CommitCheckpointRequest, next func()) {
-	c.active.interruptible = false
-	c.callLeader(request, func(reply Reply) {
-		if reply.Err != nil {
-			c.failOperation(workerpb.NewFailure(workerpb.Transient, reply.Err))
-			return
-		}
-		next()
-	})
-}
-
-// watchCandidate makes host, or no host if it is empty, the active operation's candidate.
-func (c *Coordinator) watchCandidate(host string) {
-	c.active.candidate, c.active.candidateReportUptime = host, c.detector.uptime
+// requireHosts replaces the hosts of operation.reportUptimes.
+func (c *Coordinator) requireHosts(current *operation, hosts ...string) {
+	current.reportUptimes = map[string]time.Duration{}
+	for _, host := range hosts {
+		current.reportUptimes[host] = c.detector.uptime
+	}
 	c.updateWatch()
 }
 
-// failOperation ends the active operation and applies what the failure means for the job.
-func (c *Coordinator) failOperation(failure *workerpb.Failure) {
-	c.endOperation(failure)
-	c.handleFailure(failure)
+func (c *Coordinator) observeParticipant(current *operation, host string, report *workerpb.Report) {
+	if _, isRequired := current.reportUptimes[host]; isRequired {
+		current.reportUptimes[host] = c.detector.uptime
+	}
+	if current.step != nil && current.step.isSave() {
+		c.observeTransfers(current.step, host, report.TransferredBytes)
+	}
+}
+
+// failOperation ends an operation and applies what the failure means for the job. The job does not
+// depend on a host that only finishes the save of ranks that have left it.
+func (c *Coordinator) failOperation(owner protocol, failure *workerpb.Failure) {
+	current := owner.getOperation().step
+	isHarmless := current != nil && current.isSave() && slices.Contains(current.hosts, failure.Host) && c.hosts[failure.Host] == nil
+	c.endOperation(owner, failure)
+	if !isHarmless {
+		c.handleFailure(failure)
+	}
 }
 
 // handleFailure fails or restarts the job if the failure's kind demands it.
@@ -127,16 +159,24 @@ func (c *Coordinator) handleFailure(failure *workerpb.Failure) {
 	}
 }
 
-func (c *Coordinator) endOperation(cause error) {
-	current := c.active
-	c.active = nil
-	if current.candidate != "" {
+func (c *Coordinator) endOperation(owner protocol, cause error) {
+	current := owner.getOperation()
+	c.operations = slices.DeleteFunc(c.operations, func(open protocol) bool { return open == owner })
+	if len(current.reportUptimes) > 0 {
 		c.updateWatch()
 	}
-	current.onEnd(cause)
-	if !c.done {
+	owner.end(c, cause)
+	if !c.isOver() {
 		for _, host := range current.involvedHosts {
 			c.settleHost(host, current.number)
+		}
+	}
+}
+
+func (c *Coordinator) interruptOperations() {
+	for _, open := range slices.Clone(c.operations) {
+		if c.isOpen(open) && open.isInterruptible() {
+			c.endOperation(open, ErrEnding)
 		}
 	}
 }
@@ -156,54 +196,78 @@ func (c *Coordinator) settleHost(host string, operation uint64) {
 	})
 }
 
-func (c *Coordinator) checkOperationDeadline() {
-	switch current := c.active; {
-	case current == nil || current.deadline.IsZero():
-	case c.now.After(current.deadline):
-		c.timeOutOperation(current)
-	case current.candidate != "" && c.hosts[current.candidate] == nil:
-		if timeout := c.getCandidateTimeout(); c.detector.uptime-current.candidateReportUptime > timeout {
-			c.failOperation(workerpb.NewHostFailure(workerpb.Transient, current.candidate, fmt.Errorf("no answer for %v", timeout.Round(time.Millisecond))))
+func (c *Coordinator) checkOperationDeadlines() {
+	for _, open := range slices.Clone(c.operations) {
+		switch current := open.getOperation().step; {
+		case !c.isOpen(open) || current == nil:
+		case c.now.After(current.deadline):
+			c.timeOutStep(open, current)
+		default:
+			c.checkRequiredHosts(open)
 		}
 	}
 }
 
-// getCandidateTimeout is the failure timeout, or as little as half of it while starting over is cheap.
-// A migration that waits delays the next cut, and may keep the gang frozen.
-func (c *Coordinator) getCandidateTimeout() time.Duration {
-	timeouts := c.detector.getTimeouts()
-	if !c.active.interruptible {
-		return timeouts.Failure
+// checkRequiredHosts gives a host without ranks the failure timeout, or as little as half of it while
+// starting over is cheap. A migration that waits may keep the gang frozen.
+func (c *Coordinator) checkRequiredHosts(owner protocol) {
+	current, timeouts := owner.getOperation(), c.detector.getTimeouts()
+	for _, host := range slices.Sorted(maps.Keys(current.reportUptimes)) {
+		reportUptime, timeout := current.reportUptimes[host], timeouts.Failure
+		if owner.isInterruptible() {
+			timeout = min(max(reportUptime-current.startUptime, timeouts.Candidate), timeout)
+		}
+		if c.hosts[host] == nil && c.detector.uptime-reportUptime > timeout {
+			c.failOperation(owner, workerpb.NewHostFailure(workerpb.Transient, host, fmt.Errorf("no answer for %v", timeout.Round(time.Millisecond))))
+			return
+		}
 	}
-	return min(max(c.active.candidateReportUptime-c.active.startUptime, timeouts.Candidate), timeouts.Failure)
 }
 
-func (c *Coordinator) timeOutOperation(current *operation) {
+func (c *Coordinator) timeOutStep(owner protocol, current *step) {
 	var overdueHosts []string
-	for index, host := range current.stepHosts {
-		if current.stepResults[index] == nil {
+	for index, host := range current.hosts {
+		if current.results[index] == nil {
 			overdueHosts = append(overdueHosts, host)
 		}
 	}
-	c.failOperation(workerpb.NewHostFailure(workerpb.Transient, overdueHosts[0], fmt.Errorf("a step of operation %d timed out", current.number)))
-	if current.onTimeout != nil {
-		current.onTimeout(overdueHosts)
+	cause := fmt.Errorf("a step of operation %d timed out", owner.getOperation().number)
+	c.failOperation(owner, workerpb.NewHostFailure(workerpb.Transient, overdueHosts[0], cause))
+	if current.isSave() {
+		c.handleStalledSave(current, overdueHosts)
 	}
 }
 
-// startNextOperation starts the most urgent work, if any. A cut that is due goes before queued
-// migrations, because delaying it would hold the job.
-func (c *Coordinator) startNextOperation() {
-	for !c.done && c.active == nil {
-		switch {
-		case c.isCutDue():
-			c.startCut()
-		case len(c.queue) > 0 && c.queue[0].Migrate != nil:
-			task := c.queue[0]
-			c.queue = c.queue[1:]
-			c.startMigration(task)
-		default:
-			return
-		}
+// advanceOperations continues the operations that wait for a time or for each other.
+func (c *Coordinator) advanceOperations() {
+	if c.migration != nil {
+		c.migration.advance(c)
+	}
+	if c.cut != nil {
+		c.cut.advance(c)
+	}
+}
+
+// startOperations starts a cut that is due and the next migration. Neither waits for the other's transfers.
+func (c *Coordinator) startOperations() {
+	if c.cut == nil && c.isCutDue() {
+		c.startCut()
+	}
+	for c.migration == nil && len(c.migrationTasks) > 0 && (c.cut == nil || !c.cut.keepsRanksFrozen()) {
+		task := c.migrationTasks[0]
+		c.migrationTasks = c.migrationTasks[1:]
+		c.startMigration(task)
+	}
+}
+
+// getPause returns why the ranks stand still now, if they do.
+func (c *Coordinator) getPause() pauseCause {
+	switch {
+	case c.cut != nil && c.cut.pausesRanks():
+		return checkpointPause
+	case c.migration != nil && c.migration.pausesRanks():
+		return migrationPause
+	default:
+		return noPause
 	}
 }

@@ -37,14 +37,25 @@ func (c *Coordinator) callLeader(request proto.Message, continuation func(Reply)
 	})
 }
 
-// broadcast sends command to hosts as a step of the given operation. It calls continuation once:
+// broadcast is sendCommands with the same command for all hosts.
+func (c *Coordinator) broadcast(hosts []string, operation uint64, command *workerpb.Command, continuation func(results, *workerpb.Failure)) {
+	c.sendCommands(hosts, operation, slices.Repeat([]*workerpb.Command{command}, len(hosts)), continuation)
+}
+
+// sendCommands sends each host its command, as a step of the given operation. It calls continuation once:
 // with the first failure, or with every result. It returns the results, which are nil until they arrive.
-func (c *Coordinator) broadcast(hosts []string, operation uint64, command *workerpb.Command, continuation func(results, *workerpb.Failure)) results {
-	command.Job, command.Operation, command.SavedOperation = c.getIncarnation(), operation, c.savedOperation
-	command.Sequence = c.lastRequestID + 1
+func (c *Coordinator) sendCommands(hosts []string, operation uint64, commands []*workerpb.Command, continuation func(results, *workerpb.Failure)) results {
+	var openOperations []uint64
+	for _, open := range c.operations {
+		openOperations = append(openOperations, open.getOperation().number)
+	}
+	incarnation, sequence := c.getIncarnation(), c.lastRequestID+1
 	answers := make(results, len(hosts))
 	pendingCount, failed := len(hosts), false
 	for index, host := range hosts {
+		command := commands[index]
+		command.Job, command.Operation, command.SavedOperation, command.Sequence = incarnation, operation, c.savedOperation, sequence
+		command.NewestOperation, command.OpenOperations = c.lastOperation, openOperations
 		c.send(host, command, func(reply Reply) {
 			result, _ := reply.Message.(*workerpb.Result)
 			failure := result.GetFailure()
@@ -71,7 +82,7 @@ func (c *Coordinator) runAfter(delay time.Duration, callback func()) {
 }
 
 func (c *Coordinator) runDueTimers() {
-	for !c.done {
+	for !c.isOver() {
 		index := slices.IndexFunc(c.timers, func(t timer) bool { return !t.due.After(c.now) })
 		if index < 0 {
 			return

@@ -48,7 +48,7 @@ func (c *Coordinator) reportBrokenLinks(reason, host, reporter string, peers []s
 }
 
 func (c *Coordinator) endIncarnation(request *gangpb.RequestRestartRequest) {
-	if !c.done {
+	if !c.isOver() {
 		request.Job = c.getIncarnation()
 		c.finish(fmt.Errorf("%w: %s", ErrStale, request.Reason))
 		c.callLeader(request, func(Reply) {})

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -31,43 +34,89 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 }
 
 // runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only
-// a timeout, which counts from the last transfer of data, shows it. The disk may be the replica's or the
-// writer's: the next attempt has other replicas and twice the time, and after that the job restarts
-// without the writer.
-func (c *Coordinator) runSave(hosts []string, save *workerpb.Save, next func(results)) {
-	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
-	save.ReplicaTimeout = durationpb.New(c.computeReplicaTimeout())
-	save.HostAddresses = map[string]string{}
+// a timeout, which counts from the last transfer of data, shows it.
+func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.CheckpointPlan) {
+	save := &workerpb.Save{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout()), HostAddresses: map[string]string{}}
 	for _, host := range hosts {
 		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
 	}
-	c.active.stallTimeout = timeout
-	c.active.onTimeout = func(overdueHosts []string) {
-		if c.schedule.timeoutCount++; c.schedule.timeoutCount >= maxSaveTimeoutCount {
-			c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], timeout), overdueHosts...)
-			return
-		}
-		for rank, replica := range save.Plan.RankReplicas {
-			if slices.Contains(overdueHosts, c.job.Ranks[rank].Host) {
-				c.avoidReplica(replica)
-			}
-		}
-		if slices.Contains(overdueHosts, c.job.Coordinator) {
-			c.avoidReplica(save.Plan.DirectoryReplica)
+	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
+	c.runStep(owner, hosts, timeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}})
+	current := owner.getOperation().step
+	current.transferredBytes, current.replicas = map[string]uint64{}, map[string][]string{}
+	for rank, replica := range plan.RankReplicas {
+		writer := c.job.Ranks[rank].Host
+		current.replicas[writer] = append(current.replicas[writer], replica)
+	}
+	current.replicas[c.job.Coordinator] = append(current.replicas[c.job.Coordinator], plan.DirectoryReplica)
+}
+
+// handleStalledSave follows the timeout of a Save step. The disk that hangs may be the replica's or the
+// writer's: the next attempt has other replicas and twice the time, and after that the job restarts
+// without the writer.
+func (c *Coordinator) handleStalledSave(save *step, overdueHosts []string) {
+	c.schedule.timeoutCount++
+	if c.schedule.timeoutCount >= maxSaveTimeoutCount {
+		c.requestRestart(fmt.Sprintf("host %s did not save its images within %v", overdueHosts[0], save.timeout), overdueHosts...)
+		return
+	}
+	for _, host := range overdueHosts {
+		for _, replica := range save.replicas[host] {
+			c.avoidReplica(replica)
 		}
 	}
-	c.runStep(hosts, timeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}}, next)
 }
 
 // observeTransfers keeps a save from timing out while it advances.
-func (c *Coordinator) observeTransfers(host string, transferredBytes uint64) {
-	state, current := c.hosts[host], c.active
-	hasAdvanced := transferredBytes > state.transferredBytes
-	state.transferredBytes = max(state.transferredBytes, transferredBytes)
-	if !hasAdvanced || current == nil || current.stallTimeout == 0 || current.deadline.IsZero() {
+func (c *Coordinator) observeTransfers(save *step, host string, transferredBytes uint64) {
+	if transferredBytes <= save.transferredBytes[host] {
 		return
 	}
-	if index := slices.Index(current.stepHosts, host); index >= 0 && current.stepResults[index] == nil {
-		current.deadline = c.now.Add(current.stallTimeout)
+	save.transferredBytes[host] = transferredBytes
+	if index := slices.Index(save.hosts, host); index >= 0 && save.results[index] == nil {
+		save.deadline = c.now.Add(save.timeout)
 	}
+}
+
+// handleCommitRefusal counts the refusal of a checkpoint as a failed save, not as ErrRefused, which the
+// job would wait out: a delayed duplicate of a refused request may still commit, after which the leader
+// refuses every commit of this incarnation.
+func (c *Coordinator) handleCommitRefusal(owner protocol, refusal error) {
+	c.failOperation(owner, workerpb.NewFailure(workerpb.Transient, refusal))
+}
+
+func (c *Coordinator) getNextCheckpointID() uint64 {
+	return c.job.Checkpoint.GetId() + 1
+}
+
+// assembleCheckpoint builds the commit record of an operation, which has rankCount rank images.
+func (c *Coordinator) assembleCheckpoint(operation uint64, saved results, rankCount int) (*gangpb.Checkpoint, error) {
+	checkpoint := &gangpb.Checkpoint{
+		Id:          c.getNextCheckpointID(),
+		Generation:  &gangpb.Generation{Incarnation: c.job.Incarnation, Operation: operation},
+		Ranks:       make([]*gangpb.SavedImage, rankCount),
+		CutTime:     timestamppb.New(c.now),
+		TimeAccount: proto.CloneOf(c.account),
+	}
+	for _, answer := range saved {
+		checkpoint.StoredBytes += answer.StoredBytes
+		if answer.Directory != nil {
+			checkpoint.Directory, checkpoint.Logs, checkpoint.HostFiles = answer.Directory, answer.Logs, answer.HostFiles
+		}
+		for _, image := range answer.Images {
+			if int(image.Rank) >= rankCount || checkpoint.Ranks[image.Rank] != nil {
+				return nil, fmt.Errorf("checkpoint %d has an unexpected image of rank %d", checkpoint.Id, image.Rank)
+			}
+			checkpoint.Ranks[image.Rank] = image.Image
+		}
+	}
+	for rank, image := range checkpoint.Ranks {
+		if image == nil {
+			return nil, fmt.Errorf("checkpoint %d has no image of rank %d", checkpoint.Id, rank)
+		}
+	}
+	if checkpoint.Directory == nil || checkpoint.Logs == nil {
+		return nil, fmt.Errorf("checkpoint %d has no image of the job directory or the logs", checkpoint.Id)
+	}
+	return checkpoint, nil
 }

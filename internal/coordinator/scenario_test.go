@@ -27,6 +27,7 @@ import (
 //	run hosts=(a,b) [restored]                the same, and complete its start without output
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
+//	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	report host=HOST unreachable=HOST
@@ -78,7 +79,7 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 	case "answer":
 		s.answerPending(t, data)
 		name := getArgument[string](t, data, "until")
-		for name != "" && len(s.pending) > 0 && getRequestName(s.pending[0].Message) != name {
+		for name != "" && len(s.pending) > 0 && getRequestName(s.pending[len(s.pending)-1].Message) != name {
 			s.answerPending(t, data)
 		}
 	case "advance":
@@ -162,9 +163,11 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 
 func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 	from, requests := getArgument[string](t, data, "from"), s.pending
+	only, except := getArgument[string](t, data, "only"), getArgument[string](t, data, "except")
 	s.pending = nil
 	for _, request := range requests {
-		if from != "" && from != cmp.Or(request.Host, "leader") {
+		name := getRequestName(request.Message)
+		if from != "" && from != cmp.Or(request.Host, "leader") || only != "" && name != only || name == except {
 			s.pending = append(s.pending, request)
 			continue
 		}
@@ -209,7 +212,7 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 		}
 		if rank := slices.Index(s.hosts, request.Host); rank >= 0 && !s.isStopped {
 			result.Images = []*workerpb.RankImage{{Rank: uint32(rank), Image: &gangpb.SavedImage{}}}
-			result.WorkAtRisk = durationpb.New(time.Duration(rank+1) * time.Second)
+			result.WorkAtRisk = &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(time.Duration(rank+1) * time.Second)}
 		}
 		s.isStopped = s.isStopped || message.GetStop() != nil
 		return result

@@ -58,14 +58,14 @@ func (c *Coordinator) getInterval() time.Duration {
 
 // isCutDue reports whether a cut should start now: by the schedule, for a task, or to end a hold.
 func (c *Coordinator) isCutDue() bool {
-	requested := len(c.queue) > 0 && c.queue[0].Checkpoint != nil
+	requested := len(c.checkpointTasks) > 0
 	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
 }
 
 // canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
 func (c *Coordinator) canCutWait() bool {
 	timeLeft := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(c.getInterval()).Sub(c.now)
-	return len(c.queue) == 0 && !c.isHeld() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
+	return len(c.checkpointTasks) == 0 && !c.isHeld() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
 }
 
 func (c *Coordinator) estimateCutDuration() time.Duration {
@@ -121,11 +121,7 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	}
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
 		s.isRefusalReported = true
-		c.emit(&gangpb.Event{
-			Type:    gangpb.EventCheckpointAborted,
-			Message: fmt.Sprintf("checkpoint %d waits: %v", c.getNextCheckpointID(), cause),
-			Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
-		})
+		c.emitCutEvent(gangpb.EventCheckpointAborted, "", fmt.Sprintf("waits: %v", cause))
 	}
 }
 

@@ -9,20 +9,41 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// startRanks launches the ranks, or restores all of them from the job's checkpoint.
-func (c *Coordinator) startRanks() {
-	c.beginOperation(true, c.restartUnlessFatal)
-	job := proto.CloneOf(c.job)
-	open := &workerpb.Command{Step: &workerpb.Command_OpenShared{OpenShared: &workerpb.OpenShared{Job: job}}}
-	prepare := &workerpb.Command{Step: &workerpb.Command_Prepare{Prepare: &workerpb.Prepare{Job: job}}}
-	c.runStep([]string{c.job.Coordinator}, transferTimeout, open, func(results) {
-		c.ending.sharedStateOpen = true
-		c.runStep(c.listHosts(), transferTimeout, prepare, func(results) {
-			c.schedule.startTime = c.now
-			c.runStep(c.listHosts(), pauseTimeout, newStartCommand(), c.reportStarted)
-		})
-	})
+// startup is the operation that launches the ranks, or restores all of them from the job's checkpoint.
+// Its phase is the job's.
+type startup struct {
+	operation
+	job *gangpb.Job
 }
+
+func (c *Coordinator) startRanks() {
+	s := &startup{job: proto.CloneOf(c.job)}
+	c.beginOperation(s)
+	open := &workerpb.Command{Step: &workerpb.Command_OpenShared{OpenShared: &workerpb.OpenShared{Job: s.job}}}
+	c.runStep(s, []string{c.job.Coordinator}, transferTimeout, open)
+}
+
+func (*startup) String() string { return "start" }
+
+func (*startup) isInterruptible() bool { return true }
+
+func (s *startup) completeStep(c *Coordinator, answers results) {
+	switch c.phase {
+	case jobOpening:
+		c.phase = jobPreparing
+		c.runStep(s, c.listHosts(), transferTimeout, &workerpb.Command{Step: &workerpb.Command_Prepare{Prepare: &workerpb.Prepare{Job: s.job}}})
+	case jobPreparing:
+		c.phase, c.schedule.startTime = jobStarting, c.now
+		c.runStep(s, c.listHosts(), pauseTimeout, newStartCommand())
+	default:
+		c.reportStarted(answers)
+		c.phase = jobRunning
+		c.endOperation(s, nil)
+		c.scheduleFirstCut()
+	}
+}
+
+func (*startup) end(c *Coordinator, cause error) { c.restartUnlessFatal(cause) }
 
 func newStartCommand() *workerpb.Command {
 	return &workerpb.Command{Step: &workerpb.Command_Start{Start: &workerpb.Start{}}}
@@ -38,9 +59,6 @@ func (c *Coordinator) reportStarted(answers results) {
 		}
 	}
 	c.callLeader(request, func(Reply) {})
-	c.started = true
-	c.endOperation(nil)
-	c.scheduleFirstCut()
 }
 
 // firstCutDelay is when a new job takes its first cut, so that state that cannot be saved shows

@@ -129,6 +129,13 @@ func (r *Rank) EndCapture() {
 	r.capture = nil
 }
 
+// ForkBase implements worker.Rank.
+func (r *Rank) ForkBase() {
+	if machine := r.getMachine(); machine != nil {
+		machine.ForkBase()
+	}
+}
+
 // Precopy implements worker.Rank.
 func (r *Rank) Precopy(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
 	if exit := r.GetExit(); exit != nil {

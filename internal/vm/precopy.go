@@ -13,9 +13,20 @@ import (
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
+// ForkBase begins a migration. From now on Precopy and SnapshotForMigration have a series of their own,
+// which starts at the last accepted Snapshot. Each series may have one snapshot outstanding.
+func (vm *VM) ForkBase() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.migrationSeries = memory.MigrationSeries
+	for _, tracked := range vm.trackers {
+		tracked.tracker.ForkBase()
+	}
+}
+
 // Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
 // of its work before the VM is frozen. The image cannot be resumed. It omits the memory that keeps
-// changing. The other pages go to writer at once, and WriteTo must get the same writer.
+// changing. WriteTo reads the other pages from the running VM, and must get the same writer.
 // The VM stops for a moment, without any copying.
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
@@ -54,7 +65,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
 	}
-	options := memory.Options{Pool: vm.config.Pool, Overflow: writer, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
+	options := memory.Options{Series: vm.migrationSeries, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
 		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)

@@ -17,7 +17,7 @@ import (
 )
 
 // Snapshot is the captured state of a VM. Call WriteTo, and then Accept or Discard, before the
-// next snapshot of the VM is taken.
+// next snapshot of its series is taken.
 type Snapshot struct {
 	state  *vmpb.State
 	pages  []*memory.Snapshot
@@ -156,7 +156,7 @@ func (f *Frozen) Snapshot(ctx context.Context, writer sparse.Writer) (*Snapshot,
 // SnapshotForMigration is Snapshot without a copy of most changed memory. Its image can be loaded
 // only together with the snapshot as its overlay, and only while the VM stays frozen.
 func (f *Frozen) SnapshotForMigration(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
-	snapshot, err := f.captureSnapshot(ctx, memory.Options{Pool: f.vm.config.Pool, Overflow: writer, OmitsPages: true})
+	snapshot, err := f.captureSnapshot(ctx, memory.Options{Series: f.vm.migrationSeries, Pool: f.vm.config.Pool, Overflow: writer, OmitsPages: true})
 	return snapshot, f.explainFailure("snapshot", err)
 }
 

@@ -114,6 +114,8 @@ type VM struct {
 	trackers  map[int32]*trackedProcess // by guest PID
 	slots     map[inodeKey]uint32       // of the files in the last snapshot
 	hostFiles hostFileTable             // those of the last snapshot and of later precopies
+	// migrationSeries is that of checkpoints until ForkBase.
+	migrationSeries memory.Series
 
 	identities identityState
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -15,10 +16,17 @@ import (
 //
 // It is the sparse.Writer of the next image. The store's writer is created at the first write,
 // which keeps that work out of the pause unless staging memory runs out.
+//
+// One operation at a time writes it. Only fork and release may be called meanwhile.
 type chain struct {
 	store *store.Store
 	jobID string
-	base  *store.Image
+	// referenceCount counts the rank and the operation that use the chain.
+	referenceCount atomic.Int32
+
+	// baseMu is held while a snapshot becomes the base, so that fork sees both or neither.
+	baseMu sync.Mutex
+	base   *store.Image
 	// baseIsLocal is false while base may lack blocks on this host.
 	baseIsLocal bool
 	snapshot    Snapshot
@@ -26,6 +34,35 @@ type chain struct {
 
 	mu     sync.Mutex
 	writer *store.Writer
+}
+
+func newChain(blocks *store.Store, jobID string) *chain {
+	c := &chain{store: blocks, jobID: jobID}
+	c.referenceCount.Store(1)
+	return c
+}
+
+// retain keeps the chain open until one more release.
+func (c *chain) retain() {
+	c.referenceCount.Add(1)
+}
+
+func (c *chain) release() {
+	if c.referenceCount.Add(-1) == 0 {
+		c.close()
+	}
+}
+
+// fork returns a second chain that continues from the same base, for a migration of rank.
+func (c *chain) fork(rank Rank) (forked *chain, err error) {
+	c.baseMu.Lock()
+	defer c.baseMu.Unlock()
+	rank.ForkBase()
+	forked = newChain(c.store, c.jobID)
+	if c.base != nil {
+		forked.base, err = c.base.Reopen()
+	}
+	return forked, err
 }
 
 func (c *chain) getWriter(ctx context.Context) (*store.Writer, error) {
@@ -91,6 +128,8 @@ func (c *chain) writeSnapshot(ctx context.Context, streamTo string) (storedBytes
 	if err != nil {
 		return 0, fmt.Errorf("write image: %w", err)
 	}
+	c.baseMu.Lock()
+	defer c.baseMu.Unlock()
 	c.snapshot.Accept(image)
 	c.snapshot, c.writer = nil, nil
 	c.adopt(image)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -16,43 +15,36 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// savesRank reports whether the operation takes an image of the rank with the given index.
-func (o *operation) savesRank(index int) bool {
-	return len(o.movingRanks) == 0 || slices.Contains(o.movingRanks, index)
-}
-
-func (j *job) freezeRanks(current *operation, step *workerpb.Freeze) error {
-	if j.clock == nil {
-		return workerpb.NewFailure(workerpb.Broken, errors.New("the job's ranks are gone from this host"))
-	}
+// beginCapture takes snapshots of all ranks in a cut, and of the moving ones in a migration.
+func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 	for _, rank := range step.MovingRanks {
 		current.movingRanks = append(current.movingRanks, int(rank))
-		if j.members[int(rank)] != nil {
-			current.isSource.Store(true)
+	}
+	members := j.listMembers()
+	for _, m := range members {
+		if current.isCut() {
+			m.images.retain()
+			current.series[m.index] = &rankSeries{index: m.index, images: m.images}
+		}
+		if series := current.series[m.index]; series != nil {
+			series.signalSequence = m.deliveredSignal
+		} else if slices.Contains(current.movingRanks, m.index) {
+			return fmt.Errorf("rank %d was not pre-copied in operation %d", m.index, current.number)
 		}
 	}
-	if err := j.setPaused(current.ctx, true); err != nil {
-		return err
-	}
-	if len(current.movingRanks) == 0 {
-		j.mu.Lock()
-		j.clock.NoteCut(time.Now(), current.number)
-		j.mu.Unlock()
-	}
-	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
-		m.capturedSignal = m.deliveredSignal
+	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) error {
 		var writer sparse.Writer
-		if current.savesRank(m.index) {
-			writer = m.images
+		if series := current.series[m.index]; series != nil {
+			writer = series.images
 		}
 		return m.BeginCapture(ctx, current.movingRanks, writer)
 	})
-	current.captureFailed = err != nil
-	return err
 }
 
-func (j *job) capture(current *operation, result *workerpb.Result) error {
-	if j.shared != nil && len(current.movingRanks) == 0 {
+// finishCapture closes unused host files only if isAlone, because a migration may be using any.
+func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.Result) error {
+	if j.shared != nil && current.isCut() {
+		current.cleanups = append(current.cleanups, j.shared.discard)
 		if err := j.shared.takeSnapshots(); err != nil {
 			return err
 		}
@@ -60,21 +52,24 @@ func (j *job) capture(current *operation, result *workerpb.Result) error {
 	if j.stopped {
 		return nil
 	}
-	result.WorkAtRisk = durationpb.New(j.getWorkAtRisk())
 	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
 		snapshot, counters, err := m.FinishCapture(ctx)
 		if err != nil {
 			return err
 		}
-		m.images.snapshot = snapshot
 		current.update(func() { result.Counters = append(result.Counters, counters...) })
-		if snapshot != nil && len(current.movingRanks) > 0 {
-			return exportFinalImage(ctx, current, m, result)
+		if snapshot == nil {
+			return nil
 		}
-		return nil
+		series := current.series[m.index]
+		series.images.snapshot = snapshot
+		if current.isCut() {
+			return nil
+		}
+		return exportFinalImage(ctx, current, series, result)
 	})
-	if current.captureFailed = err != nil; err == nil && len(current.movingRanks) == 0 {
-		j.retainHostFiles()
+	if err == nil && current.isCut() && isAlone {
+		j.retainHostFiles(current)
 	}
 	if failure := j.getFailure(); failure != nil {
 		return failure
@@ -82,20 +77,13 @@ func (j *job) capture(current *operation, result *workerpb.Result) error {
 	return err
 }
 
-func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Result) error {
-	if !step.KeepFrozen {
-		if err := j.setPaused(current.ctx, false); err != nil {
-			return err
-		}
-	}
+func (j *job) saveImages(current *operation, step *workerpb.Save, result *workerpb.Result) error {
 	saver := &saver{job: j, current: current, plan: step.Plan, replicaTimeout: step.ReplicaTimeout.AsDuration(), result: result}
 	saver.tasks, saver.ctx = errgroup.WithContext(current.ctx)
-	for _, m := range j.listMembers() {
-		if !j.stopped {
-			saver.start(fmt.Sprintf("rank %d", m.index), m.images, step.Plan.RankReplicas[m.index], func(image *gangpb.SavedImage) {
-				result.Images = append(result.Images, m.describeImage(image))
-			})
-		}
+	for index, series := range current.series {
+		saver.start(fmt.Sprintf("rank %d", index), series.images, step.Plan.RankReplicas[index], func(image *gangpb.SavedImage) {
+			result.Images = append(result.Images, series.describeImage(image))
+		})
 	}
 	if j.shared != nil {
 		replica := step.Plan.DirectoryReplica
@@ -107,12 +95,6 @@ func (j *job) save(current *operation, step *workerpb.Save, result *workerpb.Res
 		}
 	}
 	return saver.tasks.Wait()
-}
-
-// describeImage completes the description of an image of the rank's latest freeze.
-func (m *member) describeImage(image *gangpb.SavedImage) *workerpb.RankImage {
-	image.SignalSequence = m.capturedSignal
-	return &workerpb.RankImage{Rank: uint32(m.index), Image: image}
 }
 
 // saver stores the images of one cut here and on their replica hosts.

@@ -40,6 +40,8 @@ type rankState struct {
 	signalCount                   int
 	// failsNextFreeze makes one Freeze fail. blocksCapture makes BeginCapture wait for its context.
 	failsNextFreeze, blocksCapture, isCapturing bool
+	// nextWriteGate, if not nil, delays the WriteTo of the next snapshot until it is closed.
+	nextWriteGate chan struct{}
 }
 
 func (s rankState) isRunning() bool { return s.isStarted && !s.isFrozen && !s.isClosed }
@@ -99,7 +101,7 @@ func (r *fakeRank) BeginCapture(ctx context.Context, _ []int, writer sparse.Writ
 		return ctx.Err()
 	}
 	if writer != nil {
-		r.captured = &fakeSnapshot{r, r.getState().memory}
+		r.captured = r.takeSnapshot()
 	}
 	return nil
 }
@@ -114,10 +116,11 @@ func (r *fakeRank) EndCapture() {
 }
 
 func (r *fakeRank) Precopy(context.Context, sparse.Writer) (worker.Snapshot, error) {
-	return &fakeSnapshot{r, r.getState().memory}, nil
+	return r.takeSnapshot(), nil
 }
 
 func (r *fakeRank) Close()                          { r.update(func(s *rankState) { s.isClosed = true }) }
+func (r *fakeRank) ForkBase()                       {}
 func (r *fakeRank) Stop(context.Context) error      { return nil }
 func (r *fakeRank) Abandon()                        { r.update(func(s *rankState) { s.isAbandoned = true }) }
 func (r *fakeRank) GetPID() int                     { return 1 }
@@ -126,11 +129,24 @@ func (r *fakeRank) Sample() *stragglerpb.RankSample { return nil }
 func (r *fakeRank) Signal(syscall.Signal)           { r.update(func(s *rankState) { s.signalCount++ }) }
 
 type fakeSnapshot struct {
-	rank   *fakeRank
-	memory uint64
+	rank      *fakeRank
+	memory    uint64
+	writeGate chan struct{}
+}
+
+func (r *fakeRank) takeSnapshot() *fakeSnapshot {
+	taken := &fakeSnapshot{rank: r}
+	r.update(func(s *rankState) { taken.memory, taken.writeGate, s.nextWriteGate = s.memory, s.nextWriteGate, nil })
+	return taken
 }
 
 func (s *fakeSnapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
+	if s.writeGate != nil {
+		select {
+		case <-s.writeGate:
+		case <-ctx.Done():
+		}
+	}
 	page := make([]byte, pageSize)
 	binary.LittleEndian.PutUint64(page, s.memory)
 	return writer.WriteAt(ctx, page, 0)
@@ -196,6 +212,8 @@ type harness struct {
 	job        *gangpb.Job
 	// savedOperation and sequence go into each command.
 	savedOperation, sequence uint64
+	// openOperation, unless it is 0, is open beside the operation of each command.
+	openOperation uint64
 }
 
 // newHarness returns a job that has completed operation 1, its start.
@@ -251,6 +269,9 @@ func (h *harness) startIncarnation() {
 func (h *harness) addFence(operation uint64, command *workerpb.Command) *workerpb.Command {
 	h.sequence++
 	command.Job, command.Operation, command.SavedOperation, command.Sequence = h.getIncarnation(), operation, h.savedOperation, h.sequence
+	if h.openOperation != 0 {
+		command.NewestOperation, command.OpenOperations = h.openOperation, []uint64{h.openOperation}
+	}
 	return command
 }
 
@@ -317,6 +338,15 @@ func newSettle() *workerpb.Command {
 
 func newFreeze(movingRanks ...uint32) *workerpb.Command {
 	return &workerpb.Command{Step: &workerpb.Command_Freeze{Freeze: &workerpb.Freeze{MovingRanks: movingRanks}}}
+}
+
+func newResume() *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Resume{Resume: &workerpb.Resume{}}}
+}
+
+func (h *harness) newPrecopy() *workerpb.Command {
+	step := &workerpb.Precopy{Ranks: []uint32{0}, DestinationAddresses: []string{h.job.Addresses["b"].Control}}
+	return &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}}
 }
 
 func newCapture() *workerpb.Command {

@@ -3,11 +3,10 @@
 // Invariants:
 //   - A host runs ranks only of incarnations that the leader has assigned to it, and of at most one
 //     incarnation of each job.
-//   - The steps of a job execute one at a time, in the order that guard.Fence admits them.
-//   - Ranks run only while no operation pauses them and guard.HoldClock has time left.
+//   - Package sequencer decides what runs when. This package only executes its actions.
+//   - A snapshot belongs to the operation that took it, and outlives its rank's departure.
 //
-// Lock order: Host.mu; or job.stepMu, job.freezeMu, job.mu. Host.mu and job.mu are never held
-// during I/O.
+// Lock order: Host.mu, then job.mu. Neither is held during I/O.
 package worker
 
 import (
@@ -23,16 +22,12 @@ import (
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-const (
-	// assignmentTimeout is how long a command waits for the leader's assignment that it overtook.
-	assignmentTimeout = 5 * time.Second
-	// switchoverGracePeriod is how long a migration's source outlives its assignment, so that its
-	// sockets stay open until its peers are rewired.
-	switchoverGracePeriod = 5 * time.Second
-)
+// assignmentTimeout is how long a command waits for the leader's assignment that it overtook.
+const assignmentTimeout = 5 * time.Second
 
 // Zones is what a worker needs of the host's zones.
 type Zones interface {
@@ -87,14 +82,7 @@ func (h *Host) Assign(incarnations []*gangpb.JobIncarnation) {
 		h.assigned[incarnation.JobId] = incarnation.Incarnation
 	}
 	for id, j := range h.jobs {
-		incarnation, present := h.assigned[id]
-		switch {
-		case incarnation == j.incarnation:
-		case !present && j.isMigrationSource():
-			go h.closeAfterSwitchover(j)
-		default:
-			j.cancel()
-		}
+		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetAssignment(now, h.assigned[id]) })
 	}
 	h.notifyLocked()
 }
@@ -105,17 +93,8 @@ func (h *Host) End(incarnations []*gangpb.JobIncarnation) {
 	defer h.mu.Unlock()
 	for _, incarnation := range incarnations {
 		if j := h.jobs[incarnation.JobId]; j != nil && j.incarnation == incarnation.Incarnation {
-			j.cancel()
+			j.close()
 		}
-	}
-}
-
-func (h *Host) closeAfterSwitchover(j *job) {
-	j.waitForSettlement(switchoverGracePeriod)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.assigned[j.id] != j.incarnation {
-		j.cancel()
 	}
 }
 
@@ -126,7 +105,7 @@ func (h *Host) Close() {
 	jobs := slices.Collect(maps.Values(h.jobs))
 	h.mu.Unlock()
 	for _, j := range jobs {
-		j.cancel()
+		j.close()
 	}
 	for _, j := range jobs {
 		<-j.closed

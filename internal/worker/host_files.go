@@ -17,10 +17,10 @@ import (
 )
 
 // retainHostFiles closes the host files that no rank's snapshot of the current cut refers to.
-func (j *job) retainHostFiles() {
+func (j *job) retainHostFiles(current *operation) {
 	var used []*hostfile.File
-	for _, m := range j.listMembers() {
-		if user, found := m.images.snapshot.(HostFileUser); found {
+	for _, series := range current.series {
+		if user, found := series.images.snapshot.(HostFileUser); found {
 			used = append(used, user.ListHostFiles()...)
 		}
 	}

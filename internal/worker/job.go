@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,27 +19,26 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/timedcall"
-	"github.com/gang-cluster/gang/internal/worker/guard"
+	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// member is a rank with its images.
+// member is a rank with the images of its checkpoints.
 type member struct {
 	Rank
 	index  int
 	images *chain
 	// cancelAbandon keeps the job's end from abandoning the rank.
 	cancelAbandon func() bool
-	// deliveredSignal is the sequence of the newest signal that the rank has received. It changes with
-	// freezeMu held, or in a step while the job is paused. capturedSignal is its value at the latest freeze.
-	deliveredSignal, capturedSignal uint64
+	// deliveredSignal is the sequence of the newest signal that the rank has received. It does not change
+	// during a pause.
+	deliveredSignal uint64
 }
 
 func (m *member) close() {
 	m.cancelAbandon()
-	m.images.discard()
 	m.Close()
-	m.images.close()
+	m.images.release()
 }
 
 // job is one incarnation's part on this host.
@@ -48,59 +48,54 @@ type job struct {
 	incarnation uint64
 	directory   string
 	logger      *slog.Logger
-	// ctx ends when the incarnation is withdrawn from the host. closed follows once all is freed.
+	// ctx ends when the sequencer closes. closed follows once all is freed.
 	ctx    context.Context
 	cancel context.CancelFunc
 	closed chan struct{}
-	// clockChanged wakes the hold timer, and reportDue the coordinator's Watch.
-	clockChanged chan struct{}
-	reportDue    chan struct{}
-	sampling     timedcall.Call[*workerpb.Report]
-	hostFiles    hostfile.Set
+	// reportDue wakes the coordinator's Watch.
+	reportDue chan struct{}
+	sampling  timedcall.Call[*workerpb.Report]
+	hostFiles hostfile.Set
+	// actions counts the running actions.
+	actions sync.WaitGroup
+	// stopped is set once the ranks are killed. Only the owner of the ranks uses it.
+	stopped bool
 
-	// stepMu is held during a step. It guards operation and stopped.
-	stepMu    sync.Mutex
-	operation *operation
-	stopped   bool
-
-	// freezeMu is held while ranks are frozen or resumed. It guards paused and signals.
-	freezeMu sync.Mutex
-	// paused is set while an operation needs the ranks frozen.
-	paused  bool
-	signals guard.Signals
-
-	// mu guards the rest. group, shared and members change only with stepMu held too.
-	mu    sync.Mutex
-	fence guard.Fence
-	// admitted is the newest operation that has not been settled, or nil.
-	admitted *operation
-	// clock is nil until ranks start or arrive here.
-	clock   *guard.HoldClock
-	group   Group
-	shared  *sharedState
-	members map[int]*member
-	failure *workerpb.Failure
+	// mu guards the rest. An action that follows the one that set group or shared may read it without mu.
+	mu        sync.Mutex
+	sequencer *sequencer.Sequencer
+	tickTimer *time.Timer
+	// answers holds a channel for each step that the sequencer has not answered.
+	answers    map[*sequencer.Step]chan struct{}
+	operations map[uint64]*operation
+	group      Group
+	shared     *sharedState
+	members    map[int]*member
+	failure    *workerpb.Failure
 }
 
 func newJob(config *Config, id string, incarnation uint64) *job {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &job{
+	j := &job{
 		config: config, id: id, incarnation: incarnation,
 		directory: filepath.Join(config.Directory, fmt.Sprintf("%s.%d", id, incarnation)),
 		logger:    config.Logger.With("job", id, "incarnation", incarnation),
-		ctx:       ctx, cancel: cancel, closed: make(chan struct{}),
-		clockChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1),
-		members: map[int]*member{},
+		ctx:       ctx, cancel: cancel, closed: make(chan struct{}), reportDue: make(chan struct{}, 1),
+		sequencer: sequencer.New(config.Name, incarnation), answers: map[*sequencer.Step]chan struct{}{},
+		operations: map[uint64]*operation{}, members: map[int]*member{},
 	}
+	j.tickTimer = time.AfterFunc(math.MaxInt64, func() { j.apply(j.sequencer.Tick) })
+	return j
 }
 
-// run enforces the hold until the job is canceled, and then frees everything.
+// run frees everything once the sequencer has closed.
 func (j *job) run() {
 	defer close(j.closed)
-	j.enforceHold()
-	j.stepMu.Lock()
-	defer j.stepMu.Unlock()
-	j.dropOperation()
+	<-j.ctx.Done()
+	j.actions.Wait()
+	for _, current := range j.operations {
+		current.release()
+	}
 	closeMembers(j.listMembers())
 	if j.group != nil {
 		j.group.Close()
@@ -114,60 +109,31 @@ func (j *job) run() {
 	}
 }
 
+// close kills the ranks, and does not wait for that.
+func (j *job) close() {
+	j.apply(j.sequencer.Close)
+}
+
 func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error {
 	switch step := command.Step.(type) {
 	case *workerpb.Command_Signal:
-		j.receiveSignals(step.Signal)
-		return nil
+		if step.Signal.Signal != 0 {
+			j.signalRanks(syscall.Signal(step.Signal.Signal))
+			return nil
+		}
+		return j.runStep(command, result)
 	case *workerpb.Command_Throttle:
 		result.ThrottledWork = j.config.Zones.Throttle(step.Throttle.Duration.AsDuration())
 		return nil
+	case *workerpb.Command_Settle:
+		return j.runStep(command, result)
 	}
-	current, err := j.admit(command)
-	if err != nil {
-		return err
-	}
-	j.stepMu.Lock()
-	defer j.stepMu.Unlock()
-	if err := j.settleOperation(); err != nil || current == nil {
-		return err
-	}
-	if current.ctx.Err() != nil {
-		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", current.number))
-	}
-	j.operation = current
+	// The fault tests inject their faults at these two records.
 	startTime, stepName := time.Now(), fmt.Sprintf("%T", command.Step)
-	j.logger.Debug("step starts", "operation", current.number, "step", stepName)
-	err = j.executeStep(current, command, result)
-	j.logger.Debug("step", "operation", current.number, "step", stepName, "duration", time.Since(startTime), "error", err)
+	j.logger.Debug("step starts", "operation", command.Operation, "step", stepName)
+	err := j.runStep(command, result)
+	j.logger.Debug("step", "operation", command.Operation, "step", stepName, "duration", time.Since(startTime), "error", err)
 	return err
-}
-
-func (j *job) executeStep(current *operation, command *workerpb.Command, result *workerpb.Result) error {
-	switch step := command.Step.(type) {
-	case *workerpb.Command_OpenShared:
-		return j.openShared(current, step.OpenShared.Job)
-	case *workerpb.Command_Prepare:
-		return j.prepareRanks(current, step.Prepare.Job)
-	case *workerpb.Command_Start:
-		return j.startRanks(current, result)
-	case *workerpb.Command_Freeze:
-		return j.freezeRanks(current, step.Freeze)
-	case *workerpb.Command_Capture:
-		return j.capture(current, result)
-	case *workerpb.Command_Save:
-		return j.save(current, step.Save, result)
-	case *workerpb.Command_Precopy:
-		return j.precopyRanks(current, step.Precopy, result)
-	case *workerpb.Command_Receive:
-		return j.receiveRanks(current, step.Receive, result)
-	case *workerpb.Command_Place:
-		return j.placeRanks(current, step.Place.Job)
-	case *workerpb.Command_Stop:
-		return j.stopRanks(current, step.Stop)
-	default:
-		return errors.New("the command has no step that this release knows")
-	}
 }
 
 // openGroup creates the job's group, unless it has one.
@@ -195,12 +161,18 @@ func (j *job) addMember(ctx context.Context, index int, isRestored bool) (*membe
 		return nil, err
 	}
 	// A step may wait for a guest that waits for a dead file server, also while the guest is being
-	// loaded and is no member yet. Only Abandon releases it, and with it stepMu.
+	// loaded and is no member yet. Only Abandon releases it.
 	return &member{Rank: rank, index: index, images: j.newChain(), cancelAbandon: context.AfterFunc(j.ctx, rank.Abandon)}, nil
 }
 
 func (j *job) newChain() *chain {
-	return &chain{store: j.config.Store, jobID: j.id}
+	return newChain(j.config.Store, j.id)
+}
+
+func (j *job) findMember(index int) *member {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.members[index]
 }
 
 func (j *job) listMembers() []*member {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,24 +13,42 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-func (j *job) precopyRanks(current *operation, step *workerpb.Precopy, result *workerpb.Result) error {
+// scanMemory gives each moving rank the snapshot of a pre-copy round. The first round forks the rank's
+// chain, so that neither a save nor a later cut waits for the migration, or the migration for them.
+func (j *job) scanMemory(current *operation, step *workerpb.Precopy) error {
+	if len(step.DestinationAddresses) != len(step.Ranks) {
+		return fmt.Errorf("%d destination addresses, expected %d", len(step.DestinationAddresses), len(step.Ranks))
+	}
 	j.deferCollection(current)
-	current.destinationAddress = step.DestinationAddress
 	var members []*member
-	for _, rank := range step.Ranks {
-		m := j.members[int(rank)]
+	for position, rank := range step.Ranks {
+		m := j.findMember(int(rank))
 		if m == nil {
 			return fmt.Errorf("rank %d is not on this host", rank)
 		}
 		members = append(members, m)
+		if current.series[m.index] != nil {
+			continue
+		}
+		images, err := m.images.fork(m)
+		if err != nil {
+			return wrapRankError(m.index, err)
+		}
+		current.series[m.index] = &rankSeries{index: m.index, images: images, destinationAddress: step.DestinationAddresses[position]}
 	}
 	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) (err error) {
-		m.images.streamTo = current.destinationAddress // A pre-copy writes while it captures.
-		if m.images.snapshot, err = m.Precopy(ctx, m.images); err != nil {
-			return err
-		}
-		return exportImage(ctx, current, m, result)
+		images := current.series[m.index].images
+		images.snapshot, err = m.Precopy(ctx, images)
+		return err
 	})
+}
+
+func copyMemory(current *operation, result *workerpb.Result) error {
+	tasks, ctx := errgroup.WithContext(current.ctx)
+	for index, series := range current.series {
+		tasks.Go(func() error { return wrapRankError(index, exportImage(ctx, current, series, result)) })
+	}
+	return tasks.Wait()
 }
 
 // deferCollection keeps the sweep of a pre-copy round's garbage out of the blackout.
@@ -40,28 +57,28 @@ func (j *job) deferCollection(current *operation) {
 }
 
 // exportImage writes a rank's pending snapshot to the local store and to the destination's.
-func exportImage(ctx context.Context, current *operation, m *member, result *workerpb.Result) error {
-	storedBytes, err := m.images.writeSnapshot(ctx, current.destinationAddress)
+func exportImage(ctx context.Context, current *operation, series *rankSeries, result *workerpb.Result) error {
+	storedBytes, err := series.images.writeSnapshot(ctx, series.destinationAddress)
 	if err != nil {
 		return err
 	}
 	current.update(func() {
 		result.StoredBytes += storedBytes
-		result.Images = append(result.Images, m.describeImage(m.images.describeBase()))
+		result.Images = append(result.Images, series.describeImage(series.images.describeBase()))
 	})
 	return nil
 }
 
 // exportFinalImage is exportImage for a frozen rank, whose destination reads most of the changed
 // memory straight from the VM.
-func exportFinalImage(ctx context.Context, current *operation, m *member, result *workerpb.Result) error {
-	partial, isPartial := m.images.snapshot.(PartialSnapshot)
-	if err := exportImage(ctx, current, m, result); err != nil || !isPartial {
+func exportFinalImage(ctx context.Context, current *operation, series *rankSeries, result *workerpb.Result) error {
+	partial, isPartial := series.images.snapshot.(PartialSnapshot)
+	if err := exportImage(ctx, current, series, result); err != nil || !isPartial {
 		return err
 	}
 	overlay, byteCount := partial.GetOverlay()
 	current.update(func() {
-		current.cleanups = append(current.cleanups, m.images.base.ServeOverlay(overlay))
+		current.cleanups = append(current.cleanups, series.images.base.ServeOverlay(overlay))
 		result.StoredBytes += byteCount
 	})
 	return nil
@@ -72,11 +89,6 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 		return err
 	}
 	j.deferCollection(current)
-	if step.Final {
-		if err := j.adoptWorkAtRisk(current.ctx, step); err != nil {
-			return err
-		}
-	}
 	sourceAddress := step.Job.Addresses[step.Source].GetControl()
 	j.hostFiles.SetSource(j.newPeerSource(sourceAddress))
 	watchedCtx, stopWatching := j.config.watchPeer(current.ctx, step.Source, sourceAddress, 0)
@@ -95,18 +107,6 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 		return workerpb.NewFailure(workerpb.Transient, getCause(watchedCtx, err))
 	}
 	result.Pids = listPIDs(slices.Collect(maps.Values(current.arriving)))
-	return nil
-}
-
-// adoptWorkAtRisk makes the hold cover the arriving ranks, which may have run longer than this host's.
-func (j *job) adoptWorkAtRisk(ctx context.Context, step *workerpb.Receive) error {
-	// A host without ranks has not taken part in the cuts that its clock would count from.
-	if len(j.members) == 0 {
-		return j.resetClock(ctx, step.Job, step.WorkAtRisk.AsDuration())
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.clock.RaiseWorkAtRisk(time.Now(), step.WorkAtRisk.AsDuration())
 	return nil
 }
 
@@ -134,7 +134,7 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 	return m.loadImage(ctx, opened, final)
 }
 
-// placeRanks adopts a committed placement. From here on, only the destination's copies can run.
+// placeRanks adopts the new placement. From here on, only the destination's copies can run.
 func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 	if j.group == nil {
 		return fmt.Errorf("the ranks that operation %d prepared are gone", current.number)
@@ -153,7 +153,7 @@ func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 		m.Abandon()
 	}
 	for index, placement := range description.Ranks {
-		if placement.Host == j.config.Name && j.members[index] == nil {
+		if placement.Host == j.config.Name && j.findMember(index) == nil {
 			return fmt.Errorf("rank %d is placed on this host but is not loaded", index)
 		}
 	}

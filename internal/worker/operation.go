@@ -5,37 +5,58 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// operation is the host's state of one of the coordinator's operations.
+// operation is what one of the coordinator's operations holds on this host. Its actions run one at a time.
 type operation struct {
 	number uint64
-	// ctx ends when the operation is settled, which interrupts its running step.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// isSource is set once ranks of this host are frozen for their move.
-	isSource atomic.Bool
+	// lifetime ends when the operation is over, which interrupts its running action.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// ctx is lifetime with the pacing.Demand of the running action.
+	ctx context.Context
 
-	// The remaining fields are guarded by job.stepMu.
+	// movingRanks is empty in a cut.
 	movingRanks []int
-	// destinationAddress is that of the store to which the images of moving ranks are streamed.
-	destinationAddress string
-	// captureFailed is set when the frozen ranks could not be captured.
-	captureFailed bool
-	// departing are ranks that a committed placement has moved away.
+	// series holds, by index, the ranks of which the operation takes images.
+	series map[int]*rankSeries
+	// departing are ranks that the new placement has moved away.
 	departing []*member
 
-	// mu guards the rest, and the step's result while ranks fill it in concurrently.
+	// mu guards the rest, and the step's result, while an action works on several ranks at once.
 	mu sync.Mutex
 	// arriving are ranks that are loaded here but not placed here yet.
 	arriving map[int]*member
 	// cleanups are called when the operation is over, before moving ranks resume or are killed.
 	cleanups []func()
 }
+
+// rankSeries is the images that one operation takes of one rank.
+type rankSeries struct {
+	index  int
+	images *chain
+	// signalSequence is that of the newest signal that the rank had when it was frozen.
+	signalSequence uint64
+	// destinationAddress is, in a migration, that of the store to which the images are streamed.
+	destinationAddress string
+}
+
+// describeImage completes the description of an image of the series.
+func (s *rankSeries) describeImage(image *gangpb.SavedImage) *workerpb.RankImage {
+	image.SignalSequence = s.signalSequence
+	return &workerpb.RankImage{Rank: uint32(s.index), Image: image}
+}
+
+func newOperation(ctx context.Context, number uint64) *operation {
+	ctx, cancel := context.WithCancel(ctx)
+	return &operation{number: number, lifetime: ctx, cancel: cancel, series: map[int]*rankSeries{}, arriving: map[int]*member{}}
+}
+
+// isCut applies from BeginCapture on.
+func (o *operation) isCut() bool { return len(o.movingRanks) == 0 }
 
 // update runs change with o.mu held.
 func (o *operation) update(change func()) {
@@ -44,88 +65,15 @@ func (o *operation) update(change func()) {
 	change()
 }
 
-// admit fences a command and interrupts the operation that it settles. It returns the command's
-// operation, or nil for Settle.
-func (j *job) admit(command *workerpb.Command) (*operation, error) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	settledOperation, err := j.fence.Admit(command)
-	if err != nil {
-		return nil, err
-	}
-	if j.clock != nil {
-		j.clock.NoteSaved(command.SavedOperation)
-		wake(j.clockChanged)
-	}
-	if j.admitted != nil && j.admitted.number <= settledOperation {
-		j.admitted.cancel()
-		j.admitted = nil
-	}
-	if command.GetSettle() != nil {
-		return nil, nil
-	}
-	if j.admitted == nil {
-		ctx, cancel := context.WithCancel(j.ctx)
-		j.admitted = &operation{number: command.Operation, ctx: ctx, cancel: cancel, arriving: map[int]*member{}}
-	}
-	return j.admitted, nil
-}
-
-// settleOperation cleans up after an operation that is over, and resumes the ranks that it paused.
-// It requires stepMu.
-func (j *job) settleOperation() error {
-	if j.operation == nil || !hasEnded(j.operation.ctx) || hasEnded(j.ctx) {
-		return nil
-	}
-	if j.operation.captureFailed {
-		j.mu.Lock()
-		j.clock.GrantSlack()
-		j.mu.Unlock()
-	}
-	j.dropOperation()
-	return j.setPaused(j.ctx, false)
-}
-
-func hasEnded(ctx context.Context) bool {
-	return ctx.Err() != nil
-}
-
-// dropOperation frees what the current operation holds. It requires stepMu.
-func (j *job) dropOperation() {
-	if j.operation == nil {
-		return
-	}
-	for _, cleanUp := range j.operation.cleanups {
+// release frees what the operation holds.
+func (o *operation) release() {
+	o.cancel()
+	for _, cleanUp := range o.cleanups {
 		cleanUp()
 	}
-	for _, m := range j.listMembers() {
-		m.EndCapture()
-		m.images.discard()
+	for _, series := range o.series {
+		series.images.discard()
+		series.images.release()
 	}
-	if j.shared != nil {
-		j.shared.discard()
-	}
-	closeMembers(slices.AppendSeq(j.operation.departing, maps.Values(j.operation.arriving)))
-	j.operation = nil
-}
-
-func (j *job) getAdmitted() *operation {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.admitted
-}
-
-func (j *job) isMigrationSource() bool {
-	current := j.getAdmitted()
-	return current != nil && current.isSource.Load()
-}
-
-// waitForSettlement returns once the admitted operation is over, or after timeout.
-func (j *job) waitForSettlement(timeout time.Duration) {
-	if current := j.getAdmitted(); current != nil {
-		select {
-		case <-current.ctx.Done():
-		case <-time.After(timeout):
-		}
-	}
+	closeMembers(slices.AppendSeq(o.departing, maps.Values(o.arriving)))
 }

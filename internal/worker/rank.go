@@ -38,7 +38,11 @@ type Group interface {
 }
 
 // Rank is one VM. GetPID, GetExit, Sample, Signal and Abandon may be called at any time. The caller
-// serializes the other methods, except that Freeze and Resume may overlap Precopy.
+// serializes the other methods, except that Freeze and Resume may overlap ForkBase, Precopy and
+// EndCapture. The methods of its snapshots may overlap all of them, and may follow Close.
+//
+// A rank has two series of snapshots, each with its own base: that of its checkpoints, and that of its
+// current migration. Each series has at most one snapshot that is neither accepted nor discarded.
 type Rank interface {
 	// Load brings a rank that has not started to the state in image. changed lists what differs from
 	// the previously loaded image, if there is one. Only a final image can be started.
@@ -57,7 +61,9 @@ type Rank interface {
 	FinishCapture(ctx context.Context) (Snapshot, []*vnetpb.StreamCounters, error)
 	// EndCapture drops what BeginCapture took and FinishCapture did not return.
 	EndCapture()
-	// Precopy copies the memory of a running rank.
+	// ForkBase begins the series of a migration, at the last accepted snapshot of the checkpoints.
+	ForkBase()
+	// Precopy selects the changed memory of a running rank, which the snapshot's WriteTo then copies.
 	Precopy(ctx context.Context, writer sparse.Writer) (Snapshot, error)
 	// Stop kills the rank and returns once its output has reached the coordinator's host.
 	Stop(ctx context.Context) error

@@ -59,8 +59,7 @@ func (j *job) sampleRanks() *workerpb.Report {
 func (j *job) buildReport() *workerpb.Report {
 	sampled, _ := j.sampling.Run(samplingTimeout, j.sampleRanks)
 	report := &workerpb.Report{Signals: sampled.GetSignals(), Samples: sampled.GetSamples(), TransferredBytes: sampled.GetTransferredBytes()}
-	members := j.listMembers()
-	for _, m := range members {
+	for _, m := range j.listMembers() {
 		if exit := m.GetExit(); exit != nil {
 			report.Exits = append(report.Exits, exit)
 		}
@@ -68,9 +67,9 @@ func (j *job) buildReport() *workerpb.Report {
 	j.mu.Lock()
 	group := j.group
 	report.Failure = j.failure
-	if now := time.Now(); j.clock != nil && len(members) > 0 {
-		report.Held = j.clock.GetRemaining(now) <= 0
-		report.WorkAtRisk = durationpb.New(j.clock.GetWorkAtRisk(now))
+	j.sequencer.RecordWatch(time.Now())
+	if workAtRisk, remaining, hasRanks := j.sequencer.GetWorkAtRisk(time.Now()); hasRanks {
+		report.Held, report.WorkAtRisk = remaining <= 0, durationpb.New(workAtRisk)
 	}
 	j.mu.Unlock()
 	if group != nil {

@@ -34,7 +34,7 @@ func TestRestoredRankGetsOnlyTheSignalsThatItsImageLacks(t *testing.T) {
 	h.sendSignals(h.a, 3)
 	h.sendSignals(h.a, 2)
 	h.expectSignalCount(h.a.getRank(0), 1)
-	saved := h.runSteps(h.a, 2, newCapture(), h.newSave()).Images[0].Image
+	saved := h.runSteps(h.a, 2, newCapture(), newResume(), h.newSave()).Images[0].Image
 	h.expectSignalCount(h.a.getRank(0), 3)
 
 	h.job.Incarnation, h.job.Checkpoint = 2, &gangpb.Checkpoint{Ranks: []*gangpb.SavedImage{saved, saved}}

@@ -13,7 +13,6 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
-	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -24,9 +23,6 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 	if err := j.openGroup(description); err != nil {
 		return err
 	}
-	if err := j.resetClock(current.ctx, description, 0); err != nil {
-		return err
-	}
 	j.hostFiles.SetSource(j.newCheckpointSource(description))
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, placement := range description.Ranks {
@@ -35,17 +31,6 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 		}
 	}
 	return tasks.Wait()
-}
-
-// resetClock pauses the job and gives it a clock for ranks that are workAtRisk past the saved cut.
-func (j *job) resetClock(ctx context.Context, description *gangpb.Job, workAtRisk time.Duration) error {
-	if err := j.setPaused(ctx, true); err != nil {
-		return err
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.clock = guard.NewHoldClock(description.Spec.CheckpointInterval.AsDuration(), workAtRisk)
-	return nil
 }
 
 func (j *job) prepareRank(ctx context.Context, description *gangpb.Job, index int) error {
@@ -113,8 +98,9 @@ func (m *member) loadImage(ctx context.Context, image *store.Image, final bool) 
 		}
 	}
 	// The earlier image stays open meanwhile, because the rank may still refer to it.
-	previous := &chain{base: m.images.base}
-	defer previous.close()
+	if previous := m.images.base; previous != nil {
+		defer previous.Close()
+	}
 	m.images.base = nil
 	m.images.adopt(image)
 	// The load keeps what it downloads. Beside a fetch, it would read those blocks from the disk again.
@@ -130,7 +116,7 @@ func (j *job) startRanks(current *operation, result *workerpb.Result) error {
 		return err
 	}
 	result.Pids = listPIDs(members)
-	return j.setPaused(current.ctx, false)
+	return nil
 }
 
 func listPIDs(members []*member) map[uint32]int32 {
@@ -141,35 +127,35 @@ func listPIDs(members []*member) map[uint32]int32 {
 	return pids
 }
 
-func (j *job) stopRanks(current *operation, step *workerpb.Stop) error {
+// checkUnbroken fails if the ranks' exits may be the consequences of a fault.
+func (j *job) checkUnbroken() error {
 	if failure := j.getFailure(); failure.GetKind() == workerpb.Broken {
 		return failure
 	}
-	if gracePeriod := step.GracePeriod.AsDuration(); gracePeriod > 0 {
-		// The result does not depend on the streams, which ranks on other hosts may have reset by obeying SIGTERM.
+	return nil
+}
+
+func (j *job) terminateRanks() error {
+	err := j.checkUnbroken()
+	if err == nil {
 		j.signalRanks(syscall.SIGTERM)
-		j.liftHold()
-		j.waitForExits(current.ctx, gracePeriod)
-	} else if j.group != nil {
-		if err := j.group.CheckStreams(); err != nil {
+	}
+	return err
+}
+
+func (j *job) killRanks(current *operation, step *workerpb.Stop) error {
+	// After SIGTERM the result does not depend on the streams, which ranks on other hosts may have reset by obeying it.
+	if step.GracePeriod.AsDuration() <= 0 {
+		err := j.checkUnbroken()
+		if err == nil && j.group != nil {
+			err = j.group.CheckStreams()
+		}
+		if err != nil {
 			return err
 		}
 	}
 	j.stopped = true
-	j.freezeMu.Lock()
-	defer j.freezeMu.Unlock()
 	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
-}
-
-// liftHold lets the ranks use their whole grace period, however short the checkpoint interval is. No
-// restart repeats that work, so P2 does not count it.
-func (j *job) liftHold() {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.clock != nil {
-		j.clock.Lift()
-		wake(j.clockChanged)
-	}
 }
 
 func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {

@@ -34,7 +34,7 @@ func TestRestartLoadsTheCutFromTheReplica(t *testing.T) {
 	h.runSteps(h.a, 2, newFreeze(), newCapture())
 	h.expectRunning(rank, false)
 	setMemory(rank, 42)
-	saved := h.runSteps(h.a, 2, h.newSave()).Images[0].Image
+	saved := h.runSteps(h.a, 2, newResume(), h.newSave()).Images[0].Image
 	h.expectRunning(rank, true)
 	if holders := saved.Holders; len(holders) != 2 || holders[0].StoreId != h.a.store.GetID() || holders[1].StoreId != h.b.store.GetID() {
 		t.Fatalf("holders are %v, expected the stores of a and b", holders)
@@ -64,7 +64,7 @@ func TestStoreThatIsWipedAfterItsPinIsNoHolder(t *testing.T) {
 			t.Error(err)
 		}
 	})))
-	h.runSteps(h.a, 2, newFreeze(), newCapture())
+	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume())
 	result := h.execute(h.a, h.addFence(2, h.newSave()))
 	if h.a.store.GetID() == previousID {
 		t.Fatalf("the store of a was not wiped; the save's failure is %v", result.Failure)
@@ -77,7 +77,7 @@ func TestStoreThatIsWipedAfterItsPinIsNoHolder(t *testing.T) {
 func TestLostImageIsFatalOnlyAfterARestart(t *testing.T) {
 	h := newHarness(t, longInterval)
 	setMemory(h.a.getRank(0), 1)
-	saved := h.runSteps(h.a, 2, newFreeze(), newCapture(), h.newSave()).Images[0].Image
+	saved := h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume(), h.newSave()).Images[0].Image
 	h.check(h.a.store.RemoveJob(h.job.Id))
 	h.check(h.b.store.RemoveJob(h.job.Id))
 	// The loss of another image confirms nothing.
@@ -97,7 +97,7 @@ func TestFailedSaveBlamesTheReplica(t *testing.T) {
 	h := newHarness(t, longInterval)
 	setMemory(h.a.getRank(0), 1)
 	h.check(h.b.store.Close())
-	h.runSteps(h.a, 2, newFreeze(), newCapture())
+	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume())
 	result := h.execute(h.a, h.addFence(2, h.newSave()))
 	h.expectFailure(result, workerpb.Transient)
 	if result.Failure.Host != "b" {
@@ -111,8 +111,8 @@ func TestOnlyACommitEndsTheHold(t *testing.T) {
 	rank := h.a.getRank(0)
 	h.waitUntil(rank, "held", isFrozen)
 	resumeCount := rank.getState().resumeCount
-	h.runSteps(h.a, 2, newFreeze(), newCapture(), h.newSave(), newSettle())
-	h.runSteps(h.a, 3, newFreeze(), newCapture(), h.newSave())
+	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume(), h.newSave(), newSettle())
+	h.runSteps(h.a, 3, newFreeze(), newCapture(), newResume(), h.newSave())
 	if actual := rank.getState().resumeCount; actual != resumeCount {
 		t.Fatalf("resume count is %d before any commit, expected %d", actual, resumeCount)
 	}
@@ -180,18 +180,18 @@ func (h *harness) moveUpToCommit(extraWorkAtRisk time.Duration) {
 	receive := func(copied *workerpb.Result, final bool) {
 		step := &workerpb.Receive{
 			Job: h.job, Source: "a", Images: copied.Images, Final: final,
-			WorkAtRisk: durationpb.New(copied.WorkAtRisk.AsDuration() + extraWorkAtRisk),
+			WorkAtRisk: &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(copied.WorkAtRisk.GetSinceSavedCut().AsDuration() + extraWorkAtRisk)},
 		}
 		h.runSteps(h.b, 2, &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}})
 	}
 	setMemory(h.a.getRank(0), 1)
-	receive(h.runSteps(h.a, 2, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: []uint32{0}}}}), false)
+	receive(h.runSteps(h.a, 2, h.newPrecopy()), false)
 	h.expectRunning(h.a.getRank(0), true)
 	setMemory(h.a.getRank(0), 2)
 	h.runSteps(h.b, 2, newFreeze(0), newCapture())
 	captured := h.runSteps(h.a, 2, newFreeze(0), newCapture())
-	if captured.WorkAtRisk.AsDuration() <= 0 {
-		h.t.Errorf("the source's work at risk is %v, expected its running time", captured.WorkAtRisk.AsDuration())
+	if captured.WorkAtRisk.SinceSavedCut.AsDuration() <= 0 {
+		h.t.Errorf("the source's work at risk is %v, expected its running time", captured.WorkAtRisk.SinceSavedCut.AsDuration())
 	}
 	receive(captured, true)
 	h.expectRunning(h.a.getRank(0), false)
@@ -238,8 +238,8 @@ func TestAbortedMigrationResumesOnlyTheSource(t *testing.T) {
 	if destination := h.b.getRank(0).getState(); destination.isStarted || !destination.isClosed {
 		t.Errorf("destination is %+v, expected it closed without a start", destination)
 	}
-	// The source's images continue from those that the migration wrote.
-	h.runSteps(h.a, 3, newFreeze(), newCapture(), h.newSave())
+	// The source's checkpoints do not depend on the migration's images.
+	h.runSteps(h.a, 3, newFreeze(), newCapture(), newResume(), h.newSave())
 }
 
 func TestMigratedRankKeepsItsWorkAtRisk(t *testing.T) {
@@ -254,7 +254,7 @@ func TestDestinationThatCannotReachAPeerRefusesTheRank(t *testing.T) {
 	h.probeError = errors.New("timeout")
 	job := proto.CloneOf(h.job)
 	job.Ranks[1].Host = "c"
-	copied := h.runSteps(h.a, 2, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{Ranks: []uint32{0}}}})
+	copied := h.runSteps(h.a, 2, h.newPrecopy())
 	receive := &workerpb.Command{Step: &workerpb.Command_Receive{Receive: &workerpb.Receive{Job: job, Source: "a", Images: copied.Images}}}
 	h.expectFailure(h.execute(h.b, h.addFence(2, receive)), workerpb.Transient)
 }

@@ -165,7 +165,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) {
 	a.assign(directive.Incarnations)
 	for _, w := range slices.Clone(a.workers) {
 		if slices.ContainsFunc(directive.EndedIncarnations, func(ended *gangpb.JobIncarnation) bool { return w.target.matches(ended.JobId, ended.Incarnation) }) {
-			w.close(true)
+			w.close()
 		}
 	}
 	for _, description := range directive.Jobs {
@@ -357,6 +357,7 @@ func (d *driver) send(request coordinator.Request) {
 	target := d.hostsByName[request.Address]
 	d.startCall(d.process, &target.node, 0, func(respond func(response)) {
 		d.injectFaultAtStep(target, d.host)
+		d.requestOverlap(d.target.job, command)
 		d.onCommand(target, command)
 		target.agent.execute(d.target, command, d.now+assignmentTimeout, respond)
 	}, complete)

@@ -15,6 +15,7 @@ const (
 	leaderDirectory      = "internal/manager/leader/"
 	coordinatorDirectory = "internal/coordinator/"
 	guardDirectory       = "internal/worker/guard/"
+	sequencerDirectory   = "internal/worker/sequencer/"
 )
 
 var brokenBuilds = []struct {
@@ -25,7 +26,7 @@ var brokenBuilds = []struct {
 }{
 	{"commit with one replica", "P1: .* fewer than two hosts", []mutation.Substitution{
 		{File: leaderDirectory + "commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
-		{File: coordinatorDirectory + "cut.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
+		{File: coordinatorDirectory + "save.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
 			New: "checkpoint.Ranks[image.Rank], image.Image.Holders = image.Image, image.Image.Holders[:1]"},
 	}},
 	{"commit to a wiped store", "P1: .* wiped store", []mutation.Substitution{
@@ -35,9 +36,9 @@ var brokenBuilds = []struct {
 		{File: leaderDirectory + "job.go", Old: " || j.GetIncarnation() != incarnation.GetIncarnation()", New: ""},
 		{File: leaderDirectory + "commit.go", Old: "generation.GetIncarnation() != j.GetIncarnation() || ", New: ""},
 	}},
-	{"skip the operation fence", "(P[123]|result):", []mutation.Substitution{
-		{File: guardDirectory + "fence.go", Old: "case command.Operation < f.operation || (command.Operation == f.operation && f.settled):", New: "case false:"},
-		{File: guardDirectory + "fence.go", Old: "case command.Sequence <= f.sequence:", New: "case false:"},
+	{"skip the operation fence", "(P[123]|result|overlap):", []mutation.Substitution{
+		{File: guardDirectory + "fence.go", Old: "if number > f.newestOperation && f.findOperation(number) < 0 {", New: "if f.findOperation(number) < 0 {"},
+		{File: guardDirectory + "fence.go", Old: "case command.Sequence <= f.open[index].sequence:", New: "case false:"},
 	}},
 	{"release pins before the commit", "P1: .* does not pin", []mutation.Substitution{
 		{File: leaderDirectory + "retention.go", Old: "Floor: getRetentionFloor(saved)", New: "Floor: &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
@@ -57,10 +58,23 @@ var brokenBuilds = []struct {
 			New: "if c.savedRunTime < 0 { c.savedRunTime = c.getRunTime(now) }; return c.getRunTime(now) - c.savedRunTime"},
 	}},
 	{"forget the work at risk of a migrated rank", "P2:", []mutation.Substitution{
-		{File: guardDirectory + "hold.go", Old: "c.runTime += max(0, workAtRisk-c.GetWorkAtRisk(now))", New: ""},
+		{File: guardDirectory + "hold.go", Old: "c.savedRunTime = min(c.savedRunTime, c.getRunTime(now)-sinceSaved)", New: "_ = sinceSaved"},
+	}},
+	{"forget the work of a migrated rank since the cut that is being saved", "P2:", []mutation.Substitution{
+		{File: guardDirectory + "hold.go", Old: "c.cutRunTime = min(c.cutRunTime, c.getRunTime(now)-arriving.GetSincePendingCut().AsDuration())", New: ""},
+	}},
+	{"pre-copy during a cut's pause", "overlap: ScanMemory", []mutation.Substitution{
+		{File: sequencerDirectory + "action.go", Old: `{"ScanMemory", usesRanks}`, New: `{"ScanMemory", usesOwnState}`},
+	}},
+	{"cut before the previous save has stopped", "overlap: BeginCapture", []mutation.Substitution{
+		{File: sequencerDirectory + "task.go", Old: " || slices.ContainsFunc(s.operations, (*operation).isOver)", New: ""},
+	}},
+	{"cut with a plan from before a migration", "P1: .* fewer than two hosts", []mutation.Substitution{
+		{File: coordinatorDirectory + "cut.go", Old: "case c.isSwitchingOver() || c.placementOperation != t.placementOperation:", New: "case false:"},
+		{File: leaderDirectory + "commit.go", Old: "if slices.Index(hosts, holder.GetHost()) != index {", New: "if index < 0 {"},
 	}},
 	{"resume the source after a committed migration", "P3: .* runs on", []mutation.Substitution{
-		{File: coordinatorDirectory + "migration.go", Old: "case m.isPlaced:", New: "case false:"},
+		{File: coordinatorDirectory + "migration.go", Old: "case m.phase >= migrationPlacing:", New: "case false:"},
 	}},
 	{"skip the counter check", "P3:", []mutation.Substitution{
 		{File: coordinatorDirectory + "cut.go", Old: "err := vnetpb.VerifyCounters(counters)", New: "err := vnetpb.VerifyCounters(counters[:0])"},
@@ -69,7 +83,7 @@ var brokenBuilds = []struct {
 		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},
 	}},
 	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
-		{File: coordinatorDirectory + "ending.go", Old: "c.restartAfter(cause)",
+		{File: coordinatorDirectory + "output.go", Old: "c.restartAfter(cause)",
 			New: "if c.ending.result.Cause.GetKind() == gangpb.CauseRankFailed { c.endWithoutSaving(c.ending.result) } else { c.restartAfter(cause) }"},
 	}},
 }

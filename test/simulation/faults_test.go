@@ -15,13 +15,15 @@ type faultRates struct {
 	leaderCrash              float64
 	faultAtStep              float64
 	captureFailure           float64
+	// overlap is no fault. It is the rate of requests that arrive during a save or a pre-copy.
+	overlap float64
 }
 
 func (s *simulation) drawFaultRates() faultRates {
 	draw := func(limit float64) float64 { return drawElement(&s.engine, []float64{0, 0, limit / 5, limit}) }
 	return faultRates{
 		loss: draw(0.02), delay: draw(0.2), duplication: draw(0.2),
-		leaderCrash: draw(0.05), faultAtStep: draw(0.03), captureFailure: draw(0.1),
+		leaderCrash: draw(0.05), faultAtStep: draw(0.03), captureFailure: draw(0.1), overlap: draw(0.8),
 	}
 }
 

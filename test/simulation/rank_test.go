@@ -85,13 +85,15 @@ type rank struct {
 	countedTime time.Duration
 	hasSlot     bool
 
-	deliveredSignal, capturedSignal uint64
+	deliveredSignal uint64
+	// isSnapshotOutstanding is set while a cut has the rank's series of checkpoints.
+	isSnapshotOutstanding bool
 }
 
 type capture struct {
-	// state is the rank's at the freeze. Once isFinished, its inbox has all messages in flight.
-	state                           rankState
-	hasInput, hasOutput, isFinished bool
+	// state is the rank's at the freeze. After finishCapture, its inbox has all messages in flight.
+	state               rankState
+	hasInput, hasOutput bool
 }
 
 func findRank(ranks []*rank, index int) *rank {
@@ -232,7 +234,6 @@ func (r *rank) flushOutput() bool {
 
 func (r *rank) beginCapture(movingRanks []uint32) error {
 	isMoving := func(index int) bool { return len(movingRanks) == 0 || slices.Contains(movingRanks, uint32(index)) }
-	r.capturedSignal = r.deliveredSignal
 	r.capture = &capture{
 		state:     r.state,
 		hasInput:  isMoving(r.index) || isMoving(r.getNeighbor(-1)),
@@ -257,7 +258,7 @@ func (r *rank) finishCapture() ([]*vnetpb.StreamCounters, error) {
 	if c == nil {
 		return nil, errors.New("no capture has begun")
 	}
-	c.state.inbox, c.isFinished = slices.Concat(r.state.inbox, r.input.queue), true
+	c.state.inbox = slices.Concat(r.state.inbox, r.input.queue)
 	if len(c.state.inbox) > 0 && r.areFaultsActive() && r.drawBool(r.rates.captureFailure) {
 		r.noteFault("incomplete capture", "%v rank %d", r.target, r.index)
 		c.state.inbox = c.state.inbox[:len(c.state.inbox)-1]

@@ -11,18 +11,6 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-// deliverSignals models worker.job.deliverSignalsLocked.
-func (w *worker) deliverSignals() {
-	if w.paused || w.isClosed {
-		return
-	}
-	for _, r := range w.members {
-		for _, signal := range w.signals.Take(&r.deliveredSignal) {
-			r.state.signals = append(slices.Clip(r.state.signals), signal.Number)
-		}
-	}
-}
-
 // sendSignal returns once the leader has stored the signal. It repeats the request, as a client does.
 func (s *scenario) sendSignal(number int32) {
 	request, isRecorded := &gangpb.SignalJobRequest{Job: s.job.id, Signal: number, RequestId: strconv.Itoa(int(number))}, false

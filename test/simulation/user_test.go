@@ -10,6 +10,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/manager/leader"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 var admin = pki.Identity{Role: pki.RoleAdmin, Name: "admin"}
@@ -89,6 +90,18 @@ func (s *simulation) sendUserRequest() {
 		s.runOnLeader(func(core *leader.Core) { _ = core.CancelJob(admin, j.id) })
 	default:
 		s.limitRunTime(j, s.drawDuration(time.Second, faultPeriod))
+	}
+}
+
+// requestOverlap may ask for a migration when a save begins, and for a cut when a pre-copy round begins.
+func (s *simulation) requestOverlap(j *job, command *workerpb.Command) {
+	if command.GetSave() == nil && command.GetPrecopy() == nil || !s.areFaultsActive() || !s.drawBool(s.rates.overlap) {
+		return
+	}
+	if command.GetSave() != nil {
+		s.sendTask(j, "migrate", &gangpb.MigrateRequest{Job: command.Job, Ranks: []uint32{uint32(s.random.IntN(j.rankCount))}})
+	} else {
+		s.sendTask(j, "checkpoint", &gangpb.CheckpointRequest{Job: command.Job})
 	}
 }
 

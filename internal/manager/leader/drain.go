@@ -70,9 +70,11 @@ func (h *host) mayRunVMs() bool {
 }
 
 // holdsNeededCopy reports whether the host holds an image that lacks its copies elsewhere, or is
-// about to receive one.
+// about to receive or write one.
 func (c *Core) holdsNeededCopy(h *host) bool {
-	isPlanned := func(j *job) bool { return slices.Contains(j.listPlannedReplicas(), h.name) }
+	isPlanned := func(j *job) bool {
+		return slices.Contains(j.listPlannedReplicas(), h.name) || j.cut != nil && slices.Contains(j.cutWriters, h.name)
+	}
 	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.needsRepair)
 }
 

@@ -51,6 +51,8 @@ type job struct {
 	startAt time.Duration
 	// migrationSource is the source of the incarnation's latest migration in this term, or "".
 	migrationSource string
+	// cutWriters are the hosts of the ranks when the cut in progress was planned. They finish its save.
+	cutWriters []string
 	// probeCall is the outstanding probe of a broken link, and probeAt the time of the next.
 	probeCall CallID
 	probeAt   time.Duration

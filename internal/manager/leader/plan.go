@@ -42,6 +42,10 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 	var delay time.Duration
 	if isCut {
 		c.setReplicas(j, replicas)
+		j.cutWriters = nil
+		if request.GetDeadline() == nil {
+			j.cutWriters = sources
+		}
 		delay = c.bookCut(j, slices.Concat(sources, replicas), request)
 	}
 	return &gangpb.CheckpointPlan{

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -14,6 +16,7 @@ import (
 // the first of those two do nothing. Its methods must not be called concurrently.
 type Snapshot struct {
 	tracker      *Tracker
+	series       Series
 	pool         *Pool
 	access       readAccess
 	populated    pageSet // Without the borrowed pages.
@@ -25,6 +28,10 @@ type Snapshot struct {
 	changedBytes uint64
 	batches      []batch
 	isFinished   bool
+	// liveSpace is set if WriteTo reads the pages from the running process.
+	liveSpace *addressSpace
+	// clean becomes that of the base. Tracker.mu guards it.
+	clean pageSet
 
 	missingMu sync.Mutex
 	missing   pageSet // Pages that a live process unmapped before they were copied.
@@ -32,42 +39,44 @@ type Snapshot struct {
 
 type batch struct {
 	pages pageSet
-	data  *block // nil if the pages went to Options.Overflow.
+	data  *block // nil if the pages went to Options.Overflow, or are live.
 }
 
-func (s *Snapshot) copyPages(ctx context.Context, space *addressSpace, pages pageSet, options Options) error {
-	s.changedBytes = pages.countBytes()
-	for _, batchPages := range pages.splitIntoBatches(blockSize) {
-		s.batches = append(s.batches, batch{pages: batchPages})
-	}
+func (s *Snapshot) stagePages(ctx context.Context, space *addressSpace, overflow sparse.Writer) error {
 	return runInParallel(ctx, countCopyWorkers(), len(s.batches), func(ctx context.Context, index int) error {
-		return s.copyBatch(ctx, space, &s.batches[index], options)
+		batch := &s.batches[index]
+		batch.data = s.pool.acquireBlock()
+		switch {
+		case batch.data != nil:
+			return space.readPages(batch.pages, batch.data[:])
+		case overflow == nil:
+			return ErrPoolExhausted
+		default:
+			return s.copyBatch(ctx, overflow, batch.pages, space.readPages)
+		}
 	})
 }
 
-func (s *Snapshot) copyBatch(ctx context.Context, space *addressSpace, batch *batch, options Options) error {
-	if !options.Live || options.Overflow == nil {
-		if batch.data = s.pool.acquireBlock(); batch.data != nil {
-			return s.readBatch(space, batch.pages, batch.data, options.Live)
-		}
-	}
-	if options.Overflow == nil {
-		return ErrPoolExhausted
-	}
+// copyBatch moves pages from the process to writer without staging memory.
+func (s *Snapshot) copyBatch(ctx context.Context, writer sparse.Writer, pages pageSet, read func(pageSet, []byte) error) error {
 	data := overflowBlocks.Get().(*block)
 	defer overflowBlocks.Put(data)
-	if err := s.readBatch(space, batch.pages, data, options.Live); err != nil {
+	if err := read(pages, data[:]); err != nil {
 		return err
 	}
-	return s.writeBatch(ctx, options.Overflow, batch.pages, data)
+	return s.writeBatch(ctx, writer, pages, data)
 }
 
-func (s *Snapshot) readBatch(space *addressSpace, pages pageSet, data *block, isLive bool) error {
-	err := space.readPages(pages, data[:])
-	if err == nil || !isLive {
-		return err
+// readLivePages gives zeros for the pages that are gone, also because the process has exited or called execve.
+func (s *Snapshot) readLivePages(pages pageSet, buffer []byte) error {
+	if s.liveSpace.readPages(pages, buffer) == nil {
+		return nil
 	}
-	missing, err := space.readRemainingPages(pages, data[:])
+	missing, err := s.liveSpace.readRemainingPages(pages, buffer)
+	if err != nil && errors.Is(s.liveSpace.checkAlive(), unix.ESRCH) {
+		missing, err = pages, nil
+		clear(buffer)
+	}
 	s.missingMu.Lock()
 	defer s.missingMu.Unlock()
 	s.missing = s.missing.union(missing)
@@ -96,10 +105,14 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 		}
 	}
 	return runInParallel(ctx, imageWorkerCount, len(s.batches), func(ctx context.Context, index int) error {
-		if batch := s.batches[index]; batch.data != nil {
+		switch batch := s.batches[index]; {
+		case s.liveSpace != nil:
+			return s.copyBatch(ctx, writer, batch.pages, s.readLivePages)
+		case batch.data != nil:
 			return s.writeBatch(ctx, writer, batch.pages, batch.data)
+		default:
+			return nil
 		}
-		return nil
 	})
 }
 
@@ -115,11 +128,15 @@ func (s *Snapshot) finish(isAccepted bool) {
 	}
 	s.isFinished = true
 	s.releaseBlocks()
+	if s.liveSpace != nil {
+		s.liveSpace.close()
+	}
 	s.tracker.mu.Lock()
 	defer s.tracker.mu.Unlock()
-	s.tracker.outstanding = nil
+	b := &s.tracker.bases[s.series]
+	b.outstanding = nil
 	if isAccepted {
-		s.tracker.saved, s.tracker.clean = s.populated, s.populated.subtract(s.missing).subtract(s.omitted)
+		b.saved, b.clean = s.populated, s.clean.subtract(s.missing)
 	}
 }
 

@@ -5,10 +5,10 @@
 // each page that it writes, so only chunks that change little are protected.
 //
 // Invariants:
-//   - A page in Tracker.clean that is registered and write-protected equals the base image. The
-//     process can only remove protection. The tracker removes a page from clean before it registers
-//     or protects it, and only Accept and AdoptBase add pages, so a discarded or failed capture loses
-//     no change.
+//   - A page in base.clean that is registered and write-protected equals that base's image. The
+//     process can only remove protection. The tracker removes a page from the clean pages of every base
+//     and outstanding snapshot before it registers or protects it, and only Accept and AdoptBase add
+//     pages, so a discarded or failed capture loses no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
 //   - A capture leaves copy-on-write pages shared.
@@ -43,17 +43,18 @@ func (m Mapping) getExtent() sparse.Extent { return newExtent(m.Start, m.End) }
 
 // Options control one capture.
 type Options struct {
+	Series Series
 	// Pool holds the pages until Snapshot.WriteTo. It may be nil.
 	Pool *Pool
 	// Overflow is the writer that Snapshot.WriteTo will get. Pages for which Pool has no room go
-	// straight to it, as do all pages of a Live capture. If it is nil, such a capture fails.
+	// straight to it. If it is nil, such a capture fails.
 	Overflow sparse.Writer
 	// OmitsPages is for a migration. A Live capture then leaves out the memory that would change again
 	// before the process is frozen, and a capture of a frozen process all changed pages of large
 	// anonymous mappings, which Snapshot.ReadOverlay supplies.
 	OmitsPages bool
-	// Live says that the process is running. The contents are then fuzzy, and the next capture
-	// corrects them.
+	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
+	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
 	Live bool
 	// Quiesce returns once every system call that the process had begun has ended or been
 	// interrupted, as after a freeze and a resume. A Live capture calls it between protecting and
@@ -77,9 +78,7 @@ type Tracker struct {
 	userfaultfd *userfaultfd // nil: no dirty tracking.
 	policy      policy
 	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
-	clean       pageSet // See the package comment.
-	saved       pageSet // The pages that the base image may hold.
-	outstanding *Snapshot
+	bases       [seriesCount]base
 }
 
 // NewTracker returns a tracker that stores the page at address A at offset A of the given region.
@@ -88,9 +87,9 @@ type Tracker struct {
 // which no handshake was made. If file is nil, the kernel is older than Linux 6.7 or the process
 // calls execve later, captures are still correct but copy every populated page.
 func NewTracker(pid int, file *os.File, region int) (*Tracker, error) {
-	tracker := &Tracker{
-		pid: pid, region: sparse.GetRegion(region), features: probeScanFeatures(),
-		saved: pageSet{{Length: sparse.RegionSize}},
+	tracker := &Tracker{pid: pid, region: sparse.GetRegion(region), features: probeScanFeatures()}
+	for index := range tracker.bases {
+		tracker.bases[index].saved = pageSet{{Length: sparse.RegionSize}}
 	}
 	if file == nil {
 		return tracker, nil
@@ -132,12 +131,12 @@ func (t *Tracker) AdoptBase(anonymous []Mapping, stable, omitted []sparse.Extent
 	t.registerMappingsLocked(anonymous, pageStates{populated: stable})
 	protected, err := space.protectWrittenPages(t.registered.intersect(stable))
 	t.policy.markStable(protected)
-	t.clean = protected.subtract(omitted)
+	t.bases[CheckpointSeries].clean = protected.subtract(omitted)
 	return err
 }
 
 // Capture copies the pages of mappings that differ from the last accepted snapshot. mappings are
-// sorted, disjoint and page-aligned. The previous snapshot must be accepted or discarded.
+// sorted, disjoint and page-aligned. The previous snapshot of the series must be accepted or discarded.
 func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -145,12 +144,12 @@ func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Optio
 	if err != nil {
 		return nil, fmt.Errorf("capture memory of PID %d: %w", t.pid, err)
 	}
-	t.outstanding = snapshot
+	t.bases[options.Series].outstanding = snapshot
 	return snapshot, nil
 }
 
 func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
-	if t.outstanding != nil {
+	if t.bases[options.Series].outstanding != nil {
 		return nil, errors.New("the previous snapshot is neither accepted nor discarded")
 	}
 	if err := validateMappings(mappings); err != nil {
@@ -161,18 +160,34 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 	if err != nil {
 		return nil, err
 	}
-	defer space.close()
 	// A running process may fork at any time.
 	space.access = readAccess{mayShare: options.Live || options.Sharing != nil, shared: options.Sharing.listPages(), runOnTracer: options.RunOnTracer}
 	pages, err := t.selectPagesLocked(ctx, space, mappings, options)
 	if err != nil {
+		space.close()
 		return nil, err
 	}
-	snapshot := &Snapshot{
-		tracker: t, pool: options.Pool, access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
-		removed: t.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
+	snapshot := t.planSnapshotLocked(space, pages, options)
+	if options.Live {
+		snapshot.liveSpace = space
+		return snapshot, nil
 	}
-	changed := pages.populated.subtract(t.clean)
+	defer space.close()
+	if err := snapshot.stagePages(ctx, space, options.Overflow); err != nil {
+		snapshot.releaseBlocks()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// planSnapshotLocked returns a snapshot whose batches are not read yet.
+func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, options Options) *Snapshot {
+	previous := &t.bases[options.Series]
+	snapshot := &Snapshot{
+		tracker: t, series: options.Series, pool: options.Pool, access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
+		removed: previous.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
+	}
+	changed := pages.populated.subtract(previous.clean)
 	if options.OmitsPages {
 		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
 	}
@@ -184,11 +199,12 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 		// Their older contents would only occupy the link.
 		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
 	}
-	if err := snapshot.copyPages(ctx, space, changed.subtract(snapshot.omitted), options); err != nil {
-		snapshot.releaseBlocks()
-		return nil, err
+	copied := changed.subtract(snapshot.omitted)
+	snapshot.clean, snapshot.changedBytes = pages.populated.subtract(snapshot.omitted), copied.countBytes()
+	for _, batchPages := range copied.splitIntoBatches(blockSize) {
+		snapshot.batches = append(snapshot.batches, batch{pages: batchPages})
 	}
-	return snapshot, nil
+	return snapshot
 }
 
 func validateMappings(mappings []Mapping) error {
@@ -202,7 +218,7 @@ func validateMappings(mappings []Mapping) error {
 	return nil
 }
 
-// selectPagesLocked reduces t.clean to the pages that need no copy, and renews write protection.
+// selectPagesLocked reduces the clean pages to those that need no copy, and renews write protection.
 func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, mappings []Mapping, options Options) (pageStates, error) {
 	pages, err := space.scanMappings(mappings, t.features)
 	if err != nil {
@@ -214,10 +230,11 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 		pages.populated = pages.populated.subtract(borrowed)
 	}
 	if t.userfaultfd == nil || !t.features.hasScan {
-		t.clean = nil
+		t.markAllChangedLocked()
 		return pages, nil
 	}
-	t.clean = t.clean.intersect(pages.protected).intersect(t.registered)
+	unwritten := pages.protected.intersect(t.registered)
+	t.reduceCleanLocked(func(clean pageSet) pageSet { return clean.intersect(unwritten) })
 	isLastCapture := options.OmitsPages && !options.Live
 	if isLastCapture || options.Live && options.Quiesce == nil {
 		return pages, nil
@@ -240,10 +257,10 @@ func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping,
 	}
 	written, err := space.protectWrittenPages(decision.protect.intersect(t.registered))
 	if err != nil {
-		t.clean = nil // It is unknown which pages were protected.
+		t.markAllChangedLocked() // It is unknown which pages were protected.
 		return nil, err
 	}
-	t.clean = t.clean.subtract(written)
+	t.markChangedLocked(written)
 	return written, nil
 }
 
@@ -263,5 +280,5 @@ func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
 		}
 	}
 	t.registered = t.registered.intersect(kept).union(added)
-	t.clean = t.clean.subtract(added) // Before Linux 6.13, a moved page keeps its protection bit.
+	t.markChangedLocked(added) // Before Linux 6.13, a moved page keeps its protection bit.
 }

@@ -5,34 +5,63 @@ package guard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // Fence admits the commands of one incarnation. The zero value is ready for use.
+//
+// An operation that is over stays so. Each command's list of such operations therefore holds whenever the
+// command arrives, and the fence keeps the union of the lists.
 type Fence struct {
-	operation uint64
-	settled   bool
-	sequence  uint64
+	// Every operation up to newestOperation is over, except those in open.
+	newestOperation uint64
+	open            []openOperation
+}
+
+type openOperation struct {
+	number uint64
+	// sequence is that of the operation's newest admitted step.
+	sequence uint64
 }
 
 // Admit returns an error if command is a step of an operation that is over, or was admitted before.
-// Otherwise it returns the number at or below which all operations are now over.
-func (f *Fence) Admit(command *workerpb.Command) (settledOperation uint64, err error) {
-	switch {
-	case command.GetSettle() != nil:
-		if command.Operation >= f.operation {
-			f.operation, f.settled = command.Operation, true
-		}
-	case command.Operation < f.operation || (command.Operation == f.operation && f.settled):
-		return 0, workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", command.Operation))
-	case command.Sequence <= f.sequence:
-		return 0, workerpb.NewFailure(workerpb.Stale, fmt.Errorf("command sequence %d, expected more than %d", command.Sequence, f.sequence))
+func (f *Fence) Admit(command *workerpb.Command) error {
+	isSettle := command.GetSettle() != nil
+	open := command.OpenOperations
+	if !isSettle {
+		open = append(slices.Clip(open), command.Operation)
+	}
+	f.closeOperations(max(command.NewestOperation, command.Operation), open)
+	switch index := f.findOperation(command.Operation); {
+	case isSettle:
+	case index < 0:
+		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", command.Operation))
+	case command.Sequence <= f.open[index].sequence:
+		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("command sequence %d, expected more than %d", command.Sequence, f.open[index].sequence))
 	default:
-		f.operation, f.settled, f.sequence = command.Operation, false, command.Sequence
+		f.open[index].sequence = command.Sequence
 	}
-	if f.settled {
-		return f.operation, nil
+	return nil
+}
+
+// IsOver reports whether a command has shown that operation is over.
+func (f *Fence) IsOver(operation uint64) bool {
+	return operation <= f.newestOperation && f.findOperation(operation) < 0
+}
+
+// closeOperations records that every operation up to newestOperation is over, except those in open.
+func (f *Fence) closeOperations(newestOperation uint64, open []uint64) {
+	f.open = slices.DeleteFunc(f.open, func(o openOperation) bool { return o.number <= newestOperation && !slices.Contains(open, o.number) })
+	for _, number := range open {
+		if number > f.newestOperation && f.findOperation(number) < 0 {
+			f.open = append(f.open, openOperation{number: number})
+		}
 	}
-	return f.operation - 1, nil
+	f.newestOperation = max(f.newestOperation, newestOperation)
+}
+
+func (f *Fence) findOperation(number uint64) int {
+	return slices.IndexFunc(f.open, func(o openOperation) bool { return o.number == number })
 }

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,26 +11,51 @@ import (
 func TestFenceRejectsStaleAndRepeatedSteps(t *testing.T) {
 	var fence Fence
 	for index, test := range []struct {
-		operation, sequence uint64
-		settle, admitted    bool
-		settledOperation    uint64
+		operation, sequence, newest uint64
+		open                        []uint64
+		settle, admitted            bool
+		// remaining are the operations from 1 to 7 that are not over afterwards.
+		remaining []uint64
 	}{
-		{operation: 2, sequence: 5, admitted: true, settledOperation: 1},
-		{operation: 2, sequence: 5},
-		{operation: 1, sequence: 6},
-		{operation: 1, sequence: 2, settle: true, admitted: true, settledOperation: 1},
-		{operation: 2, sequence: 7, admitted: true, settledOperation: 1},
-		{operation: 3, sequence: 10, settle: true, admitted: true, settledOperation: 3},
-		{operation: 3, sequence: 9},
-		{operation: 4, sequence: 11, admitted: true, settledOperation: 3},
+		{operation: 2, sequence: 5, admitted: true, remaining: []uint64{2, 3, 4, 5, 6, 7}},
+		{operation: 2, sequence: 5, remaining: []uint64{2, 3, 4, 5, 6, 7}},
+		{operation: 1, sequence: 6, remaining: []uint64{2, 3, 4, 5, 6, 7}},
+		{operation: 1, sequence: 2, settle: true, admitted: true, remaining: []uint64{2, 3, 4, 5, 6, 7}},
+		{operation: 2, sequence: 7, admitted: true, remaining: []uint64{2, 3, 4, 5, 6, 7}},
+		{operation: 3, sequence: 10, settle: true, admitted: true, remaining: []uint64{4, 5, 6, 7}},
+		{operation: 3, sequence: 9, remaining: []uint64{4, 5, 6, 7}},
+		// A step of operation 5 overtakes one of operation 4.
+		{operation: 5, sequence: 12, open: []uint64{4}, admitted: true, remaining: []uint64{4, 5, 6, 7}},
+		{operation: 4, sequence: 11, admitted: true, remaining: []uint64{4, 5, 6, 7}},
+		// The older operation tells that newer ones are over, and their late steps do not reopen them.
+		{operation: 4, sequence: 20, newest: 6, admitted: true, remaining: []uint64{4, 7}},
+		{operation: 6, sequence: 15, open: []uint64{4}, remaining: []uint64{4, 7}},
 	} {
-		command := &workerpb.Command{Operation: test.operation, Sequence: test.sequence}
+		command := &workerpb.Command{Operation: test.operation, Sequence: test.sequence, NewestOperation: test.newest, OpenOperations: test.open}
 		if test.settle {
 			command.Step = &workerpb.Command_Settle{Settle: &workerpb.Settle{}}
 		}
-		settledOperation, err := fence.Admit(command)
-		if (err == nil) != test.admitted || settledOperation != test.settledOperation {
-			t.Errorf("command %d: Admit = %d, %v; expected %+v", index, settledOperation, err, test)
+		err := fence.Admit(command)
+		remaining := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, fence.IsOver)
+		if (err == nil) != test.admitted || !slices.Equal(remaining, test.remaining) {
+			t.Errorf("command %d: Admit = %v and operations %v remain; expected %+v", index, err, remaining, test)
+		}
+	}
+}
+
+func TestArrivingRanksKeepTheirWorkAtRiskAcrossTheCommit(t *testing.T) {
+	getTime := func(seconds int64) time.Time { return time.Unix(1000+seconds, 0) }
+	source := NewHoldClock(time.Minute, 0)
+	source.Start(getTime(0))
+	source.NoteCut(getTime(20), 7)
+	arriving := source.DescribeWorkAtRisk(getTime(25))
+	for savedOperation, expected := range map[uint64]time.Duration{3: 25 * time.Second, 7: 5 * time.Second} {
+		destination := NewHoldClock(time.Minute, arriving.PendingOperation)
+		destination.RaiseWorkAtRisk(getTime(26), arriving, savedOperation)
+		onArrival := destination.GetWorkAtRisk(getTime(26))
+		destination.NoteSaved(7)
+		if afterCommit := destination.GetWorkAtRisk(getTime(26)); onArrival != expected || afterCommit != 5*time.Second {
+			t.Errorf("saved operation %d: work at risk is %v and then %v, expected %v and 5s", savedOperation, onArrival, afterCommit, expected)
 		}
 	}
 }

@@ -3,6 +3,10 @@ package guard
 import (
 	"math"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // The hold begins reserveSteps steps of interval/stepsPerInterval early. GrantSlack spends all but
@@ -35,9 +39,10 @@ type HoldClock struct {
 	slackSteps   int
 }
 
-// NewHoldClock returns a stopped clock for ranks that are workAtRisk past the newest saved cut.
-func NewHoldClock(interval, workAtRisk time.Duration) *HoldClock {
-	return &HoldClock{interval: interval, runTime: workAtRisk}
+// NewHoldClock returns a stopped clock for ranks that are at a saved cut, or that arrive in the middle
+// of the save of pendingOperation if that is not 0.
+func NewHoldClock(interval time.Duration, pendingOperation uint64) *HoldClock {
+	return &HoldClock{interval: interval, cutOperation: pendingOperation}
 }
 
 // Start records that the ranks run. It has no effect on a running clock.
@@ -69,9 +74,27 @@ func (c *HoldClock) NoteSaved(operation uint64) {
 	}
 }
 
-// RaiseWorkAtRisk accounts for arriving ranks that are workAtRisk past the newest saved cut.
-func (c *HoldClock) RaiseWorkAtRisk(now time.Time, workAtRisk time.Duration) {
-	c.runTime += max(0, workAtRisk-c.GetWorkAtRisk(now))
+// DescribeWorkAtRisk returns what the destination of a migration passes to RaiseWorkAtRisk.
+func (c *HoldClock) DescribeWorkAtRisk(now time.Time) *workerpb.WorkAtRisk {
+	return &workerpb.WorkAtRisk{
+		SinceSavedCut:    durationpb.New(c.GetWorkAtRisk(now)),
+		PendingOperation: c.cutOperation,
+		SincePendingCut:  durationpb.New(c.getRunTime(now) - c.cutRunTime),
+	}
+}
+
+// RaiseWorkAtRisk accounts for arriving ranks, which may have run longer than this host's since either
+// cut. Their pending cut may have committed meanwhile: savedOperation is the newest that has.
+func (c *HoldClock) RaiseWorkAtRisk(now time.Time, arriving *workerpb.WorkAtRisk, savedOperation uint64) {
+	pendingOperation, sinceSaved := arriving.GetPendingOperation(), arriving.GetSinceSavedCut().AsDuration()
+	if pendingOperation != 0 && pendingOperation == savedOperation {
+		pendingOperation, sinceSaved = 0, arriving.GetSincePendingCut().AsDuration()
+	}
+	c.savedRunTime = min(c.savedRunTime, c.getRunTime(now)-sinceSaved)
+	c.cutRunTime = min(c.cutRunTime, c.getRunTime(now)-arriving.GetSincePendingCut().AsDuration())
+	if c.cutOperation != pendingOperation {
+		c.cutOperation = 0
+	}
 }
 
 // GrantSlack lets held ranks run a little further, still within the interval, so that they can

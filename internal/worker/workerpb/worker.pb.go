@@ -87,12 +87,12 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 // Command is one step of an operation.
 //
 //	start:     OpenShared, Prepare, Start
-//	cut:       Freeze, Capture, Save, (commit), Settle
+//	cut:       Freeze, Capture, Resume, Save, (commit), Settle
 //	migration: Precopy, Receive, Freeze, Capture, Receive, (commit), Place, Start, Settle
 //	end:       Stop, Capture, Save, (commit)
 //
-// A host rejects a step of an operation that is settled or older than one that it has seen, and a
-// step of a newer operation settles the current one.
+// A cut and a migration may be open together, but only one of them pauses the ranks at a time. Each
+// command tells which operations are over, and a host rejects their steps.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -102,6 +102,10 @@ type Command struct {
 	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation,proto3" json:"saved_operation,omitempty"`
 	// Increases with each command of the incarnation, so that a host executes none twice.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Every operation up to the greater of newest_operation and operation is over, except those in
+	// open_operations and, unless the step is Settle, operation itself.
+	NewestOperation uint64   `protobuf:"varint,5,opt,name=newest_operation,json=newestOperation,proto3" json:"newest_operation,omitempty"`
+	OpenOperations  []uint64 `protobuf:"varint,6,rep,packed,name=open_operations,json=openOperations,proto3" json:"open_operations,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_OpenShared
@@ -117,6 +121,7 @@ type Command struct {
 	//	*Command_Stop
 	//	*Command_Signal
 	//	*Command_Throttle
+	//	*Command_Resume
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,6 +183,20 @@ func (x *Command) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Command) GetNewestOperation() uint64 {
+	if x != nil {
+		return x.NewestOperation
+	}
+	return 0
+}
+
+func (x *Command) GetOpenOperations() []uint64 {
+	if x != nil {
+		return x.OpenOperations
+	}
+	return nil
 }
 
 func (x *Command) GetStep() isCommand_Step {
@@ -304,6 +323,15 @@ func (x *Command) GetThrottle() *Throttle {
 	return nil
 }
 
+func (x *Command) GetResume() *Resume {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -360,6 +388,10 @@ type Command_Throttle struct {
 	Throttle *Throttle `protobuf:"bytes,22,opt,name=throttle,proto3,oneof"`
 }
 
+type Command_Resume struct {
+	Resume *Resume `protobuf:"bytes,23,opt,name=resume,proto3,oneof"`
+}
+
 func (*Command_OpenShared) isCommand_Step() {}
 
 func (*Command_Prepare) isCommand_Step() {}
@@ -385,6 +417,8 @@ func (*Command_Stop) isCommand_Step() {}
 func (*Command_Signal) isCommand_Step() {}
 
 func (*Command_Throttle) isCommand_Step() {}
+
+func (*Command_Resume) isCommand_Step() {}
 
 // OpenShared loads the job directory, the logs and the PMI state from the job's checkpoint.
 type OpenShared struct {
@@ -597,12 +631,47 @@ func (*Capture) Descriptor() ([]byte, []int) {
 	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
-// Save resumes the ranks, then stores and pins each captured image here and on its replica host.
+// Resume ends a cut's pause. A cut without this step keeps the ranks frozen until Settle.
+type Resume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{6}
+}
+
+// Save stores and pins each captured image here and on its replica host, also if its rank has left.
 type Save struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	// Leave the ranks frozen until Settle.
-	KeepFrozen bool `protobuf:"varint,2,opt,name=keep_frozen,json=keepFrozen,proto3" json:"keep_frozen,omitempty"`
 	// The silence after which a replica host is given up. Unset selects the host's failure timeout.
 	ReplicaTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
 	// The control addresses of the job's hosts, by name. The coordinator's host saves their host files.
@@ -613,7 +682,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +694,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +707,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Save) GetPlan() *gangpb.CheckpointPlan {
@@ -646,13 +715,6 @@ func (x *Save) GetPlan() *gangpb.CheckpointPlan {
 		return x.Plan
 	}
 	return nil
-}
-
-func (x *Save) GetKeepFrozen() bool {
-	if x != nil {
-		return x.KeepFrozen
-	}
-	return false
 }
 
 func (x *Save) GetReplicaTimeout() *durationpb.Duration {
@@ -678,7 +740,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +752,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,23 +765,23 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 // Precopy writes images of running ranks.
 type Precopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	// The destination's store, which receives the new blocks of this operation's images while they are
-	// written. It reads from the source whatever did not arrive.
-	DestinationAddress string `protobuf:"bytes,2,opt,name=destination_address,json=destinationAddress,proto3" json:"destination_address,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For each rank, its destination's store, which receives the new blocks of this operation's images
+	// while they are written. It reads from the source whatever did not arrive.
+	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Precopy) Reset() {
 	*x = Precopy{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +793,7 @@ func (x *Precopy) String() string {
 func (*Precopy) ProtoMessage() {}
 
 func (x *Precopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +806,7 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Precopy) GetRanks() []uint32 {
@@ -754,11 +816,11 @@ func (x *Precopy) GetRanks() []uint32 {
 	return nil
 }
 
-func (x *Precopy) GetDestinationAddress() string {
+func (x *Precopy) GetDestinationAddresses() []string {
 	if x != nil {
-		return x.DestinationAddress
+		return x.DestinationAddresses
 	}
-	return ""
+	return nil
 }
 
 // Receive loads images of moving ranks on their destination. They do not run before Place.
@@ -769,15 +831,15 @@ type Receive struct {
 	Source string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// The images are from frozen ranks, not from Precopy.
 	Final bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
-	// With final: the ranks' running time since the newest saved cut.
-	WorkAtRisk    *durationpb.Duration `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	// With final: that of the source.
+	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receive) Reset() {
 	*x = Receive{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +851,7 @@ func (x *Receive) String() string {
 func (*Receive) ProtoMessage() {}
 
 func (x *Receive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +864,7 @@ func (x *Receive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receive.ProtoReflect.Descriptor instead.
 func (*Receive) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receive) GetJob() *gangpb.Job {
@@ -833,9 +895,71 @@ func (x *Receive) GetFinal() bool {
 	return false
 }
 
-func (x *Receive) GetWorkAtRisk() *durationpb.Duration {
+func (x *Receive) GetWorkAtRisk() *WorkAtRisk {
 	if x != nil {
 		return x.WorkAtRisk
+	}
+	return nil
+}
+
+// WorkAtRisk is how long a host's ranks have run since each cut that a restart may use.
+type WorkAtRisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceSavedCut *durationpb.Duration   `protobuf:"bytes,1,opt,name=since_saved_cut,json=sinceSavedCut,proto3" json:"since_saved_cut,omitempty"`
+	// The latest cut, unless it is known to have committed, or 0.
+	PendingOperation uint64               `protobuf:"varint,2,opt,name=pending_operation,json=pendingOperation,proto3" json:"pending_operation,omitempty"`
+	SincePendingCut  *durationpb.Duration `protobuf:"bytes,3,opt,name=since_pending_cut,json=sincePendingCut,proto3" json:"since_pending_cut,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WorkAtRisk) Reset() {
+	*x = WorkAtRisk{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkAtRisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkAtRisk) ProtoMessage() {}
+
+func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkAtRisk.ProtoReflect.Descriptor instead.
+func (*WorkAtRisk) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WorkAtRisk) GetSinceSavedCut() *durationpb.Duration {
+	if x != nil {
+		return x.SinceSavedCut
+	}
+	return nil
+}
+
+func (x *WorkAtRisk) GetPendingOperation() uint64 {
+	if x != nil {
+		return x.PendingOperation
+	}
+	return 0
+}
+
+func (x *WorkAtRisk) GetSincePendingCut() *durationpb.Duration {
+	if x != nil {
+		return x.SincePendingCut
 	}
 	return nil
 }
@@ -850,7 +974,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +986,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +999,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Place) GetJob() *gangpb.Job {
@@ -896,7 +1020,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1032,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1045,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stop) GetGracePeriod() *durationpb.Duration {
@@ -943,7 +1067,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1079,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1092,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Signal) GetSignal() int32 {
@@ -994,7 +1118,7 @@ type Throttle struct {
 
 func (x *Throttle) Reset() {
 	*x = Throttle{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1130,7 @@ func (x *Throttle) String() string {
 func (*Throttle) ProtoMessage() {}
 
 func (x *Throttle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1143,7 @@ func (x *Throttle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttle.ProtoReflect.Descriptor instead.
 func (*Throttle) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Throttle) GetDuration() *durationpb.Duration {
@@ -1045,15 +1169,15 @@ type Result struct {
 	StoredBytes uint64             `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// From Throttle: the commodity zone was running something.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
-	// From Capture: the running time of the host's ranks since the newest saved cut.
-	WorkAtRisk    *durationpb.Duration `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	// From Capture.
+	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1189,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1202,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1144,7 +1268,7 @@ func (x *Result) GetThrottledWork() bool {
 	return false
 }
 
-func (x *Result) GetWorkAtRisk() *durationpb.Duration {
+func (x *Result) GetWorkAtRisk() *WorkAtRisk {
 	if x != nil {
 		return x.WorkAtRisk
 	}
@@ -1161,7 +1285,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1297,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1310,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -1223,7 +1347,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1359,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1372,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -1321,7 +1445,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1457,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1470,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -1424,7 +1548,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1560,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1573,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -1510,7 +1634,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1646,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1659,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -1555,7 +1679,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1691,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1704,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -1607,7 +1731,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1743,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1756,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -1660,7 +1784,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1796,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1809,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -1719,7 +1843,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1855,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1868,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -1765,12 +1889,14 @@ var File_internal_worker_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xb6\x06\n" +
+	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xbc\a\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
 	"\x0fsaved_operation\x18\x03 \x01(\x04R\x0esavedOperation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12=\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12)\n" +
+	"\x10newest_operation\x18\x05 \x01(\x04R\x0fnewestOperation\x12'\n" +
+	"\x0fopen_operations\x18\x06 \x03(\x04R\x0eopenOperations\x12=\n" +
 	"\vopen_shared\x18\n" +
 	" \x01(\v2\x1a.gang.worker.v1.OpenSharedH\x00R\n" +
 	"openShared\x123\n" +
@@ -1785,7 +1911,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05place\x18\x13 \x01(\v2\x15.gang.worker.v1.PlaceH\x00R\x05place\x12*\n" +
 	"\x04stop\x18\x14 \x01(\v2\x14.gang.worker.v1.StopH\x00R\x04stop\x120\n" +
 	"\x06signal\x18\x15 \x01(\v2\x16.gang.worker.v1.SignalH\x00R\x06signal\x126\n" +
-	"\bthrottle\x18\x16 \x01(\v2\x18.gang.worker.v1.ThrottleH\x00R\bthrottleB\x06\n" +
+	"\bthrottle\x18\x16 \x01(\v2\x18.gang.worker.v1.ThrottleH\x00R\bthrottle\x120\n" +
+	"\x06resume\x18\x17 \x01(\v2\x16.gang.worker.v1.ResumeH\x00R\x06resumeB\x06\n" +
 	"\x04step\",\n" +
 	"\n" +
 	"OpenShared\x12\x1e\n" +
@@ -1795,28 +1922,32 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05Start\"+\n" +
 	"\x06Freeze\x12!\n" +
 	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
-	"\aCapture\"\xaa\x02\n" +
+	"\aCapture\"\b\n" +
+	"\x06Resume\"\x89\x02\n" +
 	"\x04Save\x12+\n" +
-	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12\x1f\n" +
-	"\vkeep_frozen\x18\x02 \x01(\bR\n" +
-	"keepFrozen\x12B\n" +
+	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
 	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12N\n" +
 	"\x0ehost_addresses\x18\n" +
 	" \x03(\v2'.gang.worker.v1.Save.HostAddressesEntryR\rhostAddresses\x1a@\n" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
-	"\x06Settle\"P\n" +
+	"\x06Settle\"T\n" +
 	"\aPrecopy\x12\x14\n" +
-	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x12/\n" +
-	"\x13destination_address\x18\x02 \x01(\tR\x12destinationAddress\"\xc7\x01\n" +
+	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x123\n" +
+	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\"\xc8\x01\n" +
 	"\aReceive\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x121\n" +
 	"\x06images\x18\x02 \x03(\v2\x19.gang.worker.v1.RankImageR\x06images\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x14\n" +
-	"\x05final\x18\x04 \x01(\bR\x05final\x12;\n" +
-	"\fwork_at_risk\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"workAtRisk\"'\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\x12<\n" +
+	"\fwork_at_risk\x18\x05 \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
+	"workAtRisk\"\xc3\x01\n" +
+	"\n" +
+	"WorkAtRisk\x12A\n" +
+	"\x0fsince_saved_cut\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\rsinceSavedCut\x12+\n" +
+	"\x11pending_operation\x18\x02 \x01(\x04R\x10pendingOperation\x12E\n" +
+	"\x11since_pending_cut\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0fsincePendingCut\"'\n" +
 	"\x05Place\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"D\n" +
 	"\x04Stop\x12<\n" +
@@ -1825,7 +1956,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06signal\x18\x01 \x01(\x05R\x06signal\x12,\n" +
 	"\asignals\x18\x02 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"A\n" +
 	"\bThrottle\x125\n" +
-	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xae\x04\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xaf\x04\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -1836,8 +1967,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
-	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x12;\n" +
-	"\fwork_at_risk\x18\t \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x12<\n" +
+	"\fwork_at_risk\x18\t \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
 	"workAtRisk\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1914,7 +2045,7 @@ func file_internal_worker_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_worker_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -1923,112 +2054,117 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*Start)(nil),                   // 4: gang.worker.v1.Start
 	(*Freeze)(nil),                  // 5: gang.worker.v1.Freeze
 	(*Capture)(nil),                 // 6: gang.worker.v1.Capture
-	(*Save)(nil),                    // 7: gang.worker.v1.Save
-	(*Settle)(nil),                  // 8: gang.worker.v1.Settle
-	(*Precopy)(nil),                 // 9: gang.worker.v1.Precopy
-	(*Receive)(nil),                 // 10: gang.worker.v1.Receive
-	(*Place)(nil),                   // 11: gang.worker.v1.Place
-	(*Stop)(nil),                    // 12: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 13: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 14: gang.worker.v1.Throttle
-	(*Result)(nil),                  // 15: gang.worker.v1.Result
-	(*RankImage)(nil),               // 16: gang.worker.v1.RankImage
-	(*Failure)(nil),                 // 17: gang.worker.v1.Failure
-	(*Report)(nil),                  // 18: gang.worker.v1.Report
-	(*RankExit)(nil),                // 19: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 20: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 21: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 22: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 23: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 24: gang.worker.v1.ReadStdinRequest
-	nil,                             // 25: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 26: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 27: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 28: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 29: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 30: google.protobuf.Duration
-	(*gangpb.JobSignal)(nil),        // 31: gang.v1.JobSignal
-	(*vnetpb.StreamCounters)(nil),   // 32: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 33: gang.v1.SavedImage
-	(*gangpb.Cause)(nil),            // 34: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 35: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 36: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 37: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 38: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 39: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 40: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 41: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 42: google.protobuf.Empty
+	(*Resume)(nil),                  // 7: gang.worker.v1.Resume
+	(*Save)(nil),                    // 8: gang.worker.v1.Save
+	(*Settle)(nil),                  // 9: gang.worker.v1.Settle
+	(*Precopy)(nil),                 // 10: gang.worker.v1.Precopy
+	(*Receive)(nil),                 // 11: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 12: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 13: gang.worker.v1.Place
+	(*Stop)(nil),                    // 14: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 15: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 16: gang.worker.v1.Throttle
+	(*Result)(nil),                  // 17: gang.worker.v1.Result
+	(*RankImage)(nil),               // 18: gang.worker.v1.RankImage
+	(*Failure)(nil),                 // 19: gang.worker.v1.Failure
+	(*Report)(nil),                  // 20: gang.worker.v1.Report
+	(*RankExit)(nil),                // 21: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 22: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 23: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 24: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 25: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 26: gang.worker.v1.ReadStdinRequest
+	nil,                             // 27: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 28: gang.worker.v1.Result.PidsEntry
+	(*gangpb.JobIncarnation)(nil),   // 29: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 30: gang.v1.Job
+	(*gangpb.CheckpointPlan)(nil),   // 31: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 32: google.protobuf.Duration
+	(*gangpb.JobSignal)(nil),        // 33: gang.v1.JobSignal
+	(*vnetpb.StreamCounters)(nil),   // 34: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 35: gang.v1.SavedImage
+	(*gangpb.Cause)(nil),            // 36: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 37: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 38: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 39: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 40: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 41: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 42: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 43: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 44: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
-	27, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	29, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
 	5,  // 4: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
 	6,  // 5: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
-	7,  // 6: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	8,  // 7: gang.worker.v1.Command.settle:type_name -> gang.worker.v1.Settle
-	9,  // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	10, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	11, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	12, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	13, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	14, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	28, // 14: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	28, // 15: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	29, // 16: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	30, // 17: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	25, // 18: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	28, // 19: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	16, // 20: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	30, // 21: gang.worker.v1.Receive.work_at_risk:type_name -> google.protobuf.Duration
-	28, // 22: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	30, // 23: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	31, // 24: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	30, // 25: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	17, // 26: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	26, // 27: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	32, // 28: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	16, // 29: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	33, // 30: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	33, // 31: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	33, // 32: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	30, // 33: gang.worker.v1.Result.work_at_risk:type_name -> google.protobuf.Duration
-	33, // 34: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 35: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	34, // 36: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	35, // 37: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	36, // 38: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	19, // 39: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	30, // 40: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	17, // 41: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	37, // 42: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	27, // 43: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	27, // 44: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	38, // 45: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	27, // 46: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	39, // 47: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	27, // 48: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 49: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	27, // 50: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	27, // 51: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	21, // 52: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	22, // 53: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	23, // 54: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	24, // 55: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	15, // 56: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	18, // 57: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	20, // 58: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	40, // 59: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	41, // 60: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	42, // 61: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	40, // 62: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	56, // [56:63] is the sub-list for method output_type
-	49, // [49:56] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	8,  // 6: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
+	9,  // 7: gang.worker.v1.Command.settle:type_name -> gang.worker.v1.Settle
+	10, // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	11, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	13, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	14, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	15, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	16, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	7,  // 14: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
+	30, // 15: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	30, // 16: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	31, // 17: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	32, // 18: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	27, // 19: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	30, // 20: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	18, // 21: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	12, // 22: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	32, // 23: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	32, // 24: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	30, // 25: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	32, // 26: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	33, // 27: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	32, // 28: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	19, // 29: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	28, // 30: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	34, // 31: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	18, // 32: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	35, // 33: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	35, // 34: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	35, // 35: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	12, // 36: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	35, // 37: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 38: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	36, // 39: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	37, // 40: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	38, // 41: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	21, // 42: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	32, // 43: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	19, // 44: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	39, // 45: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	29, // 46: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	29, // 47: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	40, // 48: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	29, // 49: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	41, // 50: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	29, // 51: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 52: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	29, // 53: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	29, // 54: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	23, // 55: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	24, // 56: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	25, // 57: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	26, // 58: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	17, // 59: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	20, // 60: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	22, // 61: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	42, // 62: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	43, // 63: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	44, // 64: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	42, // 65: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	59, // [59:66] is the sub-list for method output_type
+	52, // [52:59] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
@@ -2050,6 +2186,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 		(*Command_Stop)(nil),
 		(*Command_Signal)(nil),
 		(*Command_Throttle)(nil),
+		(*Command_Resume)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2057,7 +2194,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_worker_workerpb_worker_proto_rawDesc), len(file_internal_worker_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/store"
 	hostworker "github.com/gang-cluster/gang/internal/worker"
-	"github.com/gang-cluster/gang/internal/worker/guard"
+	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -23,59 +21,133 @@ var (
 	errTransientState = errors.New("a rank is in a state that cannot be saved")
 )
 
-// step is one command on its way through a worker.
-type step struct {
+// action is one running action of the sequencer.
+type action struct {
 	*worker
-	command *workerpb.Command
+	*sequencer.Action
 	current *operation
+	// command and result are nil unless the action is a step's.
+	command *workerpb.Command
 	result  *workerpb.Result
-	respond func(error)
+	isDone  bool
 }
 
-// wait continues with next after delay, unless the step has ended.
-func (t *step) wait(delay time.Duration, next func()) {
+func (w *worker) startAction(started *sequencer.Action) {
+	t := &action{worker: w, Action: started}
+	if started.Step != nil {
+		t.command, t.result = started.Step.Command, started.Step.Result
+	}
+	if started.Kind == sequencer.ReleaseOperation || started.Step != nil && started.Operation != 0 {
+		t.current = w.findOrCreateOperation(started.Operation)
+	}
+	w.running = append(w.running, t)
+	t.wait(w.drawDuration(0, 2*time.Millisecond), t.run)
+}
+
+// wait continues with next after delay, unless the action has ended.
+func (t *action) wait(delay time.Duration, next func()) {
 	t.schedule(t.process, delay, func() {
-		if t.running == t {
+		switch {
+		case t.isDone:
+		case t.isClosed:
+			t.finish(errInterrupted)
+		default:
 			next()
-			t.advanceSteps()
 		}
 	})
 }
 
-func (t *step) finish(err error) {
-	t.running = nil
-	t.respond(err)
-}
-
-func (t *step) run() {
-	switch command := t.command.Step.(type) {
-	case *workerpb.Command_OpenShared:
-		t.openShared(command.OpenShared.Job)
-	case *workerpb.Command_Prepare:
-		t.prepareRanks(command.Prepare.Job)
-	case *workerpb.Command_Start:
-		t.startRanks()
-	case *workerpb.Command_Freeze:
-		t.finish(t.beginCapture(command.Freeze.MovingRanks))
-	case *workerpb.Command_Capture:
-		t.finish(t.finishCapture())
-	case *workerpb.Command_Save:
-		t.saveImages(command.Save)
-	case *workerpb.Command_Precopy:
-		t.precopyRanks(command.Precopy.Ranks)
-	case *workerpb.Command_Receive:
-		t.receiveRanks(command.Receive)
-	case *workerpb.Command_Place:
-		t.finish(t.placeRanks(command.Place.Job))
-	case *workerpb.Command_Stop:
-		t.finish(t.stopRanks())
-	default:
-		t.reportViolation("the model lacks step %T", command)
+// interrupt lets the action run on for a moment. A resume cannot be interrupted.
+func (t *action) interrupt() {
+	if t.Kind != sequencer.ResumeRanks {
+		t.wait(t.drawDuration(0, 20*time.Millisecond), func() { t.finish(errInterrupted) })
 	}
 }
 
+func (t *action) finish(err error) {
+	t.isDone = true
+	t.running = slices.DeleteFunc(t.running, func(other *action) bool { return other == t })
+	t.apply(t.sequencer.Complete(t.getTime(), t.Action, err))
+}
+
+func (t *action) run() {
+	switch t.Kind {
+	case sequencer.OpenShared:
+		t.openShared(t.command.GetOpenShared().Job)
+	case sequencer.PrepareRanks:
+		t.prepareRanks(t.command.GetPrepare().Job)
+	case sequencer.FreezeRanks:
+		t.finish(t.freezeRanks())
+	case sequencer.BeginCapture:
+		t.finish(t.beginCapture(t.command.GetFreeze().MovingRanks))
+	case sequencer.FinishCapture:
+		t.finish(t.finishCapture())
+	case sequencer.SaveImages:
+		t.saveImages(t.command.GetSave())
+	case sequencer.CopyMemory:
+		t.copyMemory(t.command.GetPrecopy().Ranks)
+	case sequencer.PreloadRanks, sequencer.LoadRanks:
+		t.receiveRanks(t.command.GetReceive())
+	case sequencer.PlaceRanks:
+		t.finish(t.placeRanks(t.command.GetPlace().Job))
+	case sequencer.KillRanks:
+		t.finish(t.killRanks())
+	case sequencer.ReleaseOperation:
+		t.current.release()
+		t.operations = slices.DeleteFunc(t.operations, func(other *operation) bool { return other == t.current })
+		t.finish(nil)
+	default:
+		for _, r := range t.members {
+			t.applyToRank(r)
+		}
+		t.finish(nil)
+	}
+}
+
+// applyToRank runs an action that cannot fail.
+func (t *action) applyToRank(r *rank) {
+	switch t.Kind {
+	case sequencer.StartRanks:
+		r.connectStreams(t.Operation)
+	case sequencer.ResumeRanks:
+		t.checkUncaptured(r)
+		r.resume()
+	case sequencer.ScanMemory:
+		t.checkUncaptured(r)
+	case sequencer.EndCapture:
+		r.capture = nil
+	case sequencer.DeliverSignals:
+		t.checkUncaptured(r)
+		for _, signal := range t.Signals.Take(&r.deliveredSignal) {
+			r.state.signals = append(slices.Clip(r.state.signals), signal.Number)
+		}
+	case sequencer.TerminateRanks, sequencer.AwaitExits:
+		// The ranks obey SIGTERM at once.
+		r.freeze()
+		r.isKilled = true
+	default:
+		t.reportViolation("the model lacks %v", t.Action)
+	}
+}
+
+func (t *action) checkUncaptured(r *rank) {
+	if r.capture != nil {
+		t.reportViolation("overlap: %v on %s runs during a capture of rank %d (%v)", t.Action, t.host.name, r.index, t.sequencer)
+	}
+}
+
+func (t *action) freezeRanks() error {
+	if t.command.GetFreeze() != nil && t.areFaultsActive() && t.drawBool(t.rates.captureFailure) {
+		return errTransientState // The ranks keep running.
+	}
+	for _, r := range t.members {
+		r.freeze()
+	}
+	return nil
+}
+
 // restoreImages calls next with the contents of saved.
-func (t *step) restoreImages(description *gangpb.Job, saved []*gangpb.SavedImage, next func([]*image)) {
+func (t *action) restoreImages(description *gangpb.Job, saved []*gangpb.SavedImage, next func([]*image)) {
 	t.wait(t.drawDiskTime(t.host.store), func() {
 		var images []*image
 		for _, entry := range saved {
@@ -95,7 +167,7 @@ func (t *step) restoreImages(description *gangpb.Job, saved []*gangpb.SavedImage
 	})
 }
 
-func (t *step) openShared(description *gangpb.Job) {
+func (t *action) openShared(description *gangpb.Job) {
 	t.restoreImages(description, []*gangpb.SavedImage{description.Checkpoint.Directory}, func(images []*image) {
 		t.output = slices.Clone(images[0].output)
 		t.finish(nil)
@@ -103,7 +175,7 @@ func (t *step) openShared(description *gangpb.Job) {
 }
 
 // reserveSlots calls next once the zone has count free slots.
-func (t *step) reserveSlots(count int, deadline time.Duration, next func()) {
+func (t *action) reserveSlots(count int, deadline time.Duration, next func()) {
 	switch {
 	case t.usedSlotCount+count <= t.slotsPerHost:
 		next()
@@ -114,14 +186,8 @@ func (t *step) reserveSlots(count int, deadline time.Duration, next func()) {
 	}
 }
 
-func (t *step) resetClock(workAtRisk time.Duration) {
-	t.setPaused(true)
-	t.clock = guard.NewHoldClock(t.target.job.interval, workAtRisk)
-}
-
-func (t *step) prepareRanks(description *gangpb.Job) {
+func (t *action) prepareRanks(description *gangpb.Job) {
 	t.description = description
-	t.resetClock(0)
 	var indexes []int
 	var saved []*gangpb.SavedImage
 	for index, placement := range description.Ranks {
@@ -149,39 +215,21 @@ func (t *step) prepareRanks(description *gangpb.Job) {
 	})
 }
 
-func (t *step) startRanks() {
-	for _, r := range t.members {
-		r.connectStreams(t.current.number)
-	}
-	t.setPaused(false)
-	t.finish(nil)
-}
-
-func (t *step) beginCapture(movingRanks []uint32) error {
-	if t.clock == nil {
-		return workerpb.NewFailure(workerpb.Broken, errors.New("the job's ranks are gone from this host"))
-	}
+func (t *action) beginCapture(movingRanks []uint32) error {
 	t.current.movingRanks = movingRanks
-	t.current.isSource = slices.ContainsFunc(movingRanks, func(index uint32) bool { return findRank(t.members, int(index)) != nil })
-	if t.areFaultsActive() && t.drawBool(t.rates.captureFailure) {
-		// The freeze fails, and leaves ranks running.
-		t.paused = true
-		return errTransientState
-	}
-	t.setPaused(true)
-	if len(movingRanks) == 0 {
-		t.clock.NoteCut(t.getTime(), t.current.number)
-	}
 	for _, r := range t.members {
+		t.checkUncaptured(r)
+		if r.isRunning || len(movingRanks) == 0 && r.isSnapshotOutstanding {
+			t.reportViolation("overlap: %v on %s finds rank %d running or being saved (%v)", t.Action, t.host.name, r.index, t.sequencer)
+		}
 		if err := r.beginCapture(movingRanks); err != nil {
-			t.current.captureFailed = true
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *step) finishCapture() error {
+func (t *action) finishCapture() error {
 	if len(t.current.movingRanks) == 0 {
 		t.current.output = slices.Clone(t.output)
 	}
@@ -191,16 +239,14 @@ func (t *step) finishCapture() error {
 	for _, r := range t.members {
 		counters, err := r.finishCapture()
 		if err != nil {
-			t.current.captureFailed = true
 			return err
 		}
 		t.result.Counters = append(t.result.Counters, counters...)
-		if slices.Contains(t.current.movingRanks, uint32(r.index)) {
+		if len(t.current.movingRanks) == 0 {
+			t.current.snapshots, r.isSnapshotOutstanding = append(t.current.snapshots, snapshot{r, r.capture.state, r.deliveredSignal}), true
+		} else if slices.Contains(t.current.movingRanks, uint32(r.index)) {
 			t.exportImage(r, r.capture.state)
 		}
-	}
-	if t.clock != nil {
-		t.result.WorkAtRisk = durationpb.New(t.clock.GetWorkAtRisk(t.getTime()))
 	}
 	if t.failure != nil {
 		return t.failure
@@ -208,42 +254,34 @@ func (t *step) finishCapture() error {
 	return nil
 }
 
-func (t *step) takeImage(state rankState, output []rankOutput) *image {
+func (t *action) takeImage(state rankState, output []rankOutput) *image {
 	generation := &gangpb.Generation{Incarnation: t.target.number, Operation: t.current.number}
 	return t.addImage(&image{job: t.target.job, generation: generation, rank: state, output: output})
 }
 
-func (t *step) exportImage(r *rank, state rankState) {
-	saved := &gangpb.SavedImage{Reference: t.takeImage(state, nil).reference, SignalSequence: r.capturedSignal}
+func (t *action) exportImage(r *rank, state rankState) {
+	saved := &gangpb.SavedImage{Reference: t.takeImage(state, nil).reference, SignalSequence: r.deliveredSignal}
 	t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(r.index), Image: saved})
 }
 
-func (t *step) saveImages(command *workerpb.Save) {
-	if !command.KeepFrozen {
-		t.setPaused(false)
-	}
+func (t *action) saveImages(command *workerpb.Save) {
 	pendingCount := 1
 	complete := func(err error) {
-		if pendingCount--; t.running == t && (err != nil || pendingCount == 0) {
+		if pendingCount--; !t.isDone && (err != nil || pendingCount == 0) {
+			if err == nil && slices.ContainsFunc(t.current.snapshots, func(taken snapshot) bool { return !slices.Contains(t.members, taken.rank) }) {
+				t.counts["save after a departure"]++
+			}
 			t.finish(err)
-			t.advanceSteps()
 		}
 	}
 	save := func(taken *image, replica string) *gangpb.SavedImage {
 		pendingCount++
 		return t.pinOnTwoHosts(taken, t.hostsByName[replica], complete)
 	}
-	for _, r := range t.members {
-		if t.stopped {
-			break
-		}
-		if r.capture == nil || !r.capture.isFinished {
-			t.finish(fmt.Errorf("rank %d was not captured in operation %d", r.index, t.current.number))
-			return
-		}
-		saved := save(t.takeImage(r.capture.state, nil), command.Plan.RankReplicas[r.index])
-		saved.SignalSequence = r.capturedSignal
-		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(r.index), Image: saved})
+	for _, taken := range t.current.snapshots {
+		saved := save(t.takeImage(taken.state, nil), command.Plan.RankReplicas[taken.rank.index])
+		saved.SignalSequence = taken.signalSequence
+		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(taken.rank.index), Image: saved})
 	}
 	if output := t.current.output; output != nil {
 		t.result.Directory = save(t.takeImage(rankState{}, output), command.Plan.DirectoryReplica)
@@ -275,7 +313,7 @@ func (a *agent) pinOnTwoHosts(taken *image, replica *host, complete func(error))
 	return saved
 }
 
-func (t *step) precopyRanks(indexes []uint32) {
+func (t *action) copyMemory(indexes []uint32) {
 	t.wait(t.drawDiskTime(t.host.store), func() {
 		for _, index := range indexes {
 			r := findRank(t.members, int(index))
@@ -290,14 +328,9 @@ func (t *step) precopyRanks(indexes []uint32) {
 	})
 }
 
-func (t *step) receiveRanks(command *workerpb.Receive) {
+func (t *action) receiveRanks(command *workerpb.Receive) {
 	if t.description == nil {
 		t.description = command.Job
-	}
-	if command.Final && len(t.members) == 0 {
-		t.resetClock(command.WorkAtRisk.AsDuration())
-	} else if command.Final {
-		t.clock.RaiseWorkAtRisk(t.getTime(), command.WorkAtRisk.AsDuration())
 	}
 	t.reserveSlots(len(command.Images)-len(t.current.arriving), t.now+slotTimeout, func() {
 		for _, entry := range command.Images {
@@ -320,7 +353,7 @@ func (t *step) receiveRanks(command *workerpb.Receive) {
 	})
 }
 
-func (t *step) placeRanks(description *gangpb.Job) error {
+func (t *action) placeRanks(description *gangpb.Job) error {
 	if t.description == nil {
 		return fmt.Errorf("the ranks that operation %d prepared are gone", t.current.number)
 	}
@@ -341,7 +374,7 @@ func (t *step) placeRanks(description *gangpb.Job) error {
 	return nil
 }
 
-func (t *step) stopRanks() error {
+func (t *action) killRanks() error {
 	if t.failure.GetKind() == workerpb.Broken {
 		return t.failure
 	}

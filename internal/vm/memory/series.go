@@ -1,0 +1,50 @@
+package memory
+
+import "slices"
+
+// Series is a sequence of snapshots, each of which holds the changes since the previous accepted one.
+// The series of a tracker are independent, so a migration and a checkpoint never wait for each other.
+type Series int
+
+const (
+	// CheckpointSeries lasts as long as the process.
+	CheckpointSeries Series = iota
+	// MigrationSeries begins anew with each Tracker.ForkBase.
+	MigrationSeries
+	seriesCount
+)
+
+// base is what a tracker knows about the last accepted image of one series.
+type base struct {
+	clean pageSet // See the package comment.
+	saved pageSet // The pages that the image may hold.
+	// outstanding is the snapshot that is neither accepted nor discarded, or nil.
+	outstanding *Snapshot
+}
+
+// ForkBase gives MigrationSeries, which has no outstanding snapshot, the base of CheckpointSeries.
+func (t *Tracker) ForkBase() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	original := t.bases[CheckpointSeries]
+	t.bases[MigrationSeries] = base{clean: slices.Clone(original.clean), saved: slices.Clone(original.saved)}
+}
+
+// reduceCleanLocked applies reduce to the clean pages of each base, and of each snapshot that may become one.
+func (t *Tracker) reduceCleanLocked(reduce func(pageSet) pageSet) {
+	for index := range t.bases {
+		b := &t.bases[index]
+		b.clean = reduce(b.clean)
+		if b.outstanding != nil {
+			b.outstanding.clean = reduce(b.outstanding.clean)
+		}
+	}
+}
+
+func (t *Tracker) markChangedLocked(changed pageSet) {
+	t.reduceCleanLocked(func(clean pageSet) pageSet { return clean.subtract(changed) })
+}
+
+func (t *Tracker) markAllChangedLocked() {
+	t.reduceCleanLocked(func(pageSet) pageSet { return nil })
+}

@@ -1,0 +1,71 @@
+package memory
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
+)
+
+// testSeries is one series of a fixture, whose snapshot stays outstanding for a while.
+type testSeries struct {
+	base     *sparsetest.Image
+	writer   *sparsetest.Writer
+	snapshot *Snapshot
+	// expected is the image of a frozen process at the time of snapshot, or nil.
+	expected *sparsetest.Image
+}
+
+// advance takes the series' next snapshot, or writes and ends the outstanding one.
+func (s *testSeries) advance(f *fixture, options Options, isAccepted bool) {
+	if s.snapshot == nil {
+		s.writer, s.expected = sparsetest.NewWriter(s.base), nil
+		options.Pool, options.Overflow = f.pool, s.writer
+		var err error
+		s.snapshot, err = f.tracker.Capture(f.t.Context(), f.listMappings(), options)
+		check(f.t, err)
+		if !options.Live {
+			check(f.t, s.snapshot.WriteTo(f.t.Context(), s.writer))
+			s.expected = s.writer.Finish()
+			f.verify(s.snapshot, f.applyOverlay(s.snapshot, s.expected))
+		}
+		return
+	}
+	image := s.expected
+	if image == nil {
+		check(f.t, s.snapshot.WriteTo(f.t.Context(), s.writer))
+		image = s.writer.Finish()
+	}
+	if isAccepted {
+		s.snapshot.Accept()
+		s.base = image
+	}
+	s.snapshot.Discard()
+	s.snapshot = nil
+}
+
+func TestInterleavedSeriesLoseNoChange(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			f, random := newFixture(t, withTracking, 4*blockSize), rand.New(rand.NewPCG(seed, 1))
+			m := &mutator{f.child, random}
+			f.mapAnonymous(arenaStart, mutatedBytes)
+			f.fill(arenaStart, mutatedBytes, 1)
+			var all [seriesCount]testSeries
+			for range 3 * roundCount {
+				for range random.IntN(3) {
+					m.mutate()
+				}
+				if all[MigrationSeries].snapshot == nil && random.IntN(8) == 0 {
+					f.tracker.ForkBase()
+					all[MigrationSeries].base = all[CheckpointSeries].base
+				}
+				series := Series(random.IntN(int(seriesCount)))
+				options := Options{Series: series, Live: random.IntN(2) == 0, OmitsPages: random.IntN(2) == 0, Quiesce: skipQuiesce}
+				all[series].advance(f, options, random.IntN(4) != 0)
+			}
+		})
+	}
+}
