@@ -22,7 +22,7 @@ import (
 const (
 	// LibraryDirectory is where the directory written by Install is mounted, read-only.
 	LibraryDirectory = "/.gang/lib"
-	// TimingPath is where the rank's timing page is mounted, writable.
+	// TimingPath is where the first rank's timing page is mounted, writable.
 	TimingPath = "/.gang/timing"
 	// IdentityTablePath is the table from which the library translates the results of stat.
 	IdentityTablePath = LibraryDirectory + "/identities"
@@ -88,11 +88,20 @@ func installLibrary(directory, name string, contents []byte) error {
 	return os.Rename(temporaryPath, filepath.Join(directory, name))
 }
 
-// BuildEnvironment returns the NAME=VALUE entries that activate the library in a VM.
-func BuildEnvironment() []string {
+// GetTimingPath returns where the timing page of the rank with the given index in its VM is mounted.
+func GetTimingPath(localIndex int) string {
+	if localIndex == 0 {
+		return TimingPath
+	}
+	return fmt.Sprintf("%s-%d", TimingPath, localIndex)
+}
+
+// BuildEnvironment returns the NAME=VALUE entries that activate the library in a VM, for the rank
+// with the given index in it.
+func BuildEnvironment(localIndex int) []string {
 	return []string{
 		"LD_PRELOAD=" + path.Join(LibraryDirectory, PreloadLibraryName),
-		TimingPathVariable + "=" + TimingPath,
+		TimingPathVariable + "=" + GetTimingPath(localIndex),
 		// Without the library, Open MPI 5 would run each rank as a job of its own. This unknown
 		// component stops it with a message that shows the name. The library removes the variable.
 		"PMIX_MCA_psec=gang-needs-" + PreloadLibraryName + "-in-LD_PRELOAD",

@@ -1,7 +1,8 @@
 // Keeps a rank's main process while its background processes run, because a checkpoint needs it.
 //
 // When the main process succeeds and others remain, it executes a placeholder, which has none of its
-// threads, memory or descriptors. The init decides how long the others may run.
+// threads, memory or descriptors. The init decides how long the others may run. In a VM with several
+// ranks, the main process is a placeholder from the start.
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
@@ -28,21 +29,28 @@ static bool needs_placeholder(int status) {
   return is_in_rank && (status & 0xff) == 0 && getpid() == MAIN_PID && has_background_processes();
 }
 
-static void execute_placeholder(void) {
-  // Signals to the process group are meant for the others.
+// Signals to the process group are meant for the others.
+static void block_signals(void) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, NULL);
+}
+
+static void execute_placeholder(void) {
+  block_signals();
   char *arguments[] = {(char *)placeholder_name, NULL}, *environment[] = {"LD_PRELOAD=" GUEST_LIBRARY_PATH, NULL};
   syscall(SYS_execve, "/bin/true", arguments, environment);
 }
 
 static void run_placeholder(void) {
-  enum { MAX_DELAY_NANOSECONDS = 100000000 };
+  enum { MAX_DELAY_NANOSECONDS = 500000000 };
+  sigset_t child_exit;  // The init passes on the exits of its own children.
+  sigemptyset(&child_exit), sigaddset(&child_exit, SIGCHLD);
+  block_signals();
   syscall(SYS_close_range, 0, ~0U, 0);
   for (long delay = 500000; has_background_processes(); delay = delay < MAX_DELAY_NANOSECONDS ? 2 * delay : delay) {
     kill(INIT_PID, SIGCHLD);  // A restored rank has a new init, so once is not enough.
-    nanosleep(&(struct timespec){.tv_nsec = delay}, NULL);
+    sigtimedwait(&child_exit, NULL, &(struct timespec){.tv_nsec = delay});
   }
   syscall(SYS_exit_group, 0);
 }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "library.h"
+#include "pmi.h"
 
 // One for each intercepted symbol, defined in trampolines_amd64.S.
 struct mpi_function {
@@ -20,6 +21,7 @@ static struct timing_page private_page = {.spin_nanoseconds = 2000000};
 volatile struct timing_page *timing_page = &private_page;
 __thread struct thread_state this_thread;
 _Atomic unsigned mpi_thread_count;
+bool has_local_peers;
 
 // The timed thread's totals. They are kept here because the page can be replaced.
 static struct {
@@ -85,7 +87,10 @@ static void enter_mpi(long kind) {
     this_thread.has_called_mpi = true;
     mpi_thread_count++;
   }
-  if (kind == CALL_INITIALIZE) map_timing_page();
+  if (kind == CALL_INITIALIZE) {
+    has_local_peers = get_vm_size() > 1;
+    map_timing_page();
+  }
   if (kind == CALL_FINALIZE) stop_timing();
   // A loop of tests is one wait, so its count of empty polls continues.
   if (kind != CALL_TESTING) this_thread.empty_poll_count = 0;

@@ -75,6 +75,8 @@ struct thread_state {
 extern __thread struct thread_state this_thread;
 // Never null. It points to private memory until the agent's page is mapped.
 extern volatile struct timing_page *timing_page;
+// Other ranks of this VM send through shared memory, which no descriptor announces.
+extern bool has_local_peers;
 // The number of threads that have ever called MPI.
 extern _Atomic unsigned mpi_thread_count;
 

@@ -111,10 +111,19 @@ int PMI_Get_appnum(int *index) {
   return PMI_SUCCESS;
 }
 
-// Every rank is alone on its node.
+int get_vm_size(void) { return get_setting("PMI_RANKS_PER_NODE") > 1 ? get_setting("PMI_RANKS_PER_NODE") : 1; }
+
+static int get_first_local_rank(void) { return get_setting("PMI_RANK") / get_vm_size() * get_vm_size(); }
+
+static int count_local_ranks(void) {
+  int remaining_count = get_setting("PMI_SIZE") - get_first_local_rank();
+  return remaining_count < get_vm_size() ? remaining_count : get_vm_size();
+}
+
+// The clique is the ranks of this VM.
 int PMI_Get_clique_ranks(int *ranks, int capacity) {
-  if (capacity < 1) return PMI_FAIL;
-  ranks[0] = get_setting("PMI_RANK");
+  if (capacity < count_local_ranks()) return PMI_FAIL;
+  for (int index = 0; index < count_local_ranks(); index++) ranks[index] = get_first_local_rank() + index;
   return PMI_SUCCESS;
 }
 
@@ -128,7 +137,7 @@ DEFINE_GETTER(Initialized, is_initialized)
 DEFINE_GETTER(Get_rank, get_setting("PMI_RANK"))
 DEFINE_GETTER(Get_size, get_setting("PMI_SIZE"))
 DEFINE_GETTER(Get_universe_size, get_setting("PMI_SIZE"))
-DEFINE_GETTER(Get_clique_size, 1)
+DEFINE_GETTER(Get_clique_size, count_local_ranks())
 DEFINE_GETTER(KVS_Get_name_length_max, MAX_NAME_BYTES)
 DEFINE_GETTER(KVS_Get_key_length_max, MAX_KEY_BYTES)
 DEFINE_GETTER(KVS_Get_value_length_max, PMI_MAX_VALUE_BYTES)

@@ -7,6 +7,10 @@ int PMI_Init(int *spawned);
 int PMI_Finalize(void);
 int PMI_Abort(int exit_code, const char *message);
 int PMI_Barrier(void);
+int PMI_Get_clique_size(int *size);
+int PMI_Get_clique_ranks(int *ranks, int capacity);
+// Returns the number of ranks in each VM but the last.
+int get_vm_size(void);
 int PMI_KVS_Put(const char *name, const char *key, const char *value);
 int PMI_KVS_Get(const char *name, const char *key, char *value, int capacity);
 int PMI_Get_appnum(int *index);

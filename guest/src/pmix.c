@@ -44,7 +44,8 @@ static const char job_namespace[] = "gang";
 
 // Calls of PMIx_Init and PMIx_Finalize nest. At depth 0, every call goes to libpmix.
 static int initialization_depth;
-static int own_rank, rank_count, application_index;
+static int own_rank, rank_count, application_index, vm_size, local_count;
+static char *local_ranks;  // The ranks of this VM, separated by commas.
 static FILE *record_stream;
 static char *own_record;
 static size_t own_record_size;
@@ -53,6 +54,15 @@ static char **_Atomic records;
 
 static bool is_active(void) { return initialization_depth > 0; }
 
+static int describe_node(void) {
+  size_t size;
+  vm_size = get_vm_size();
+  FILE *stream = open_memstream(&local_ranks, &size);
+  if (!stream || PMI_Get_clique_size(&local_count)) return ERROR;
+  for (int index = 0; index < local_count; index++) fprintf(stream, index ? ",%d" : "%d", own_rank - own_rank % vm_size + index);
+  return fclose(stream) ? ERROR : SUCCESS;
+}
+
 EXPORT int PMIx_Init(struct process *process, void *options, size_t option_count) {
   // This setting makes libpmix fail in a process that lacks this library (../guest.go).
   if (strstr(getenv("PMIX_MCA_psec") ?: "", "libgang.so")) unsetenv("PMIX_MCA_psec");
@@ -60,7 +70,7 @@ EXPORT int PMIx_Init(struct process *process, void *options, size_t option_count
   if (!is_active()) {
     if (status != ERR_UNREACH || !getenv("PMI_FD")) return status;
     if (PMI_Init(&is_spawned) || PMI_Get_rank(&own_rank) || PMI_Get_size(&rank_count) || PMI_Get_appnum(&application_index)) return ERROR;
-    if (!(record_stream = open_memstream(&own_record, &own_record_size))) return ERROR;
+    if (describe_node() || !(record_stream = open_memstream(&own_record, &own_record_size))) return ERROR;
   }
   initialization_depth++;
   if (process) {
@@ -81,7 +91,7 @@ EXPORT int PMIx_Abort(int exit_code, const char *message, struct process *proces
 
 EXPORT int PMIx_Put(uint8_t scope, const char *key, struct value *value) {
   if (!is_active()) return NEXT(PMIx_Put)(scope, key, value);
-  if (scope == SCOPE_LOCAL) return SUCCESS;  // No other rank is on this node.
+  if (scope == SCOPE_LOCAL && local_count == 1) return SUCCESS;  // No other rank is on this node.
   const char *bytes = value->bytes;
   size_t size = value->size;
   if (value->type == TYPE_STRING) {
@@ -158,9 +168,9 @@ EXPORT int PMIx_Fence_nb(const struct process *processes, size_t process_count, 
   return pthread_create(&thread, NULL, complete_fence, NULL) || pthread_detach(thread) ? ERROR : SUCCESS;
 }
 
-// Finds the values that a PMIx server provides. Every rank is alone on its node.
+// Finds the values that a PMIx server provides. Each VM is a node.
 static bool find_job_value(uint32_t rank, const char *key, struct value *value) {
-  bool is_job = rank >= (uint32_t)rank_count;
+  if (rank >= (uint32_t)rank_count) rank = own_rank;  // The wildcard asks about the job or this node.
   const struct {
     const char *key;
     uint16_t type;
@@ -169,14 +179,14 @@ static bool find_job_value(uint32_t rank, const char *key, struct value *value) 
   } entries[] = {
       {"pmix.job.size", TYPE_UINT32, rank_count, NULL},
       {"pmix.univ.size", TYPE_UINT32, rank_count, NULL},
-      {"pmix.num.nodes", TYPE_UINT32, rank_count, NULL},
+      {"pmix.num.nodes", TYPE_UINT32, (rank_count + vm_size - 1) / vm_size, NULL},
       {"pmix.appnum", TYPE_UINT32, application_index, NULL},
-      {"pmix.local.size", TYPE_UINT32, 1, NULL},
-      {"pmix.lrank", TYPE_UINT16, 0, NULL},
-      {"pmix.nrank", TYPE_UINT16, 0, NULL},
-      {"pmix.lpeers", TYPE_STRING, own_rank, "%u"},
-      {"pmix.nodeid", TYPE_UINT32, is_job ? (uint32_t)own_rank : rank, NULL},
-      {"pmix.hname", TYPE_STRING, is_job ? (uint32_t)own_rank : rank, "rank-%u"},
+      {"pmix.local.size", TYPE_UINT32, local_count, NULL},
+      {"pmix.lrank", TYPE_UINT16, rank % vm_size, NULL},
+      {"pmix.nrank", TYPE_UINT16, rank % vm_size, NULL},
+      {"pmix.lpeers", TYPE_STRING, 0, local_ranks},
+      {"pmix.nodeid", TYPE_UINT32, rank / vm_size, NULL},
+      {"pmix.hname", TYPE_STRING, rank - rank % vm_size, "rank-%u"},
   };
   for (size_t index = 0; index < sizeof entries / sizeof *entries; index++) {
     if (strcmp(key, entries[index].key) != 0) continue;

@@ -11,6 +11,8 @@ import (
 type Config struct {
 	Rank      int
 	RankCount int
+	// RanksPerVM consecutive ranks share a VM. 0 means 1.
+	RanksPerVM int
 	// PMIDescriptor is the guest's descriptor number of the PMI socket.
 	PMIDescriptor int
 	// CPUCount is the number of CPUs reserved for the rank.
@@ -20,12 +22,9 @@ type Config struct {
 }
 
 var mpichSettings = []string{
-	// Ranks share no memory, wherever they run.
-	"MPIR_CVAR_NOLOCAL=1",
 	// OFI connects on demand, and UCX connects all pairs in MPI_Init. A build that has only UCX,
 	// such as Debian's, ignores this setting.
 	"MPIR_CVAR_CH4_NETMOD=ofi",
-	"UCX_TLS=tcp,self",
 	"UCX_NET_DEVICES=eth0",
 	// With its default spinlock, one thread of UCX spins while the other waits for the agent.
 	"UCX_USE_MT_MUTEX=y",
@@ -46,10 +45,24 @@ var openMPISettings = []string{
 	// Open MPI 4 speaks PMI-1 through its flux component.
 	"FLUX_JOB_ID=1",
 	"OMPI_MCA_pml=ob1",
-	"OMPI_MCA_btl=tcp,self",
 	// This replaces the list in Debian's configuration, which also excludes pt2pt, the component for TCP.
 	"OMPI_MCA_osc=^ucx",
 	"OMPI_MCA_btl_tcp_if_include=eth0",
+}
+
+// separateRankSettings apply if each rank has a VM of its own.
+var separateRankSettings = []string{"MPIR_CVAR_NOLOCAL=1", "UCX_TLS=tcp,self", "OMPI_MCA_btl=tcp,self"}
+
+// sharedMemorySettings apply to ranks that share VMs.
+var sharedMemorySettings = []string{
+	// System V shared memory cannot be saved.
+	"UCX_TLS=tcp,self,posix,cma",
+	// Trees that follow the ranks' cores would make the order of a reduction depend on placement.
+	"MPIR_CVAR_ENABLE_INTRANODE_TOPOLOGY_AWARE_TREES=0",
+	// Open MPI 5 calls this component sm, and accepts the old name.
+	"OMPI_MCA_btl=tcp,self,vader",
+	// The guest library turns the yield into a sleep on shared CPUs, and otherwise into nothing.
+	"OMPI_MCA_mpi_yield_when_idle=1",
 }
 
 // hwlocSettings keep hwloc from probing X11 displays and accelerators in every rank.
@@ -61,22 +74,30 @@ var hwlocSettings = []string{
 // BuildEnvironment returns the NAME=VALUE pairs that MPICH and Open MPI, versions 4 and 5, need. It does
 // not depend on placement, so it stays valid when the rank moves.
 func BuildEnvironment(config Config) []string {
+	vmSize := max(config.RanksPerVM, 1)
+	localRank := config.Rank % vmSize
+	localCount := min(vmSize, config.RankCount-(config.Rank-localRank))
+	nodeSettings := separateRankSettings
+	if vmSize > 1 {
+		// The guest libraries read this variable.
+		nodeSettings = append([]string{"PMI_RANKS_PER_NODE=" + strconv.Itoa(vmSize)}, sharedMemorySettings...)
+	}
 	rankSettings := []string{
 		"PMI_FD=" + strconv.Itoa(config.PMIDescriptor),
 		"PMI_RANK=" + strconv.Itoa(config.Rank),
 		"PMI_SIZE=" + strconv.Itoa(config.RankCount),
 		// With it, the guest library stops a rank that would not join the others.
 		"GANG_RANK_COUNT=" + strconv.Itoa(config.RankCount),
-		"MPI_LOCALNRANKS=1",
-		"MPI_LOCALRANKID=0",
+		"MPI_LOCALNRANKS=" + strconv.Itoa(localCount),
+		"MPI_LOCALRANKID=" + strconv.Itoa(localRank),
 		// Wrapper scripts that were written for Open MPI's mpirun read these.
 		"OMPI_COMM_WORLD_RANK=" + strconv.Itoa(config.Rank),
 		"OMPI_COMM_WORLD_SIZE=" + strconv.Itoa(config.RankCount),
-		"OMPI_COMM_WORLD_LOCAL_RANK=0",
-		"OMPI_COMM_WORLD_LOCAL_SIZE=1",
+		"OMPI_COMM_WORLD_LOCAL_RANK=" + strconv.Itoa(localRank),
+		"OMPI_COMM_WORLD_LOCAL_SIZE=" + strconv.Itoa(localCount),
 		"FLUX_PMI_LIBRARY_PATH=" + config.PMILibrary,
 		// The host's CPU count and the rank's affinity can both differ from the reservation.
 		"OMP_NUM_THREADS=" + strconv.Itoa(max(config.CPUCount, 1)),
 	}
-	return slices.Concat(rankSettings, mpichSettings, openMPISettings, hwlocSettings)
+	return slices.Concat(rankSettings, nodeSettings, mpichSettings, openMPISettings, hwlocSettings)
 }

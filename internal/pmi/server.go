@@ -31,7 +31,9 @@ type Backend interface {
 type ServerConfig struct {
 	JobID     string
 	RankCount int
-	Backend   Backend
+	// RanksPerNode consecutive ranks form a node. 0 means 1.
+	RanksPerNode int
+	Backend      Backend
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -55,9 +57,18 @@ func NewServer(config ServerConfig) *Server {
 		config.Logger = slog.Default()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	// Every rank is its own node, so placement never changes the algorithm of a collective.
-	values := map[string]string{"PMI_process_mapping": fmt.Sprintf("(vector,(0,%d,1))", config.RankCount)}
+	// A node is a VM and not a host, so placement never changes the algorithm of a collective.
+	values := map[string]string{"PMI_process_mapping": formatProcessMapping(config.RankCount, max(config.RanksPerNode, 1))}
 	return &Server{config: config, ctx: ctx, cancel: cancel, values: values}
+}
+
+// formatProcessMapping returns blocks of the form (first node, node count, ranks on each).
+func formatProcessMapping(rankCount, ranksPerNode int) string {
+	nodeCount, remainder := rankCount/ranksPerNode, rankCount%ranksPerNode
+	if remainder == 0 {
+		return fmt.Sprintf("(vector,(0,%d,%d))", nodeCount, ranksPerNode)
+	}
+	return fmt.Sprintf("(vector,(0,%d,%d),(%[1]d,1,%[3]d))", nodeCount, ranksPerNode, remainder)
 }
 
 // Close closes all sessions and waits for them.

@@ -38,6 +38,7 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
+	ended  chan struct{}
 	socket syscall.RawConn
 
 	mu       sync.Mutex
@@ -63,6 +64,7 @@ func (s *Server) OpenSession(config SessionConfig) (*Session, *os.File, error) {
 		config: config,
 		logger: s.config.Logger.With("job", s.config.JobID, "rank", config.Rank),
 		done:   make(chan struct{}),
+		ended:  make(chan struct{}),
 		socket: socket,
 		state:  &pmipb.SessionState{},
 	}
@@ -94,6 +96,7 @@ func (s *Session) run(agentEnd *os.File) {
 	defer close(s.done)
 	var closer sync.WaitGroup
 	defer closer.Wait()
+	defer close(s.ended)
 	closer.Go(func() {
 		<-s.ctx.Done()
 		s.Resume()
@@ -243,6 +246,9 @@ func (s *Session) GetPhase() (initialized, finalized bool) {
 	defer s.mu.Unlock()
 	return s.state.Initialized, s.state.Finalized
 }
+
+// Ended is closed once the guest has closed its end, or the session is closed.
+func (s *Session) Ended() <-chan struct{} { return s.ended }
 
 // Close closes the agent's end of the socket and waits for the serving goroutine.
 func (s *Session) Close() {

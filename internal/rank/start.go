@@ -110,7 +110,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 func (r *Rank) buildCommand() sandbox.Command {
 	spec := r.getSpec()
 	program := spec.Programs[spec.FindProgramIndex(r.index)]
-	defaults := append(guest.BuildEnvironment(), mpienv.BuildEnvironment(mpienv.Config{
+	defaults := append(guest.BuildEnvironment(0), mpienv.BuildEnvironment(mpienv.Config{
 		Rank: r.index, RankCount: spec.CountRanks(), PMIDescriptor: pmiDescriptor,
 		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
 	})...)

@@ -51,7 +51,8 @@ func (c *capture) checkResourceSharing(p *capturedProcess) error {
 
 // captureProcess saves the attributes, threads, signals and timers of a process.
 func (c *capture) captureProcess(ctx context.Context, p *capturedProcess) (err error) {
-	if p.saved.IsStopped = p.threads[0].IsGroupStopped; p.saved.IsStopped && p.pid == c.vm.pid {
+	p.saved.IsStopped = p.threads[0].IsGroupStopped
+	if _, isMember := c.vm.findMemberIndex(p.saved); p.saved.IsStopped && (isMember || p.pid == c.vm.pid) {
 		// Whoever sent the signal is outside the VM, and would not continue a restored copy.
 		return newExternalError("a main process that a signal has stopped")
 	}

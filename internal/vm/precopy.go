@@ -61,6 +61,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 		c.snapshot.Discard()
 		return nil, err
 	}
+	c.addRunningMembers(ctx)
 	c.closeUnusedTrackers()
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
@@ -83,6 +84,16 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 	}
 	maps.Copy(vm.hostFiles, c.snapshot.hostFiles)
 	return c.snapshot, nil
+}
+
+// addRunningMembers adds the children of the init that lead a session.
+func (c *capture) addRunningMembers(ctx context.Context) {
+	pids, _ := procfs.ListChildren(c.vm.sandbox.GetInitPID())
+	for _, pid := range pids {
+		if pid != c.vm.pid {
+			_ = c.addRunningProcess(ctx, pid, guestInitPID, -1)
+		}
+	}
 }
 
 // addRunningProcess adds a process and its descendants. It may omit any process but the main one,

@@ -271,13 +271,16 @@ func (r *Restoration) Finish(ctx context.Context, files map[FileID]*os.File) (*V
 		if err := r.adoptHostFiles(ctx); err != nil {
 			return err
 		}
-		return r.finishProcesses(files)
+		if err := r.finishProcesses(files); err != nil {
+			return err
+		}
+		return r.watchMembers()
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	r.vm.mu.Lock()
-	r.vm.earlierCPUTimes = listSavedCPUTimes(r.state)
+	r.vm.earlierCPUTimes, r.vm.restoredSessions = listSavedCPUTimes(r.state), indexSessions(r.state)
 	r.vm.mu.Unlock()
 	frozen := &Frozen{vm: r.vm, tracer: r.tracer}
 	for _, p := range r.restorers {

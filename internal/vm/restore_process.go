@@ -107,6 +107,7 @@ func (p *restorer) terminateIfZombie() error {
 func (r *Restoration) restoreSignalsAndThreads(p *restorer) error {
 	var batch ptrace.Batch
 	addAttributes(&batch, p.saved)
+	r.addCrossMemoryAccess(&batch)
 	addSignalActions(&batch, p.saved.SignalActions)
 	for _, info := range p.saved.PendingSignals {
 		batch.Add("queue a signal", unix.SYS_RT_SIGQUEUEINFO, uint64(p.saved.Pid), getSignalNumber(info), batch.PutBytes(info))

@@ -55,6 +55,9 @@ func (r *Restoration) fork(creator *restorer, saved *vmpb.Process) (*restorer, e
 	if saved.SessionId != saved.Pid {
 		return child, nil
 	}
+	if err := r.attachMember(child); err != nil {
+		return child, err
+	}
 	var setSession ptrace.Batch
 	setSession.Add("create a session", unix.SYS_SETSID)
 	return child, child.run(&setSession)

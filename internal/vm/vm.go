@@ -89,6 +89,10 @@ type Config struct {
 	// CountFlagChanges, if set, makes snapshots faster. It returns how many calls the seccomp listener
 	// has received because of Sandbox.NotifiesFlagChanges, and counts each before it runs.
 	CountFlagChanges func() uint64
+	// MemberCount is 0 unless the VM was started with LaunchMembers. AttachMember is called with the host
+	// PID of each member before it runs, also in a restore, and its descendants inherit what it sets.
+	MemberCount  int
+	AttachMember func(index, pid int) error
 }
 
 // VM is a running guest. One goroutine at a time may freeze it and use the Frozen; all other
@@ -101,7 +105,8 @@ type VM struct {
 	// seccompFilterCount is the number of filters that the guest did not install itself.
 	seccompFilterCount int
 	exited             chan struct{}
-	earlierCPUTimes    []CPUTime // set by the restore, under mu
+	earlierCPUTimes    []CPUTime       // set by the restore, under mu
+	restoredSessions   map[int32]int32 // likewise; by guest TID
 
 	// Only the thread of the current tracer accesses these.
 	waits       map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID
@@ -128,6 +133,10 @@ type VM struct {
 // Launch starts command in a new sandbox. onListener, which may be nil, receives the seccomp
 // listener before any guest code runs. The pipes and sockets of command.Files are external files.
 func Launch(ctx context.Context, config Config, command sandbox.Command, onListener func(*os.File)) (*VM, error) {
+	return launch(ctx, config, onListener, func(vm *VM) error { return vm.run(ctx, command) })
+}
+
+func launch(ctx context.Context, config Config, onListener func(*os.File), run func(*VM) error) (*VM, error) {
 	config.Sandbox.IsRestorable = true
 	box, err := sandbox.Start(ctx, config.Sandbox)
 	if err != nil {
@@ -137,7 +146,10 @@ func Launch(ctx context.Context, config Config, command sandbox.Command, onListe
 		onListener(box.GetListener())
 	}
 	vm := newVM(config, box)
-	if err := vm.run(ctx, command); err != nil {
+	if err = vm.countSeccompFilters(); err == nil {
+		err = run(vm)
+	}
+	if err != nil {
 		box.Kill()
 		return nil, err
 	}
@@ -153,20 +165,23 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 	}
 }
 
-func (vm *VM) run(ctx context.Context, command sandbox.Command) error {
-	for _, file := range command.Files {
+func (vm *VM) run(ctx context.Context, command sandbox.Command) (err error) {
+	if err := vm.registerExternalFiles(command.Files); err != nil {
+		return err
+	}
+	vm.pid, err = vm.sandbox.Run(ctx, command)
+	return err
+}
+
+func (vm *VM) registerExternalFiles(files []*os.File) error {
+	for _, file := range files {
 		if file != nil {
 			if err := vm.registerExternalFile(file); err != nil {
 				return err
 			}
 		}
 	}
-	if err := vm.countSeccompFilters(); err != nil {
-		return err
-	}
-	var err error
-	vm.pid, err = vm.sandbox.Run(ctx, command)
-	return err
+	return nil
 }
 
 // countSeccompFilters reads the count from the init's main thread, from which guests are forked.

@@ -66,6 +66,8 @@ type Config struct {
 	// Attach is called with the host PID of the init before any guest code runs. Guest processes
 	// are forked from the thread with that ID, so they inherit its cgroups, affinity and policy.
 	Attach func(pid int) error
+	// OnMemberExit is called when a member has been reaped, unless the sandbox ends first. It must not block.
+	OnMemberExit func(index int, status ExitStatus)
 }
 
 // Command describes the main process.

@@ -25,6 +25,9 @@ const (
 // others can be checkpointed. It sends SIGCHLD to the init at intervals. See guest/src/background.c.
 const placeholderName = "gang-wait-for-background"
 
+// placeholderPath is the program whose start the guest library turns into a placeholder.
+const placeholderPath = "/bin/true"
+
 // ending decides when the init exits, and thereby kills the remaining processes.
 type ending struct {
 	workingDirectory string
@@ -37,16 +40,19 @@ type ending struct {
 	gracePeriodCount int
 }
 
-// handleChildSignal reports whether every process has exited.
-func (e *ending) handleChildSignal() bool {
-	status, hasChildren := reapChildren()
+// handleChildSignal takes the results of reapChildren, and reports whether every process has exited.
+func (e *ending) handleChildSignal(statuses map[int]ExitStatus, hasChildren bool) bool {
+	status, hasMainExited := statuses[MainPID]
 	switch {
-	case status != nil:
-		e.status, e.isMainReaped = status, true
+	case hasMainExited:
+		e.status, e.isMainReaped = &status, true
 		e.startTimeout()
 	case e.status == nil && isPlaceholder(MainPID):
 		e.status = &ExitStatus{}
 		e.startTimeout()
+	}
+	if len(statuses) > 0 && e.status != nil && !e.isMainReaped {
+		_ = unix.Kill(MainPID, unix.SIGCHLD) // The placeholder may now be the last process.
 	}
 	return e.isMainReaped && !hasChildren
 }

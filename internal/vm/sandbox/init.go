@@ -51,6 +51,8 @@ type initProcess struct {
 	workingDirectory string
 	clocks           *timeNamespaces
 	ending           ending
+	// isMember holds the guest PIDs whose exits are still to be reported.
+	isMember map[int]bool
 }
 
 type receivedRequest struct {
@@ -68,7 +70,7 @@ func runInit() error {
 	childExits := make(chan os.Signal, 1)
 	signal.Notify(childExits, unix.SIGCHLD)
 
-	process := &initProcess{control: control}
+	process := &initProcess{control: control, isMember: map[int]bool{}}
 	for ending := &process.ending; ; {
 		select {
 		case received := <-requests:
@@ -78,7 +80,11 @@ func runInit() error {
 				return err
 			}
 		case <-childExits:
-			if ending.handleChildSignal() {
+			statuses, hasChildren := reapChildren()
+			if err := process.reportMemberExits(statuses); err != nil {
+				return err
+			}
+			if ending.handleChildSignal(statuses, hasChildren) {
 				return process.sendReply(ending.buildReply(), attachments{})
 			}
 		case <-ending.timeout:
@@ -120,11 +126,13 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 			return attachments{}, err
 		}
 		return attachments{pid: received.Spawn.GuestPID}, nil
+	case received.Watch != nil:
+		return attachments{}, p.watchMembers(received.Watch.Indexes)
 	case received.StreamsClosed:
 		p.ending.handleClosedStreams()
 		return attachments{}, nil
 	default:
-		return attachments{}, unix.Kill(-MainPID, received.Signal)
+		return attachments{}, unix.Kill(-received.GroupID, received.Signal)
 	}
 }
 
@@ -210,19 +218,19 @@ func ignoreSignals() error {
 	return nil
 }
 
-// reapChildren returns the status of the main process if it is among the exited children, and
-// whether any child remains.
-func reapChildren() (mainStatus *ExitStatus, hasChildren bool) {
+// reapChildren returns the statuses of the exited children by PID, and whether any child remains.
+func reapChildren() (statuses map[int]ExitStatus, hasChildren bool) {
+	statuses = map[int]ExitStatus{}
 	for {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
 		switch {
 		case err != nil || pid == 0:
-			return mainStatus, err == nil
-		case pid == MainPID && status.Exited():
-			mainStatus = &ExitStatus{Code: status.ExitStatus()}
-		case pid == MainPID && status.Signaled():
-			mainStatus = &ExitStatus{Signal: status.Signal()}
+			return statuses, err == nil
+		case status.Exited():
+			statuses[pid] = ExitStatus{Code: status.ExitStatus()}
+		case status.Signaled():
+			statuses[pid] = ExitStatus{Signal: status.Signal()}
 		}
 	}
 }

@@ -26,10 +26,15 @@ const (
 type request struct {
 	Setup  *setupRequest
 	Spawn  *spawnRequest
+	Watch  *watchRequest
 	Signal syscall.Signal
+	// GroupID is the process group that gets Signal.
+	GroupID int
 	// StreamsClosed reports that no process has the standard output or error open.
 	StreamsClosed bool
 }
+
+type watchRequest struct{ Indexes []int }
 
 type setupRequest struct {
 	Config      Config
@@ -48,12 +53,13 @@ type spawnRequest struct {
 	Clocks                 *clockShift
 }
 
-// reply answers a request or, if it has Exit, is the last message of the init.
+// reply answers a request, unless it has MemberExit, or has Exit and is the last message of the init.
 type reply struct {
 	Failure       string
 	CannotExecute bool
 	NotExist      bool
 	Exit          *ExitStatus
+	MemberExit    *memberExit
 	Leftovers     Leftovers
 }
 

@@ -34,10 +34,11 @@ var startPermits = semaphore.NewWeighted(8)
 
 // Sandbox is a running sandbox. It is safe for concurrent use.
 type Sandbox struct {
-	init     *os.Process
-	control  *connection
-	identity identity
-	listener *os.File
+	init         *os.Process
+	control      *connection
+	identity     identity
+	listener     *os.File
+	onMemberExit func(index int, status ExitStatus)
 
 	callMu  sync.Mutex // Held from a request until its reply.
 	replies chan receivedReply
@@ -62,7 +63,7 @@ func Start(ctx context.Context, config Config) (*Sandbox, error) {
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
 	defer startPermits.Release(1)
-	sandbox, err := startInit(config.UID, config.GID)
+	sandbox, err := startInit(config)
 	if err != nil {
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
@@ -73,7 +74,8 @@ func Start(ctx context.Context, config Config) (*Sandbox, error) {
 	return sandbox, nil
 }
 
-func startInit(uid, gid uint32) (*Sandbox, error) {
+func startInit(config Config) (*Sandbox, error) {
+	uid, gid := config.UID, config.GID
 	identity, err := selectIdentity(uid, gid)
 	if err != nil {
 		return nil, err
@@ -89,7 +91,7 @@ func startInit(uid, gid uint32) (*Sandbox, error) {
 		return nil, fmt.Errorf("create namespaces for UID %d and GID %d: %w", uid, gid, err)
 	}
 	sandbox := &Sandbox{
-		init: process, control: control, identity: identity,
+		init: process, control: control, identity: identity, onMemberExit: config.OnMemberExit,
 		replies: make(chan receivedReply, 1), exited: make(chan struct{}),
 	}
 	go sandbox.receiveReplies()
@@ -131,6 +133,10 @@ func (s *Sandbox) receiveReplies() {
 			s.status, s.leftovers = *message.Exit, message.Leftovers
 			break
 		}
+		if exit := message.MemberExit; exit != nil {
+			s.onMemberExit(exit.Index, exit.Status)
+			continue
+		}
 		s.replies <- receivedReply{message, attached}
 	}
 	s.control.close()
@@ -165,13 +171,17 @@ func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (
 
 // Run starts the main process, as leader of a new session, and returns its host PID.
 func (s *Sandbox) Run(ctx context.Context, command Command) (hostPID int, err error) {
+	return s.startCommand(ctx, MainPID, command)
+}
+
+func (s *Sandbox) startCommand(ctx context.Context, guestPID int, command Command) (hostPID int, err error) {
 	for _, file := range command.Files {
 		if err := s.GrantPipe(file); err != nil {
 			return 0, err
 		}
 	}
 	return s.spawn(ctx, spawnRequest{
-		GuestPID: MainPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
+		GuestPID: guestPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
 		StackLimitBytes: command.StackLimitBytes, Umask: command.Umask,
 	}, command.Files)
 }
@@ -253,12 +263,7 @@ func (s *Sandbox) ReportStreamsClosed() {
 }
 
 // Signal sends signal to the process group of the main process, as mpirun does.
-func (s *Sandbox) Signal(signal syscall.Signal) error {
-	if _, err := s.call(context.Background(), request{Signal: signal}, nil); err != nil {
-		return fmt.Errorf("send signal %d: %w", signal, err)
-	}
-	return nil
-}
+func (s *Sandbox) Signal(signal syscall.Signal) error { return s.signalGroup(MainPID, signal) }
 
 // Kill kills every process of the sandbox and returns once all are reaped. A tracer of a guest
 // process must keep calling wait, because the kernel waits for it.

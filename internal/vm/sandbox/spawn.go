@@ -14,6 +14,8 @@ import (
 
 const defaultSearchPath = "/usr/local/bin:/usr/bin:/bin"
 
+func (s *spawnRequest) isMember() bool { return !s.IsRestorer && s.GuestPID != MainPID }
+
 // spawn starts a guest process, whose descriptor spawn.Descriptors[i] is files[i].
 func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
 	if spawn.Clocks != nil {
@@ -42,7 +44,10 @@ func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
 	if err := program.start(spawn.GuestPID, descriptorLimit); err != nil {
 		return p.explainFailure(path, err)
 	}
-	if spawn.IsRestorer {
+	if spawn.isMember() {
+		p.isMember[spawn.GuestPID] = true
+	}
+	if spawn.IsRestorer || spawn.isMember() {
 		return convertTrapToGroupStop(spawn.GuestPID)
 	}
 	return nil
@@ -101,7 +106,7 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 		program.addStep("reset signal action", unix.SYS_RT_SIGACTION, uintptr(number), defaultAction, 0, signalSetSize)
 	}
 	program.addStep("reset signal mask", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(program, new(uint64)), 0, signalSetSize)
-	if spawn.GuestPID == MainPID {
+	if spawn.GuestPID == MainPID || spawn.isMember() {
 		program.addStep("create session", unix.SYS_SETSID)
 	}
 	if spawn.Umask != nil {
@@ -115,6 +120,8 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 	var capabilities uint64
 	if spawn.IsRestorer {
 		capabilities = restorerCapabilities
+	}
+	if spawn.IsRestorer || spawn.isMember() {
 		program.addStep("request tracing", unix.SYS_PTRACE, unix.PTRACE_TRACEME)
 	}
 	// The ambient set, which execve keeps, shrinks with the permitted and inheritable sets.
