@@ -232,8 +232,10 @@ type JobSpec struct {
 	// If set, a host that sees output_directory writes the output when the job ends. The first entry
 	// is output_directory, and the others are directories that its links lead to.
 	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities,proto3" json:"output_identities,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// This many consecutive ranks share a VM, which MPI sees as a node. The last VM may have fewer. 0 means 1.
+	RanksPerVm    uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm,proto3" json:"ranks_per_vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -418,6 +420,13 @@ func (x *JobSpec) GetOutputIdentities() []*DirectoryIdentity {
 		return x.OutputIdentities
 	}
 	return nil
+}
+
+func (x *JobSpec) GetRanksPerVm() uint32 {
+	if x != nil {
+		return x.RanksPerVm
+	}
+	return 0
 }
 
 type Dependency struct {
@@ -804,7 +813,7 @@ type Job struct {
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// 0 until the first start, 1 during the first run, and raised by every restart or resumption.
 	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Indexed by rank. Empty while the job holds no hosts.
+	// Indexed by VM, which is the rank unless spec.ranks_per_vm is above 1. Empty while the job holds no hosts.
 	Ranks []*RankPlacement `protobuf:"bytes,7,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	// The host that runs the coordinator of this incarnation.
 	Coordinator string `protobuf:"bytes,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
@@ -1078,7 +1087,9 @@ type RankPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	// Host process ID of the rank's main process, or 0 if it has not started.
-	Pid           int32 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Pid int32 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	// The same for the other ranks of the VM.
+	OtherPids     []int32 `protobuf:"varint,70,rep,packed,name=other_pids,json=otherPids,proto3" json:"other_pids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1136,13 @@ func (x *RankPlacement) GetPid() int32 {
 		return x.Pid
 	}
 	return 0
+}
+
+func (x *RankPlacement) GetOtherPids() []int32 {
+	if x != nil {
+		return x.OtherPids
+	}
+	return nil
 }
 
 type HostAddress struct {
@@ -1191,10 +1209,11 @@ func (x *HostAddress) GetIsSuspect() bool {
 }
 
 type Migration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operation     uint64                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	Ranks         []uint32               `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	Destination   string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint64                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Indexes into Job.ranks.
+	Ranks         []uint32 `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Destination   string   `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,7 +1408,7 @@ type Checkpoint struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The cut's generation. Its images are pinned under it. The input has the zero generation.
 	Generation *Generation `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Indexed by rank. Empty in the input and in the final state of a finished job.
+	// Indexed like Job.ranks. Empty in the input and in the final state of a finished job.
 	Ranks []*SavedImage `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	// The job directory.
 	Directory *SavedImage `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1964,7 +1983,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\a\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\a\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -1989,7 +2008,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x0ewarning_signal\x182 \x01(\v2\x16.gang.v1.WarningSignalR\rwarningSignal\x12)\n" +
 	"\x05after\x18< \x03(\v2\x13.gang.v1.DependencyR\x05after\x12-\n" +
 	"\bensemble\x18= \x01(\v2\x11.gang.v1.EnsembleR\bensemble\x12G\n" +
-	"\x11output_identities\x18> \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentitiesB\b\n" +
+	"\x11output_identities\x18> \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12 \n" +
+	"\franks_per_vm\x18F \x01(\rR\n" +
+	"ranksPerVmB\b\n" +
 	"\x06_umask\"B\n" +
 	"\n" +
 	"Dependency\x12\x10\n" +
@@ -2054,10 +2075,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"T\n" +
 	"\rRankPlacement\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03pid\x18\x02 \x01(\x05R\x03pid\"^\n" +
+	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1d\n" +
+	"\n" +
+	"other_pids\x18F \x03(\x05R\totherPids\"^\n" +
 	"\vHostAddress\x12\x18\n" +
 	"\acontrol\x18\x01 \x01(\tR\acontrol\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1d\n" +

@@ -77,6 +77,9 @@ func (r *Rank) classifyCaptureError(err error) error {
 }
 
 func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {
+	if err := r.checkMembers(); err != nil {
+		return err
+	}
 	files, err := r.frozen.ListExternalFiles()
 	if err != nil {
 		return err
@@ -91,7 +94,14 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 	}
 	var tasks errgroup.Group
 	tasks.Go(func() error { return r.endpoint.CaptureSendQueues(sockets, scope) })
-	tasks.Go(func() error { return r.channels.capture(ctx, r.ctx, files, saved.state) })
+	for range r.members[1:] {
+		saved.state.OtherRanks = append(saved.state.OtherRanks, &rankpb.State{})
+	}
+	for index, state := range listMemberStates(saved.state) {
+		m := r.members[index]
+		state.ExitCode = r.getExitCode(m)
+		tasks.Go(func() error { return m.channels.capture(ctx, r.ctx, files, state) })
+	}
 	tasks.Go(func() (err error) {
 		takeSnapshot := r.frozen.SnapshotForMigration
 		if len(scope.MovingRanks) == 0 {

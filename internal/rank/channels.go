@@ -38,7 +38,7 @@ type channels struct {
 
 // openChannels continues from state, which is nil for a new rank. Even after an error, the caller
 // closes the result.
-func (r *Rank) openChannels(ctx context.Context, state *rankpb.State) (*channels, error) {
+func (r *Rank) openChannels(ctx context.Context, m *member, state *rankpb.State) (*channels, error) {
 	c := &channels{}
 	offsets := make([]uint64, pmiDescriptor)
 	copy(offsets, state.GetStreamOffsets())
@@ -53,12 +53,13 @@ func (r *Rank) openChannels(ctx context.Context, state *rankpb.State) (*channels
 		} else {
 			c.outputs = append(c.outputs, &outputPipe{
 				pipe: agentEnd, shared: r.group.shared, lock: semaphore.NewWeighted(1),
-				rank: uint32(r.index), stream: gangpb.LogStream(descriptor - stdoutDescriptor), offset: offset,
+				rank: uint32(m.rank), stream: gangpb.LogStream(descriptor - stdoutDescriptor), offset: offset,
 			})
 		}
 	}
 	session, guestEnd, err := r.group.pmi.OpenSession(pmi.SessionConfig{
-		Rank: r.index, ApplicationIndex: r.getSpec().FindProgramIndex(r.index), State: state.GetPmi(), OnAbort: r.abort,
+		Rank: m.rank, ApplicationIndex: r.getSpec().FindProgramIndex(m.rank), State: state.GetPmi(),
+		OnAbort: func(exitCode int) { r.abort(m, exitCode) },
 	})
 	if err != nil {
 		return c, err
@@ -71,12 +72,12 @@ func (r *Rank) openChannels(ctx context.Context, state *rankpb.State) (*channels
 		}
 		c.fileIDs = append(c.fileIDs, status.Ino)
 	}
-	return c, r.startInput(ctx, c.stdin, state.GetStdinWasReadable())
+	return c, r.startInput(ctx, m.rank, c.stdin, state.GetStdinWasReadable())
 }
 
 // startInput feeds rank 0's standard input, and ends that of any other rank.
-func (r *Rank) startInput(ctx context.Context, stdin *inputPipe, wasReadable bool) error {
-	if r.index != 0 || !r.getSpec().ForwardStdin {
+func (r *Rank) startInput(ctx context.Context, rank int, stdin *inputPipe, wasReadable bool) error {
+	if rank != 0 || !r.getSpec().ForwardStdin {
 		return stdin.end()
 	}
 	// The log is saved after the ranks, so it has whatever made the pipe readable.
@@ -102,9 +103,8 @@ func (c *channels) startForwarding(r *Rank, onEnd func()) {
 		forwarders.Go(func() { output.forward(r.ctx) })
 	}
 	r.tasks.Go(func() {
-		if forwarders.Wait(); r.ctx.Err() == nil {
-			onEnd()
-		}
+		forwarders.Wait()
+		onEnd()
 	})
 }
 

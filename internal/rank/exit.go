@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"syscall"
@@ -22,9 +23,15 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 		return
 	}
 	r.endpoint.MarkExited()
-	_, err := r.channels.flushOutput(r.ctx, r.ctx)
+	var err error
+	for _, m := range r.members {
+		if err == nil {
+			_, err = m.channels.flushOutput(r.ctx, r.ctx)
+		}
+	}
+	name := r.getSpec().FormatVM(uint32(r.index))
 	if err == nil && exit != nil && !exit.Abnormal {
-		err = r.channels.appendWarnings(r.ctx, guestenv.FormatWarnings(fmt.Sprintf("rank %d", r.index), machine.GetLeftovers()))
+		err = r.members[0].channels.appendWarnings(r.ctx, guestenv.FormatWarnings(name, machine.GetLeftovers()))
 	}
 	if err == nil {
 		err = r.mount.Flush(r.ctx)
@@ -32,38 +39,56 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 	if err != nil {
 		exit = nil
 		if r.ctx.Err() == nil {
-			r.group.reportBroken(fmt.Errorf("rank %d: %w", r.index, err))
+			r.group.reportBroken(fmt.Errorf("%s: %w", name, err))
 		}
 	}
 	r.recordExit(exit)
 }
 
 func (r *Rank) recordExit(exit *workerpb.RankExit) {
-	r.mu.Lock()
-	r.exit = exit
-	r.mu.Unlock()
+	r.publishExit(exit)
 	close(r.exited)
 	r.group.config.OnExit()
 }
 
+// publishExit reports whether exit is the VM's first.
+func (r *Rank) publishExit(exit *workerpb.RankExit) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.exit = cmp.Or(r.exit, exit)
+	return r.exit == exit
+}
+
 // describeExit returns nil if the cluster killed the VM.
 func (r *Rank) describeExit(status sandbox.ExitStatus, leftovers sandbox.Leftovers) *workerpb.RankExit {
-	initialized, finalized := r.channels.session.GetPhase()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopping {
 		return nil
 	}
-	exit := &workerpb.RankExit{Rank: uint32(r.index), Time: timestamppb.Now(), Abnormal: true}
+	exits := make([]*workerpb.RankExit, len(r.members))
+	for index, m := range r.members {
+		exits[index] = r.describeMemberExitLocked(m, status, leftovers)
+	}
+	return workerpb.SelectDecisiveExit(exits)
+}
+
+// describeMemberExitLocked takes the status of the VM, which applies unless m has exited before it.
+func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, leftovers sandbox.Leftovers) *workerpb.RankExit {
+	initialized, finalized := m.channels.session.GetPhase()
+	exit := &workerpb.RankExit{Rank: uint32(m.rank), Time: timestamppb.Now(), Abnormal: true}
+	if m.status != nil {
+		status, exit.Time = *m.status, timestamppb.New(m.exitTime)
+	}
 	exit.Code, exit.Description = guestenv.DescribeExit(status)
 	switch {
 	case leftovers.Failure != "":
 		exit.Code, exit.Description = 1, leftovers.Failure
-	case r.abortCode != nil:
-		exit.Code, exit.Description = int32(*r.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *r.abortCode)
-	case exit.Code != 0 && r.slot.WasOOMKilled():
+	case m.abortCode != nil:
+		exit.Code, exit.Description = int32(*m.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *m.abortCode)
+	case exit.Code != 0 && m.slot.WasOOMKilled():
 		exit.ExceededMemoryLimit = true
-		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(r.index)))
+		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
 	case status.Signal != 0:
 		exit.UnexplainedKill = status.Signal == syscall.SIGKILL && !r.killRequested
 	case initialized && !finalized:
@@ -75,12 +100,19 @@ func (r *Rank) describeExit(status sandbox.ExitStatus, leftovers sandbox.Leftove
 }
 
 // abort handles the rank's call of MPI_Abort.
-func (r *Rank) abort(exitCode int) {
+func (r *Rank) abort(m *member, exitCode int) {
 	r.mu.Lock()
-	r.abortCode = &exitCode
+	if m.abortCode == nil {
+		m.abortCode = &exitCode
+		close(m.aborted)
+	}
 	machine := r.machine
 	r.mu.Unlock()
-	if machine != nil {
+	switch {
+	case machine == nil:
+	case r.isShared():
+		r.signalMember(machine, m, syscall.SIGKILL)
+	default:
 		machine.Kill()
 	}
 }

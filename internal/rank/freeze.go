@@ -17,7 +17,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	frozen, err := machine.Freeze(ctx)
 	if err == nil {
 		r.frozen = frozen
-		r.slot.LendCPUs()
+		r.lendCPUs()
 		return nil
 	}
 	r.endpoint.EndFreeze()
@@ -32,11 +32,13 @@ func (r *Rank) Resume() error {
 	if r.frozen == nil {
 		return nil
 	}
-	r.channels.session.Resume()
+	for _, m := range r.members {
+		m.channels.session.Resume()
+	}
 	err := r.frozen.Resume()
 	r.frozen = nil
 	r.endpoint.EndFreeze()
-	r.slot.ReclaimCPUs()
+	r.reclaimCPUs()
 	if errors.Is(err, vm.ErrExited) {
 		return nil
 	}

@@ -1,5 +1,5 @@
-// Package rank assembles a rank from its parts: a slot in the reserved zone, a VM, a network
-// endpoint, a PMI session, standard streams, a mount of the job directory and a timing page.
+// Package rank assembles a VM from its parts: a network endpoint, a mount of the job directory and, for
+// each of its ranks, a slot in the reserved zone, a PMI session, standard streams and a timing page.
 // It implements worker.Group and worker.Rank.
 package rank
 
@@ -73,7 +73,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: len(job.Ranks), Backend: g.shared, Logger: g.logger})
+	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: job.Spec.CountRanks(), RanksPerNode: job.Spec.GetVMSize(), Backend: g.shared, Logger: g.logger})
 	g.files = jobfs.NewClient(jobfs.ClientConfig{
 		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
 		Logger: g.logger, OnFailure: g.reportBroken,

@@ -21,7 +21,7 @@ const (
 // It keeps as much staging memory resident as the host's ranks use. It collapses the rank's memory into
 // huge pages when the rank has stopped growing. It repeats that, for the pages that write protection
 // has split, whenever the number of checkpoints has doubled, which bounds the waste on short-lived memory.
-func (r *Rank) prepareForCaptures(pid int) {
+func (r *Rank) prepareForCaptures(m *member, pid int) {
 	host := r.group.host
 	var peakBytes, collapsedBytes, collapsedCount uint64
 	defer func() { host.stagingDemand.Add(-peakBytes) }()
@@ -42,6 +42,8 @@ func (r *Rank) prepareForCaptures(pid int) {
 		}
 		select {
 		case <-cadence.After(interval):
+		case <-m.exited:
+			return
 		case <-r.exited:
 			return
 		}

@@ -2,7 +2,6 @@ package rank
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,14 +17,12 @@ import (
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
-	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
-	"github.com/gang-cluster/gang/internal/zone"
 )
 
 const (
@@ -38,9 +35,10 @@ const (
 	orphanTimeout = 10 * time.Second
 )
 
-// Rank implements worker.Rank.
+// Rank implements worker.Rank. It is one VM, with one or more MPI ranks.
 type Rank struct {
 	group *group
+	// index is the position of the VM in Job.ranks.
 	index int
 	// ctx ends when the rank is abandoned.
 	ctx    context.Context
@@ -48,16 +46,14 @@ type Rank struct {
 	tasks  sync.WaitGroup
 
 	directory string
-	slot      *zone.Slot
+	members   []*member
 	mount     *jobfs.Mount
-	timing    *guest.TimingPage
 	vmConfig  vm.Config
 	// checkpointCount counts the captures for a checkpoint.
 	checkpointCount atomic.Uint64
 
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint
-	channels    *channels
 	libraries   *rankpb.Libraries
 	restoration *vm.Restoration
 	// loaded is the state of the final image, until Start.
@@ -73,10 +69,7 @@ type Rank struct {
 
 	mu      sync.Mutex
 	machine *vm.VM
-	pid     int
 	exit    *workerpb.RankExit
-	// abortCode is the code that the rank passed to MPI_Abort, if it did.
-	abortCode *int
 	// stopping is set once the cluster kills the VM, whose exit is then not the program's.
 	stopping bool
 	// killRequested is set once a user has sent SIGKILL.
@@ -100,17 +93,15 @@ func (r *Rank) getSpec() *gangpb.JobSpec {
 
 func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error) {
 	job := r.group.config.Job
-	if err := r.reserveSlot(ctx); err != nil {
-		return err
-	}
-	r.slot.LendCPUs()
 	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
 		return err
 	}
-	mountPath, timingPath := filepath.Join(r.directory, "job"), filepath.Join(r.directory, "timing")
-	if r.timing, err = guest.CreateTimingPage(timingPath, r.slot.IsDedicated()); err != nil {
-		return err
+	for _, rank := range job.Spec.ListVMRanks(uint32(r.index)) {
+		if err := r.addMember(ctx, int(rank)); err != nil {
+			return err
+		}
 	}
+	mountPath := filepath.Join(r.directory, "job")
 	if err := os.Mkdir(mountPath, 0o700); err != nil {
 		return err
 	}
@@ -118,19 +109,10 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
 		return err
 	}
-	return r.buildVMConfig(mountPath, timingPath, isRestored)
+	return r.buildVMConfig(mountPath, isRestored)
 }
 
-func (r *Rank) reserveSlot(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
-	defer cancel()
-	return retry.Until(ctx, slotRetryDelay, func() (final bool, err error) {
-		r.slot, err = r.group.host.Zones.Reserve(int(r.getSpec().CpusPerRank), r.getSpec().GetRankMemoryLimit(r.index))
-		return !errors.Is(err, zone.ErrExhausted), err
-	})
-}
-
-func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) error {
+func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	host, jobDirectory := r.group.host, r.getSpec().WorkingDirectory
 	job := r.group.config.Job
 	var missingMounts []string
@@ -142,25 +124,34 @@ func (r *Rank) buildVMConfig(mountPath, timingPath string, isRestored bool) erro
 		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
 	}
 	config.OrphanTimeout = orphanTimeout
-	config.Hostname, config.Address = vnet.GetRankHostname(r.index), vnet.GetRankAddress(r.index)
-	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.slot.Attach
+	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.members[0].slot.Attach
+	config.TemporaryBytes *= uint64(len(r.members))
+	config.OnMemberExit = r.recordMemberExit
 	if isRestored {
 		config.TranslatedSyscalls = vm.ListTranslatedSyscalls()
 	}
-	config.Mounts = append(config.Mounts,
-		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
-		sandbox.Mount{Source: timingPath, Target: guest.TimingPath, Writable: true})
+	config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory})
+	volatilePaths := []string{guest.IdentityTablePath}
+	for _, m := range r.members {
+		target := guest.GetTimingPath(m.localIndex)
+		config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getTimingPath(m), Target: target, Writable: true})
+		volatilePaths = append(volatilePaths, target)
+	}
 	r.vmConfig = vm.Config{
 		Sandbox: config, Pool: host.Staging, HostFiles: r.group.config.HostFiles,
 		JobDirectory:      jobDirectory,
 		ReopenPath:        func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
 		MissingMounts:     missingMounts,
-		VolatilePaths:     []string{guest.TimingPath, guest.IdentityTablePath},
+		VolatilePaths:     volatilePaths,
 		HasJobLocks:       r.mount.HasLocks,
 		IdentityTablePath: r.getIdentityTablePath(),
 		BeginFreeze:       func() { r.endpoint.BeginFreeze() },
 		CountFlagChanges:  func() uint64 { return r.endpoint.CountOtherSyscalls() },
 		EndFreeze:         func() { r.endpoint.EndFreeze() },
+	}
+	if r.isShared() {
+		r.vmConfig.MemberCount, r.vmConfig.AttachMember = len(r.members), r.attachMember
 	}
 	return nil
 }
@@ -192,20 +183,20 @@ func (r *Rank) getMachine() *vm.VM {
 func (r *Rank) GetPID() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.pid
+	return r.members[0].pid
 }
 
 // Sample implements worker.Rank.
-func (r *Rank) Sample() *stragglerpb.RankSample {
-	r.mu.Lock()
-	pid, isRunning := r.pid, r.machine != nil && !r.stopping && r.exit == nil
-	r.mu.Unlock()
-	if !isRunning {
-		return nil
+func (r *Rank) Sample() *stragglerpb.RankSample { return r.sampleMember(r.members[0]) }
+
+// IsRunning implements worker.Rank.
+func (r *Rank) IsRunning() bool {
+	select {
+	case <-r.exited:
+		return false
+	default:
+		return r.getMachine() != nil
 	}
-	sample := r.timing.Sample(pid)
-	sample.Rank = uint32(r.index)
-	return sample
 }
 
 // Signal implements worker.Rank.
@@ -217,8 +208,20 @@ func (r *Rank) Signal(signal syscall.Signal) {
 	if machine == nil {
 		return
 	}
-	if err := machine.Signal(signal); err != nil {
-		r.group.logger.Debug("signal not delivered", "rank", r.index, "signal", signal, "error", err)
+	for _, m := range r.members {
+		r.signalMember(machine, m, signal)
+	}
+}
+
+func (r *Rank) signalMember(machine *vm.VM, m *member, signal syscall.Signal) {
+	var err error
+	if r.isShared() {
+		err = machine.SignalMember(m.localIndex, signal)
+	} else {
+		err = machine.Signal(signal)
+	}
+	if err != nil {
+		r.group.logger.Debug("signal not delivered", "rank", m.rank, "signal", signal, "error", err)
 	}
 }
 
@@ -244,15 +247,17 @@ func (r *Rank) Close() {
 	if r.restoration != nil {
 		r.restoration.Close()
 	}
-	if r.channels != nil {
-		r.channels.close()
+	for _, m := range r.members {
+		if m.channels != nil {
+			m.channels.close()
+		}
 	}
 	r.tasks.Wait()
-	if r.slot != nil {
-		r.slot.Release()
-	}
-	if r.timing != nil {
-		r.timing.Close()
+	for _, m := range r.members {
+		m.slot.Release()
+		if m.timing != nil {
+			m.timing.Close()
+		}
 	}
 	if err := r.removeFiles(); err != nil {
 		r.group.logger.Warn("cannot remove a rank's files", "rank", r.index, "error", err)

@@ -3,13 +3,11 @@ package rank
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/guestenv"
-	"github.com/gang-cluster/gang/internal/mpienv"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm"
@@ -30,8 +28,10 @@ func (r *Rank) Load(ctx context.Context, image sparse.Reader, changed []sparse.E
 	if !final {
 		return nil
 	}
-	if state.Exit == nil && len(state.FileIds) != descriptorCount {
-		return fmt.Errorf("the image has %d file IDs, expected %d", len(state.FileIds), descriptorCount)
+	if state.Exit == nil {
+		if err := r.validateMemberStates(state); err != nil {
+			return err
+		}
 	}
 	var err error
 	r.loaded = state
@@ -44,7 +44,9 @@ func (r *Rank) loadVM(ctx context.Context, image sparse.Reader, changed []sparse
 	case hasExited && r.restoration != nil:
 		r.restoration.Close()
 		r.restoration = nil
-		r.setPID(0)
+		for _, m := range r.members {
+			r.setPID(m, 0)
+		}
 		return nil
 	case hasExited:
 		return nil
@@ -62,14 +64,16 @@ func (r *Rank) loadVM(ctx context.Context, image sparse.Reader, changed []sparse
 	if err := r.restoration.Load(ctx, image, changed); err != nil {
 		return err
 	}
-	r.setPID(r.restoration.GetPID())
+	if !r.isShared() {
+		r.setPID(r.members[0], r.restoration.GetPID())
+	}
 	return nil
 }
 
-func (r *Rank) setPID(pid int) {
+func (r *Rank) setPID(m *member, pid int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pid = pid
+	m.pid = pid
 }
 
 // Start implements worker.Rank.
@@ -88,11 +92,20 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	if err := r.installCurrentLibraries(); err != nil {
 		return err
 	}
-	if r.channels, err = r.openChannels(ctx, nil); err != nil {
-		return err
+	var commands []sandbox.Command
+	for _, m := range r.members {
+		if m.channels, err = r.openChannels(ctx, m, nil); err != nil {
+			return err
+		}
+		commands = append(commands, r.buildCommand(m))
 	}
 	r.endpoint = r.group.network.AddEndpoint(r.index)
-	machine, err := vm.Launch(ctx, r.vmConfig, r.buildCommand(), r.endpoint.Serve)
+	var machine *vm.VM
+	if r.isShared() {
+		machine, err = vm.LaunchMembers(ctx, r.vmConfig, commands, guest.BuildEnvironment(0), r.endpoint.Serve)
+	} else {
+		machine, err = vm.Launch(ctx, r.vmConfig, commands[0], r.endpoint.Serve)
+	}
 	if errors.Is(err, sandbox.ErrCannotExecute) {
 		failure := workerpb.NewHostFailure(workerpb.Fatal, r.group.host.Name, err)
 		failure.ExitCode = guestenv.GetLaunchExitCode(err)
@@ -102,19 +115,9 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 		return err
 	}
 	r.endpoint.SetGuestPID(machine.GetPID())
-	r.slot.ReclaimCPUs()
+	r.reclaimCPUs()
 	r.adoptMachine(machine)
 	return nil
-}
-
-func (r *Rank) buildCommand() sandbox.Command {
-	spec := r.getSpec()
-	program := spec.Programs[spec.FindProgramIndex(r.index)]
-	defaults := append(guest.BuildEnvironment(0), mpienv.BuildEnvironment(mpienv.Config{
-		Rank: r.index, RankCount: spec.CountRanks(), PMIDescriptor: pmiDescriptor,
-		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
-	})...)
-	return guestenv.BuildCommand(spec, program, guestenv.MergeEnvironment(defaults, spec.Environment), r.channels.guestFiles)
 }
 
 func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) {
@@ -123,19 +126,26 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 	if state.Exit != nil {
 		return r.restoreExit(ctx, operation, state.Exit)
 	}
-	if r.channels, err = r.openChannels(ctx, state); err != nil {
-		return err
+	files := map[vm.FileID]*os.File{}
+	for index, state := range listMemberStates(state) {
+		m := r.members[index]
+		if m.channels, err = r.openChannels(ctx, m, state); err != nil {
+			return err
+		}
+		for descriptor, id := range state.FileIds {
+			files[id] = m.channels.guestFiles[descriptor]
+		}
+		if state.ExitCode != nil {
+			r.setPID(m, 0)
+			r.recordMemberExit(index, sandbox.ExitStatus{Code: int(*state.ExitCode)})
+		}
 	}
 	restoration := r.restoration
 	r.endpoint.Delegate(vm.ListTranslatedSyscalls(), func(call vnet.DelegatedCall) { restoration.ServeTranslatedSyscall(call) })
 	r.endpoint.Serve(r.restoration.GetListener())
 	r.endpoint.SetGuestPID(r.restoration.GetPID())
 	return r.endpoint.ReconnectAndInstall(ctx, operation, func(sockets map[uint64]*os.File) error {
-		files := map[vm.FileID]*os.File{}
 		maps.Copy(files, sockets)
-		for descriptor, id := range state.FileIds {
-			files[id] = r.channels.guestFiles[descriptor]
-		}
 		machine, frozen, err := r.restoration.Finish(ctx, files)
 		if err != nil {
 			return err
@@ -148,11 +158,16 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 
 // publishCPUTimes lets the guest library continue the CPU-time clocks of a restored VM.
 func (r *Rank) publishCPUTimes(machine *vm.VM) error {
-	var times []guest.CPUTime
-	for _, earlier := range machine.ListEarlierCPUTimes() {
-		times = append(times, guest.CPUTime(earlier))
+	for _, m := range r.members {
+		var times []guest.CPUTime
+		for _, earlier := range machine.ListMemberCPUTimes(m.localIndex) {
+			times = append(times, guest.CPUTime(earlier))
+		}
+		if err := m.timing.SetEarlierCPUTimes(times); err != nil {
+			return err
+		}
 	}
-	return r.timing.SetEarlierCPUTimes(times)
+	return nil
 }
 
 // restoreExit reconnects the streams of a rank that had exited, so that its peers get their last
@@ -180,10 +195,26 @@ func (r *Rank) rewire(ctx context.Context, operation uint64) error {
 }
 
 func (r *Rank) adoptMachine(machine *vm.VM) {
+	if r.isShared() {
+		r.watchMembers(machine)
+	} else {
+		r.setPID(r.members[0], machine.GetPID())
+		r.members[0].channels.startForwarding(r, func() { r.reportStreamsClosed(machine) })
+	}
 	r.mu.Lock()
-	r.machine, r.pid = machine, machine.GetPID()
-	r.mu.Unlock()
-	r.channels.startForwarding(r, machine.ReportStreamsClosed)
+	defer r.mu.Unlock()
+	r.machine = machine
 	r.tasks.Go(func() { r.waitForExit(machine) })
-	r.tasks.Go(func() { r.prepareForCaptures(machine.GetPID()) })
+	for _, m := range r.members {
+		if pid := m.pid; m.status == nil {
+			r.tasks.Go(func() { r.prepareForCaptures(m, pid) })
+		}
+	}
+}
+
+// reportStreamsClosed does nothing if forwarding has ended because the VM is abandoned.
+func (r *Rank) reportStreamsClosed(machine *vm.VM) {
+	if r.ctx.Err() == nil {
+		machine.ReportStreamsClosed()
+	}
 }

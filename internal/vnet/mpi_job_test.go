@@ -96,7 +96,7 @@ func (j *mpiJob) launchRank(ctx context.Context, rank int, environment, argument
 	}
 	defer pmiSocket.Close()
 	settings := mpienv.BuildEnvironment(mpienv.Config{Rank: rank, RankCount: len(j.ranks), PMIDescriptor: pmiDescriptor, PMILibrary: guestlibrary.PMILibraryPath})
-	settings = slices.DeleteFunc(slices.Concat(settings, guestlibrary.BuildEnvironment()), func(setting string) bool {
+	settings = slices.DeleteFunc(slices.Concat(settings, guestlibrary.BuildEnvironment(0)), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
 		return slices.ContainsFunc(environment, func(override string) bool { return strings.HasPrefix(override, name+"=") })
 	})

@@ -37,8 +37,12 @@ type State struct {
 	FileIds []uint64 `protobuf:"varint,5,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	// Standard input had unread bytes or had ended, which the guest may have learned from poll.
 	StdinWasReadable bool `protobuf:"varint,6,opt,name=stdin_was_readable,json=stdinWasReadable,proto3" json:"stdin_was_readable,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the rank shares its VM and has exited before it.
+	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	// Fields 3 to 7 describe the VM's first rank. These have the same fields for its other ranks.
+	OtherRanks    []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks,proto3" json:"other_ranks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -113,6 +117,20 @@ func (x *State) GetStdinWasReadable() bool {
 	return false
 }
 
+func (x *State) GetExitCode() int32 {
+	if x != nil && x.ExitCode != nil {
+		return *x.ExitCode
+	}
+	return 0
+}
+
+func (x *State) GetOtherRanks() []*State {
+	if x != nil {
+		return x.OtherRanks
+	}
+	return nil
+}
+
 // Libraries holds the files of the guest libraries with which the rank started.
 type Libraries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -170,14 +188,19 @@ var File_internal_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\x86\x02\n" +
+	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\xec\x02\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
 	"\x03pmi\x18\x03 \x01(\v2\x19.gang.pmi.v1.SessionStateR\x03pmi\x12%\n" +
 	"\x0estream_offsets\x18\x04 \x03(\x04R\rstreamOffsets\x12\x19\n" +
 	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\x12,\n" +
-	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\"7\n" +
+	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12 \n" +
+	"\texit_code\x18\a \x01(\x05H\x00R\bexitCode\x88\x01\x01\x124\n" +
+	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
+	"otherRanksB\f\n" +
+	"\n" +
+	"_exit_code\"7\n" +
 	"\tLibraries\x12\x18\n" +
 	"\apreload\x18\x01 \x01(\fR\apreload\x12\x10\n" +
 	"\x03pmi\x18\x02 \x01(\fR\x03pmiB3Z1github.com/gang-cluster/gang/internal/rank/rankpbb\x06proto3"
@@ -206,11 +229,12 @@ var file_internal_rank_rankpb_rank_proto_depIdxs = []int32{
 	2, // 0: gang.rank.v1.State.exit:type_name -> gang.worker.v1.RankExit
 	3, // 1: gang.rank.v1.State.endpoint:type_name -> gang.vnet.v1.Endpoint
 	4, // 2: gang.rank.v1.State.pmi:type_name -> gang.pmi.v1.SessionState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 3: gang.rank.v1.State.other_ranks:type_name -> gang.rank.v1.State
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_rank_rankpb_rank_proto_init() }
@@ -218,6 +242,7 @@ func file_internal_rank_rankpb_rank_proto_init() {
 	if File_internal_rank_rankpb_rank_proto != nil {
 		return
 	}
+	file_internal_rank_rankpb_rank_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
