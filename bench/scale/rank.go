@@ -66,13 +66,13 @@ func (r *modelledRank) Start(context.Context, uint64) error {
 	return nil
 }
 
-func (r *modelledRank) Sample() *stragglerpb.RankSample {
+func (r *modelledRank) ListSamples() []*stragglerpb.RankSample {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.startTime.IsZero() {
 		return nil
 	}
-	return buildSample(r.index, r.epoch, time.Since(r.startTime), r.stepDuration)
+	return []*stragglerpb.RankSample{buildSample(r.index, r.epoch, time.Since(r.startTime), r.stepDuration)}
 }
 
 func buildSample(index int, epoch uint64, elapsed, stepDuration time.Duration) *stragglerpb.RankSample {
@@ -105,7 +105,8 @@ func (*modelledRank) Stop(context.Context) error   { return nil }
 func (*modelledRank) ForkBase()                    {}
 func (*modelledRank) Abandon()                     {}
 func (*modelledRank) Close()                       {}
-func (*modelledRank) GetPID() int                  { return 0 }
+func (*modelledRank) ListPIDs() map[uint32]int32   { return nil }
+func (*modelledRank) IsRunning() bool              { return false }
 func (*modelledRank) GetExit() *workerpb.RankExit  { return nil }
 func (*modelledRank) Signal(syscall.Signal)        {}
 

@@ -118,8 +118,8 @@ func (a *application) newMigrateCommand() *cobra.Command {
 				return err
 			}
 			result := describeJob(job)
-			if ranks := job.GetRanks(); int(request.Rank) < len(ranks) {
-				result = fmt.Sprintf("rank %d of job %s runs on %s", request.Rank, job.GetId(), ranks[request.Rank].GetHost())
+			if host := job.FindRankHost(request.Rank); host != "" {
+				result = fmt.Sprintf("rank %d of job %s runs on %s", request.Rank, job.GetId(), host)
 			}
 			_, err = fmt.Fprintln(a.stdout, result)
 			return err

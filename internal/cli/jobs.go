@@ -56,6 +56,7 @@ type jobView struct {
 	Kind        string             `json:"kind"`
 	Owner       string             `json:"owner"`
 	RankCount   int                `json:"rank_count"`
+	RanksPerVM  int                `json:"ranks_per_vm"`
 	Priority    int32              `json:"priority"`
 	Reason      string             `json:"reason"`
 	Cause       *causeView         `json:"cause"`
@@ -127,6 +128,7 @@ func newJobView(job *gangpb.Job) jobView {
 		Kind:        strings.ToLower(strings.TrimPrefix(job.GetSpec().GetKind().String(), "JOB_KIND_")),
 		Owner:       job.GetOwner().GetName(),
 		RankCount:   job.GetSpec().CountRanks(),
+		RanksPerVM:  job.GetSpec().GetVMSize(),
 		Priority:    job.GetSpec().GetPriority(),
 		Reason:      job.GetReason(),
 		Cause:       newCauseView(job.GetCause()),
@@ -142,7 +144,7 @@ func newJobView(job *gangpb.Job) jobView {
 
 		job: job,
 	}
-	for rank, placement := range job.GetRanks() {
+	for rank, placement := range job.ListRankPlacements() {
 		v.Ranks = append(v.Ranks, rankView{Rank: rank, Host: placement.GetHost(), PID: placement.GetPid()})
 	}
 	if job.GetState() == gangpb.JobState_JOB_STATE_UPLOADING {
@@ -311,6 +313,9 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	fields.addField("After", strings.Join(listDependencies(spec), " "))
 	if spec.GetKind() == gangpb.JobKind_JOB_KIND_MPI {
 		fields.addField("Each rank", countNoun(int(spec.GetCpusPerRank()), "CPU")+", "+humanize.IBytes(spec.GetMemoryBytesPerRank()))
+		if spec.GetVMSize() > 1 {
+			fields.addField("Ranks per VM", strconv.Itoa(spec.GetVMSize()))
+		}
 		fields.addField("Checkpoint interval", spec.GetCheckpointInterval().AsDuration().String())
 		fields.addField("Input", spec.GetWorkingDirectory())
 		fields.addField("Output", spec.GetOutputDirectory())

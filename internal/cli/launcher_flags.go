@@ -17,6 +17,7 @@ var slurmCommands = map[string][]string{
 // equivalentFlags maps flags of srun and mpirun, without dashes, to those with the same meaning.
 var equivalentFlags = map[string]string{
 	"np": "--ranks", "ntasks": "--ranks", "cpus-per-task": "--cpus-per-rank", "job-name": "--name", "time": "--time-limit",
+	"ppn": "--ranks-per-vm", "npernode": "--ranks-per-vm", "ntasks-per-node": "--ranks-per-vm",
 	"tag-output": "--label", "prepend-rank": "--label", "test-only": "--dry-run",
 }
 
@@ -25,7 +26,7 @@ var flagAdvice = []struct {
 	names  []string
 	advice string
 }{
-	{[]string{"N", "nodes", "ppn", "npernode", "ntasks-per-node", "host", "hosts", "hostfile", "machinefile", "f", "H", "w", "nodelist", "p", "partition", "map-by", "oversubscribe"},
+	{[]string{"N", "nodes", "host", "hosts", "hostfile", "machinefile", "f", "H", "w", "nodelist", "p", "partition", "map-by", "oversubscribe"},
 		"gang chooses the hosts; give the total number of ranks with -n"},
 	{[]string{"bind-to", "cpu-bind", "exclusive"}, "each rank is bound to its own CPUs; set their number with -c"},
 	{[]string{"mem", "mem-per-cpu"}, "use --memory-per-rank"},

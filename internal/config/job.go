@@ -33,6 +33,7 @@ type Job struct {
 	Programs []Program
 	// RankCount applies to the programs that have none of their own.
 	RankCount          Count
+	RanksPerVM         Count
 	CPUsPerRank        Count
 	MemoryPerRank      Size
 	CheckpointInterval Duration
@@ -62,6 +63,7 @@ type Job struct {
 func NewJob() *Job {
 	return &Job{
 		RankCount:          1,
+		RanksPerVM:         1,
 		CPUsPerRank:        1,
 		MemoryPerRank:      512 << 20,
 		CheckpointInterval: Duration(10 * time.Minute),
@@ -87,6 +89,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 // AddFlags declares all settings of an MPI job.
 func (j *Job) AddFlags(flags *pflag.FlagSet) {
 	flags.VarP(&j.RankCount, "ranks", "n", "number of ranks (also -np)")
+	flags.Var(&j.RanksPerVM, "ranks-per-vm", "consecutive ranks that share a VM and its memory, and move together (also -ppn, --ntasks-per-node)")
 	flags.VarP(&j.CPUsPerRank, "cpus-per-rank", "c", "reserved CPUs of each rank")
 	flags.Var(&j.MemoryPerRank, "memory-per-rank", "memory limit of each rank")
 	flags.Var(&j.CheckpointInterval, "checkpoint-interval", "most work that a host failure may cost")

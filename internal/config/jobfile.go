@@ -17,7 +17,9 @@ const (
 )
 
 // keyAliases maps other usual spellings of a job's keys to their flag names.
-var keyAliases = map[string]string{"n": "ranks", "np": "ranks", "environment": "env", "mounts": "mount"}
+var keyAliases = map[string]string{
+	"n": "ranks", "np": "ranks", "ppn": "ranks-per-vm", "ntasks-per-node": "ranks-per-vm", "environment": "env", "mounts": "mount",
+}
 
 // ReadJobFile reads one job, a list of jobs, or a mapping with the keys "defaults" and "jobs".
 func ReadJobFile(path string) (jobs []*Job, err error) {

@@ -37,7 +37,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 // recordSamples skips ranks that host no longer runs, which the source of a migration may report.
 func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSample) {
 	for _, sample := range samples {
-		if int(sample.Rank) < len(c.job.Ranks) && c.job.Ranks[sample.Rank].Host == host {
+		if c.job.FindRankHost(sample.Rank) == host {
 			c.timeline.Observe(c.now, sample)
 		}
 	}

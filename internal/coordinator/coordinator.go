@@ -96,10 +96,10 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		continuations: map[uint64]func(Reply){},
 		hosts:         map[string]*hostState{},
 		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
-		timeline:      timeline.NewRecorder(len(job.Ranks)),
+		timeline:      timeline.NewRecorder(len(job.ListRankPlacements())),
 		account:       job.Checkpoint.GetTimeAccount().Add(nil),
 		mitigator: straggler.NewMitigator(straggler.Config{
-			RankCount:          len(job.Ranks),
+			RankCount:          len(job.ListRankPlacements()),
 			Enabled:            !job.Spec.MitigationDisabled,
 			MemoryBytesPerRank: job.Spec.MemoryBytesPerRank,
 		}),
@@ -166,9 +166,9 @@ func (c *Coordinator) getIncarnation() *gangpb.JobIncarnation {
 
 // adoptPlacement tracks exactly the coordinator's host and the hosts that have ranks.
 func (c *Coordinator) adoptPlacement() {
-	placement := make([]string, len(c.job.Ranks))
-	for rank, entry := range c.job.Ranks {
-		placement[rank] = entry.Host
+	var placement []string
+	for _, entry := range c.job.ListRankPlacements() {
+		placement = append(placement, entry.Host)
 	}
 	c.mitigator.SetPlacement(placement)
 	previous := c.hosts

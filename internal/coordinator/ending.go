@@ -99,16 +99,8 @@ func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {
 	}
 }
 
-// decideFromExits takes the earliest abnormal exit, since later ones are usually its consequences,
-// and otherwise the highest exit code.
 func (e *ending) decideFromExits() {
-	exits := slices.SortedFunc(maps.Values(e.exits), func(a, b *workerpb.RankExit) int {
-		return cmp.Or(a.Time.AsTime().Compare(b.Time.AsTime()), cmp.Compare(a.Rank, b.Rank))
-	})
-	decisive := slices.MaxFunc(exits, func(a, b *workerpb.RankExit) int { return cmp.Compare(a.Code, b.Code) })
-	if index := slices.IndexFunc(exits, (*workerpb.RankExit).GetAbnormal); index >= 0 {
-		decisive = exits[index]
-	}
+	decisive := workerpb.SelectDecisiveExit(slices.Collect(maps.Values(e.exits)))
 	if decisive.Code == 0 && !decisive.Abnormal {
 		e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_SUCCEEDED}, 0)
 		return

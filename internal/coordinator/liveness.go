@@ -66,7 +66,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
 	c.recordSamples(host, report.Samples)
 	for _, exit := range report.Exits {
-		if int(exit.Rank) < len(c.job.Ranks) && c.job.Ranks[exit.Rank].Host == host {
+		if c.job.FindRankHost(exit.Rank) == host {
 			c.observeExit(exit)
 		}
 	}
@@ -87,7 +87,7 @@ func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
 	if exit.UnexplainedKill && c.ending.result == nil && !isRepeated {
 		c.endIncarnation(&gangpb.RequestRestartRequest{
 			Reason: fmt.Sprintf("rank %d %s, which the cluster did not send", exit.Rank, exit.Description),
-			Cause:  &gangpb.Cause{Kind: gangpb.CauseUnexplainedKill, Host: c.job.Ranks[exit.Rank].Host},
+			Cause:  &gangpb.Cause{Kind: gangpb.CauseUnexplainedKill, Host: c.job.FindRankHost(exit.Rank)},
 		})
 	}
 	c.ending.recordExit(c.now, exit)

@@ -74,7 +74,7 @@ func (c *Coordinator) queueMigration(task Task) {
 }
 
 func (c *Coordinator) startMigration(task Task) {
-	m := &migration{task: task, ranks: task.Migrate.Ranks, startTime: c.now}
+	m := &migration{task: task, ranks: c.job.Spec.ListVMs(task.Migrate.Ranks...), startTime: c.now}
 	if err := m.findSource(c.job); err != nil {
 		m.reportOutcome(c, err, 0)
 		return
@@ -92,20 +92,21 @@ func (c *Coordinator) startMigration(task Task) {
 }
 
 func (m *migration) findSource(job *gangpb.Job) error {
-	if len(m.ranks) == 0 || len(slices.Compact(slices.Sorted(slices.Values(m.ranks)))) != len(m.ranks) {
-		return fmt.Errorf("%w: ranks %v, expected at least one and no repeats", ErrRefused, m.ranks)
+	ranks := m.task.Migrate.Ranks
+	if len(ranks) == 0 || len(slices.Compact(slices.Sorted(slices.Values(ranks)))) != len(ranks) {
+		return fmt.Errorf("%w: ranks %v, expected at least one and no repeats", ErrRefused, ranks)
 	}
-	for _, rank := range m.ranks {
-		if int(rank) >= len(job.Ranks) {
-			return fmt.Errorf("%w: rank %d does not exist; the job has %d ranks", ErrRefused, rank, len(job.Ranks))
+	for _, rank := range ranks {
+		m.source = job.FindRankHost(rank)
+		if m.source == "" {
+			return fmt.Errorf("%w: rank %d does not exist; the job has %d ranks", ErrRefused, rank, len(job.ListRankPlacements()))
 		}
-		m.source = job.Ranks[rank].Host
-		if m.source != job.Ranks[m.ranks[0]].Host {
-			return fmt.Errorf("%w: ranks %v are on different hosts", ErrRefused, m.ranks)
+		if m.source != job.FindRankHost(ranks[0]) {
+			return fmt.Errorf("%w: ranks %v are on different hosts", ErrRefused, ranks)
 		}
 	}
 	if m.source == m.task.Migrate.Destination {
-		return fmt.Errorf("%w: rank %d is already on %s", ErrRefused, m.ranks[0], m.source)
+		return fmt.Errorf("%w: rank %d is already on %s", ErrRefused, ranks[0], m.source)
 	}
 	return nil
 }
@@ -221,7 +222,7 @@ func (m *migration) commit(c *Coordinator, received results) {
 		maps.Copy(pids, answer.Pids)
 	}
 	request := &gangpb.FinishMigrationRequest{Job: c.getIncarnation(), Operation: m.number, Commit: true}
-	for _, rank := range m.ranks {
+	for _, rank := range c.job.Spec.ListVMRanks(m.ranks...) {
 		request.Pids = append(request.Pids, pids[rank])
 	}
 	m.phase, m.commitTime = migrationCommitting, c.now
@@ -279,8 +280,8 @@ func (m *migration) emitForEachRank(c *Coordinator, eventType, verb, suffix stri
 	if m.task.remedy != nil {
 		numbers["predicted_cost_seconds"] = m.task.remedy.PredictedCost.Seconds()
 	}
-	for position, rank := range m.ranks {
-		destination := m.destinations[position]
+	for _, rank := range c.job.Spec.ListVMRanks(m.ranks...) {
+		destination := m.destinations[slices.Index(m.ranks, c.job.Spec.FindVM(rank))]
 		c.emit(&gangpb.Event{
 			Type:    eventType,
 			Rank:    &rank,

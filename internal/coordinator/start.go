@@ -50,7 +50,7 @@ func newStartCommand() *workerpb.Command {
 }
 
 func (c *Coordinator) reportStarted(answers results) {
-	request := &gangpb.ReportStartedRequest{Job: c.getIncarnation(), Pids: make([]int32, len(c.job.Ranks))}
+	request := &gangpb.ReportStartedRequest{Job: c.getIncarnation(), Pids: make([]int32, len(c.job.ListRankPlacements()))}
 	for _, answer := range answers {
 		for rank, pid := range answer.Pids {
 			if int(rank) < len(request.Pids) {

@@ -65,6 +65,7 @@ func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
 	}
 	spec := &gangpb.JobSpec{
 		Kind:               gangpb.JobKind_JOB_KIND_MPI,
+		RanksPerVm:         uint32(job.RanksPerVM),
 		CpusPerRank:        uint32(job.CPUsPerRank),
 		CheckpointInterval: durationpb.New(time.Duration(job.CheckpointInterval)),
 		MitigationDisabled: job.Mitigation == config.MitigationOff,

@@ -17,7 +17,6 @@ import (
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
@@ -178,16 +177,6 @@ func (r *Rank) getMachine() *vm.VM {
 	defer r.mu.Unlock()
 	return r.machine
 }
-
-// GetPID implements worker.Rank.
-func (r *Rank) GetPID() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.members[0].pid
-}
-
-// Sample implements worker.Rank.
-func (r *Rank) Sample() *stragglerpb.RankSample { return r.sampleMember(r.members[0]) }
 
 // IsRunning implements worker.Rank.
 func (r *Rank) IsRunning() bool {

@@ -198,7 +198,7 @@ func (s *server) getJob(ctx context.Context, query url.Values) (*jobDetailView, 
 		view.Commands = append(view.Commands, program.GetArguments())
 	}
 	view.History, view.HistoryMilliseconds = listHistoryColumns(job.GetStepHistory())
-	for _, placement := range job.GetRanks() {
+	for _, placement := range job.ListRankPlacements() {
 		view.RankHosts = append(view.RankHosts, placement.GetHost())
 	}
 	timeline, err := s.cluster.GetTimeline(ctx, job, time.Duration(span)*time.Millisecond, time.UnixMilli(start))

@@ -136,7 +136,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.ScanMemory:
 		return j.scanMemory(current, command.GetPrecopy())
 	case sequencer.CopyMemory:
-		return copyMemory(current, result)
+		return j.copyMemory(current, result)
 	case sequencer.PreloadRanks, sequencer.LoadRanks:
 		return j.receiveRanks(current, command.GetReceive(), result)
 	case sequencer.PlaceRanks:

@@ -81,7 +81,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 	saver := &saver{job: j, current: current, plan: step.Plan, replicaTimeout: step.ReplicaTimeout.AsDuration(), result: result}
 	saver.tasks, saver.ctx = errgroup.WithContext(current.ctx)
 	for index, series := range current.series {
-		saver.start(fmt.Sprintf("rank %d", index), series.images, step.Plan.RankReplicas[index], func(image *gangpb.SavedImage) {
+		saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(image *gangpb.SavedImage) {
 			result.Images = append(result.Images, series.describeImage(image))
 		})
 	}

@@ -119,14 +119,15 @@ func (r *fakeRank) Precopy(context.Context, sparse.Writer) (worker.Snapshot, err
 	return r.takeSnapshot(), nil
 }
 
-func (r *fakeRank) Close()                          { r.update(func(s *rankState) { s.isClosed = true }) }
-func (r *fakeRank) ForkBase()                       {}
-func (r *fakeRank) Stop(context.Context) error      { return nil }
-func (r *fakeRank) Abandon()                        { r.update(func(s *rankState) { s.isAbandoned = true }) }
-func (r *fakeRank) GetPID() int                     { return 1 }
-func (r *fakeRank) GetExit() *workerpb.RankExit     { return nil }
-func (r *fakeRank) Sample() *stragglerpb.RankSample { return nil }
-func (r *fakeRank) Signal(syscall.Signal)           { r.update(func(s *rankState) { s.signalCount++ }) }
+func (r *fakeRank) Close()                                 { r.update(func(s *rankState) { s.isClosed = true }) }
+func (r *fakeRank) ForkBase()                              {}
+func (r *fakeRank) Stop(context.Context) error             { return nil }
+func (r *fakeRank) Abandon()                               { r.update(func(s *rankState) { s.isAbandoned = true }) }
+func (r *fakeRank) ListPIDs() map[uint32]int32             { return nil }
+func (r *fakeRank) IsRunning() bool                        { return true }
+func (r *fakeRank) GetExit() *workerpb.RankExit            { return nil }
+func (r *fakeRank) ListSamples() []*stragglerpb.RankSample { return nil }
+func (r *fakeRank) Signal(syscall.Signal)                  { r.update(func(s *rankState) { s.signalCount++ }) }
 
 type fakeSnapshot struct {
 	rank      *fakeRank

@@ -26,7 +26,9 @@ import (
 // member is a rank with the images of its checkpoints.
 type member struct {
 	Rank
-	index  int
+	index int
+	// name is the MPI rank, or the range of those that share the VM.
+	name   string
 	images *chain
 	// cancelAbandon keeps the job's end from abandoning the rank.
 	cancelAbandon func() bool
@@ -69,9 +71,11 @@ type job struct {
 	answers    map[*sequencer.Step]chan struct{}
 	operations map[uint64]*operation
 	group      Group
-	shared     *sharedState
-	members    map[int]*member
-	failure    *workerpb.Failure
+	// spec is set with group.
+	spec    *gangpb.JobSpec
+	shared  *sharedState
+	members map[int]*member
+	failure *workerpb.Failure
 }
 
 func newJob(config *Config, id string, incarnation uint64) *job {
@@ -151,7 +155,7 @@ func (j *job) openGroup(description *gangpb.Job) error {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.group = group
+	j.group, j.spec = group, description.Spec
 	return nil
 }
 
@@ -162,7 +166,7 @@ func (j *job) addMember(ctx context.Context, index int, isRestored bool) (*membe
 	}
 	// A step may wait for a guest that waits for a dead file server, also while the guest is being
 	// loaded and is no member yet. Only Abandon releases it.
-	return &member{Rank: rank, index: index, images: j.newChain(), cancelAbandon: context.AfterFunc(j.ctx, rank.Abandon)}, nil
+	return &member{Rank: rank, index: index, name: j.formatVM(index), images: j.newChain(), cancelAbandon: context.AfterFunc(j.ctx, rank.Abandon)}, nil
 }
 
 func (j *job) newChain() *chain {
@@ -213,16 +217,20 @@ func (j *job) getFailure() *workerpb.Failure {
 func forEachMember(ctx context.Context, members []*member, action func(context.Context, *member) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, m := range members {
-		tasks.Go(func() error { return wrapRankError(m.index, action(ctx, m)) })
+		tasks.Go(func() error { return prefixError(m.name, action(ctx, m)) })
 	}
 	return tasks.Wait()
 }
 
-func wrapRankError(index int, err error) error {
+func (j *job) formatVM(index int) string { return j.spec.FormatVM(uint32(index)) }
+
+func (j *job) wrapRankError(index int, err error) error { return prefixError(j.formatVM(index), err) }
+
+func prefixError(prefix string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("rank %d: %w", index, err)
+	return fmt.Errorf("%s: %w", prefix, err)
 }
 
 func closeMembers(members []*member) {

@@ -32,7 +32,7 @@ func (j *job) scanMemory(current *operation, step *workerpb.Precopy) error {
 		}
 		images, err := m.images.fork(m)
 		if err != nil {
-			return wrapRankError(m.index, err)
+			return j.wrapRankError(m.index, err)
 		}
 		current.series[m.index] = &rankSeries{index: m.index, images: images, destinationAddress: step.DestinationAddresses[position]}
 	}
@@ -43,10 +43,10 @@ func (j *job) scanMemory(current *operation, step *workerpb.Precopy) error {
 	})
 }
 
-func copyMemory(current *operation, result *workerpb.Result) error {
+func (j *job) copyMemory(current *operation, result *workerpb.Result) error {
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, series := range current.series {
-		tasks.Go(func() error { return wrapRankError(index, exportImage(ctx, current, series, result)) })
+		tasks.Go(func() error { return j.wrapRankError(index, exportImage(ctx, current, series, result)) })
 	}
 	return tasks.Wait()
 }
@@ -99,7 +99,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	}
 	for _, image := range step.Images {
 		tasks.Go(func() error {
-			return wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step.Final))
+			return j.wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step.Final))
 		})
 	}
 	if err := tasks.Wait(); err != nil {

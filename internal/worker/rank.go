@@ -37,7 +37,7 @@ type Group interface {
 	Close()
 }
 
-// Rank is one VM. GetPID, GetExit, Sample, Signal and Abandon may be called at any time. The caller
+// Rank is one VM. ListPIDs, IsRunning, GetExit, ListSamples, Signal and Abandon may be called at any time. The caller
 // serializes the other methods, except that Freeze and Resume may overlap ForkBase, Precopy and
 // EndCapture. The methods of its snapshots may overlap all of them, and may follow Close.
 //
@@ -72,11 +72,15 @@ type Rank interface {
 	// Close kills the rank, and frees its slot once it is reaped.
 	Close()
 
-	GetPID() int
-	// GetExit returns nil unless the rank has exited on its own and its output is flushed.
+	// ListPIDs returns the host PID of each MPI rank of the VM.
+	ListPIDs() map[uint32]int32
+	// IsRunning reports whether the VM has started and still has a process, frozen or not.
+	IsRunning() bool
+	// GetExit returns nil unless the VM has exited on its own and its output is flushed, or one of its
+	// MPI ranks has failed.
 	GetExit() *workerpb.RankExit
-	// Sample returns nil if the rank is not running.
-	Sample() *stragglerpb.RankSample
+	// ListSamples omits the MPI ranks that are not running.
+	ListSamples() []*stragglerpb.RankSample
 	Signal(syscall.Signal)
 }
 

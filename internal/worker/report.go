@@ -49,9 +49,7 @@ func (h *Host) Watch(target *gangpb.JobIncarnation, stream grpc.ServerStreamingS
 func (j *job) sampleRanks() *workerpb.Report {
 	report := &workerpb.Report{Signals: j.config.Zones.GetSignals(), TransferredBytes: j.config.Store.GetTransferredBytes(j.id)}
 	for _, m := range j.listMembers() {
-		if sample := m.Sample(); sample != nil {
-			report.Samples = append(report.Samples, sample)
-		}
+		report.Samples = append(report.Samples, m.ListSamples()...)
 	}
 	return report
 }

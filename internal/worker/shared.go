@@ -91,7 +91,7 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 			return err
 		}
 	}
-	shared.exchange = pmi.NewExchange(len(description.Ranks), exchangeState)
+	shared.exchange = pmi.NewExchange(len(description.ListRankPlacements()), exchangeState)
 	shared.log, err = joblog.Open(ctx, filepath.Join(j.directory, "log"), image)
 	if err != nil || image != nil || !description.Spec.GetForwardStdin() {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -27,7 +28,7 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, placement := range description.Ranks {
 		if placement.Host == j.config.Name {
-			tasks.Go(func() error { return wrapRankError(index, j.prepareRank(ctx, description, index)) })
+			tasks.Go(func() error { return j.wrapRankError(index, j.prepareRank(ctx, description, index)) })
 		}
 	}
 	return tasks.Wait()
@@ -122,7 +123,7 @@ func (j *job) startRanks(current *operation, result *workerpb.Result) error {
 func listPIDs(members []*member) map[uint32]int32 {
 	pids := map[uint32]int32{}
 	for _, m := range members {
-		pids[uint32(m.index)] = int32(m.GetPID())
+		maps.Copy(pids, m.ListPIDs())
 	}
 	return pids
 }
@@ -162,7 +163,7 @@ func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, m := range j.listMembers() {
-		for m.GetPID() != 0 && m.GetExit() == nil && ctx.Err() == nil {
+		for m.IsRunning() && ctx.Err() == nil {
 			time.Sleep(exitPollInterval)
 		}
 	}

@@ -179,7 +179,7 @@ func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, er
 	for {
 		_, err := c.selectDestination(j, ranks, "", nil)
 		if err == nil {
-			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: ranks}, nil
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...)}, nil
 		}
 		if ranks = ranks[:len(ranks)-1]; len(ranks) == 0 {
 			return nil, err

@@ -100,8 +100,10 @@ func (j *job) getDemand() scheduler.Resources {
 	return computeDemand(j.GetSpec())
 }
 
+// computeDemand returns what each VM reserves, which for the scheduler is one rank.
 func computeDemand(spec *gangpb.JobSpec) scheduler.Resources {
-	return scheduler.ComputeRankDemand(spec.GetCpusPerRank(), spec.GetMemoryBytesPerRank(), spec.GetCheckpointInterval().AsDuration())
+	rankDemand := scheduler.ComputeRankDemand(spec.GetCpusPerRank(), spec.GetMemoryBytesPerRank(), spec.GetCheckpointInterval().AsDuration())
+	return scheduler.Resources{}.Add(rankDemand, spec.GetVMSize())
 }
 
 // runsOn reports whether the job has a rank or its coordinator on the host.

@@ -123,8 +123,8 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 	if err != nil {
 		return err
 	}
-	if len(request.GetPids()) != len(j.GetRanks()) {
-		return status.Errorf(codes.Aborted, "job %s: %d process IDs, expected %d", j.GetId(), len(request.GetPids()), len(j.GetRanks()))
+	if rankCount := j.GetSpec().CountRanks(); len(request.GetPids()) != rankCount {
+		return status.Errorf(codes.Aborted, "job %s: %d process IDs, expected %d", j.GetId(), len(request.GetPids()), rankCount)
 	}
 	if j.GetState() == stateRunning && !j.isBatch() {
 		return nil
@@ -137,8 +137,8 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 			Numbers: map[string]float64{"incarnation": float64(j.GetIncarnation())},
 		})
 	}
-	for rank, pid := range request.GetPids() {
-		j.Ranks[rank].Pid = pid
+	for index := range j.GetRanks() {
+		j.SetPIDs([]uint32{uint32(index)}, request.GetPids()[index*j.GetSpec().GetVMSize():])
 	}
 	j.State, j.Reason = stateRunning, ""
 	c.saveJob(j, events...)

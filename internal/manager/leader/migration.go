@@ -91,6 +91,7 @@ func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationReq
 	operation, migration := request.GetOperation(), j.GetMigration()
 	isReserved := migration != nil && migration.GetOperation() == operation
 	isCommitted := operation != 0 && operation == j.record.GetCommittedMigrationOperation()
+	rankCount := len(j.GetSpec().ListVMRanks(migration.GetRanks()...))
 	switch {
 	case isCommitted && request.GetCommit():
 	case isCommitted:
@@ -99,12 +100,13 @@ func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationReq
 		c.abortMigration(j, operation)
 	case !isReserved:
 		return status.Errorf(codes.Aborted, "commit migration %d of job %s: it was aborted or replaced, or its destination failed", operation, j.GetId())
-	case len(request.GetPids()) != len(migration.GetRanks()):
-		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), len(migration.GetRanks()))
+	case len(request.GetPids()) != rankCount:
+		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), rankCount)
 	default:
-		for index, rank := range migration.GetRanks() {
-			j.Ranks[rank] = &gangpb.RankPlacement{Host: migration.GetDestination(), Pid: request.GetPids()[index]}
+		for _, rank := range migration.GetRanks() {
+			j.Ranks[rank] = &gangpb.RankPlacement{Host: migration.GetDestination()}
 		}
+		j.SetPIDs(migration.GetRanks(), request.GetPids())
 		j.Migration, j.record.CommittedMigrationOperation = nil, operation
 		c.saveJob(j)
 	}

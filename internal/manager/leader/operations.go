@@ -81,10 +81,10 @@ func (c *Core) CheckMigration(caller pki.Identity, request *gangpb.MigrateRankRe
 	if j.GetState() != stateRunning || j.isBatch() {
 		return false, nil
 	}
-	if j.GetRanks()[rank].GetHost() == request.GetDestination() {
+	if j.FindRankHost(rank) == request.GetDestination() {
 		return true, nil
 	}
-	if _, err := c.selectDestination(j, []uint32{rank}, request.GetDestination(), nil); err != nil {
+	if _, err := c.selectDestination(j, j.GetSpec().ListVMs(rank), request.GetDestination(), nil); err != nil {
 		return false, status.Errorf(codes.ResourceExhausted, "cannot migrate rank %d of job %s: %v", rank, j.GetId(), err)
 	}
 	return false, nil

@@ -167,7 +167,7 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 		Numbers: map[string]float64{"checkpoint": float64(checkpointID), "size_bytes": float64(image.GetSizeBytes())},
 	}
 	if pending.image.name >= 0 {
-		event.Rank = proto.Uint32(uint32(pending.image.name))
+		event.Rank = proto.Uint32(j.GetSpec().ListVMRanks(uint32(pending.image.name))[0])
 	}
 	c.saveJob(j, event)
 }

@@ -253,7 +253,7 @@ func (c *Core) failIfLost(j *job) bool {
 
 func (c *Core) buildRequest(j *job) scheduler.Request {
 	request := scheduler.Request{
-		RankCount:     j.GetSpec().CountRanks(),
+		RankCount:     j.GetSpec().CountVMs(),
 		Demand:        j.getDemand(),
 		PreviousHosts: j.record.GetPreviousHosts(),
 		AvoidHosts:    c.listSuspects(j),

@@ -28,6 +28,7 @@ const (
 	MaxSpecBytes          = 256 << 10
 	MaxNameLength         = 128
 	MaxMountCount         = 256
+	MaxRanksPerVM         = 256
 	MaxCPUsPerRank        = 4096
 	MinMemoryBytesPerRank = 4 << 20
 	MaxMemoryBytesPerRank = 1 << 46
@@ -144,6 +145,8 @@ func validateAmounts(spec *gangpb.JobSpec) error {
 	switch memoryBytes := spec.GetMemoryBytesPerRank(); {
 	case spec.CountRanks() > MaxRankCount:
 		return fmt.Errorf("%d ranks are %w of %d", spec.CountRanks(), errAboveLimit, MaxRankCount)
+	case spec.GetVMSize() > MaxRanksPerVM:
+		return fmt.Errorf("ranks_per_vm %d is %w of %d", spec.GetRanksPerVm(), errAboveLimit, MaxRanksPerVM)
 	case spec.GetCpusPerRank() > MaxCPUsPerRank:
 		return fmt.Errorf("cpus_per_rank %d is %w of %d", spec.GetCpusPerRank(), errAboveLimit, MaxCPUsPerRank)
 	case memoryBytes > MaxMemoryBytesPerRank:
