@@ -24,12 +24,11 @@ const (
 
 // agentThreads keeps the threads of this process off the CPUs of running ranks.
 type agentThreads struct {
-	mu sync.Mutex
-	// housekeeping is nil unless the threads are confined.
-	housekeeping []int
-	// lent holds the slots whose CPUs the threads may use too.
-	lent map[*Slot]struct{}
-	// recentlyLent holds the CPUs of slots that were in lent since the last takeLentCPUs.
+	zones *Zones
+
+	mu         sync.Mutex
+	isConfined bool
+	// recentlyLent holds the CPUs of slots that have ended their lending since the last takeLentCPUs.
 	recentlyLent []int
 	// guestNice is the nice value that the process had before it raised its priority.
 	guestNice int
@@ -37,18 +36,20 @@ type agentThreads struct {
 
 // ConfineAgent raises the CPU priority of the calling process. If the host has CPUs of its own
 // outside the reserved zone, it also confines the process to them and to those that slots lend.
-// After an error, whatever succeeded stays in force.
+// It starts the probes of the host's speed. After an error, whatever succeeded stays in force.
 func (z *Zones) ConfineAgent() error {
 	a := &z.agent
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	priorityErr := a.raisePriorityLocked()
-	if !z.layout.isDedicated || z.layout.zonesOverlap {
+	z.startTask(speedProbeInterval, z.speed.probe)
+	if z.home.checkExclusive() != nil {
 		return priorityErr
 	}
+	priorityErr = errors.Join(priorityErr, z.cgroups.raiseAgentWeight())
 	// An explicit value also stops the runtime from following the affinity mask.
 	runtime.GOMAXPROCS(max(len(toSet(z.config.CPUs)), minAgentProcessorCount))
-	a.housekeeping, a.lent = z.layout.commodity, map[*Slot]struct{}{}
+	a.isConfined = true
 	return errors.Join(priorityErr, a.applyAffinityLocked())
 }
 
@@ -83,25 +84,18 @@ func (a *agentThreads) resetPriority(pid int) error {
 	})
 }
 
-func (a *agentThreads) setLent(slot *Slot, isLent bool) error {
+// recordReclaim makes the next takeLentCPUs include cpus.
+func (a *agentThreads) recordReclaim(cpus []int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, wasLent := a.lent[slot]; a.housekeeping == nil || wasLent == isLent {
-		return nil
-	}
-	if isLent {
-		a.lent[slot] = struct{}{}
-	} else {
-		delete(a.lent, slot)
-		a.recentlyLent = toSet(append(a.recentlyLent, slot.cpus...))
-	}
-	return a.applyAffinityLocked()
+	a.recentlyLent = toSet(append(a.recentlyLent, cpus...))
 }
 
-func (a *agentThreads) listLentCPUsLocked() []int {
-	var cpus []int
-	for slot := range a.lent {
-		cpus = append(cpus, slot.cpus...)
+func (a *agentThreads) listLentCPUsLocked() (cpus []int) {
+	for _, slot := range a.zones.listSlots() {
+		if slot.isLent.Load() {
+			cpus = append(cpus, slot.GetCPUs()...)
+		}
 	}
 	return cpus
 }
@@ -112,11 +106,23 @@ func (a *agentThreads) takeLentCPUs() []int {
 	defer a.mu.Unlock()
 	cpus := append(a.listLentCPUsLocked(), a.recentlyLent...)
 	a.recentlyLent = nil
+	if !a.isConfined {
+		return nil
+	}
 	return cpus
 }
 
+func (a *agentThreads) applyAffinity() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.isConfined {
+		return nil
+	}
+	return a.applyAffinityLocked()
+}
+
 func (a *agentThreads) applyAffinityLocked() error {
-	cpus := slices.Concat(a.housekeeping, a.listLentCPUsLocked())
+	cpus := slices.Concat(a.zones.GetHousekeepingCPUs(), a.listLentCPUsLocked())
 	set := newCPUSet(cpus)
 	if err := forEachOwnThread(func(id int) error { return unix.SchedSetaffinity(id, set) }); err != nil {
 		return fmt.Errorf("set the agent's affinity to CPUs %v: %w", cpus, err)
@@ -124,12 +130,18 @@ func (a *agentThreads) applyAffinityLocked() error {
 	return nil
 }
 
-// forEachOwnThread also covers threads that start meanwhile, which may inherit the old setting.
 func forEachOwnThread(apply func(threadID int) error) error {
+	return forEachListedThread(func() []int { return proctree.ListThreads(os.Getpid()) }, apply)
+}
+
+// forEachListedThread also covers threads that start meanwhile, which may inherit the old setting.
+func forEachListedThread(list func() []int, apply func(threadID int) error) error {
+	// A program that forks all the time always has new threads, whose parents have the new setting by then.
+	const maxPassCount = 8
 	visited := map[int]bool{}
-	for previousCount := -1; previousCount < len(visited); {
+	for pass, previousCount := 0, -1; pass < maxPassCount && previousCount < len(visited); pass++ {
 		previousCount = len(visited)
-		for _, id := range proctree.ListThreads(os.Getpid()) {
+		for _, id := range list() {
 			if visited[id] {
 				continue
 			}
@@ -149,7 +161,17 @@ func (s *Slot) LendCPUs() { s.setLent(true) }
 func (s *Slot) ReclaimCPUs() { s.setLent(false) }
 
 func (s *Slot) setLent(isLent bool) {
-	if err := s.zones.agent.setLent(s, isLent); err != nil {
-		s.zones.config.Logger.Warn("cannot move the agent's threads", "error", err)
+	if s.isLent.Swap(isLent) == isLent {
+		return
+	}
+	z := s.zones
+	var err error
+	if isLent {
+		err = z.partition.dissolve() // The maintenance task creates it again.
+	} else {
+		z.agent.recordReclaim(s.GetCPUs())
+	}
+	if err = errors.Join(err, z.agent.applyAffinity()); err != nil {
+		z.config.Logger.Warn("cannot move the agent's threads", "error", err)
 	}
 }

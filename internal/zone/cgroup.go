@@ -5,18 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var errNoController = errors.New("the cgroup controller is not available to the agent")
 
-// quotaPeriod is short, so that a partial throttle causes no long bursts.
-const quotaPeriod = 50 * time.Millisecond
+const (
+	// quotaPeriod is far below a step, so that a throttled job slows all steps alike. A small quota needs
+	// a longer period, because Linux grants at least minQuota in each.
+	quotaPeriod = 10 * time.Millisecond
+	minQuota    = time.Millisecond
+
+	// The highest CPU weights that Linux accepts.
+	maxLegacyWeight  = "262144"
+	maxUnifiedWeight = "10000"
+)
 
 // cgroup is one group, as a directory in each hierarchy. It hides the differences between v1 and
 // v2. Without cgroups it is empty. A setter reads its value back, so nil means "in force".
@@ -91,7 +102,11 @@ func (g cgroup) apply(c controller, legacy, unified setting) error {
 	if selected[0].isUnified {
 		s = unified
 	}
-	path := filepath.Join(selected[0].directory, s.file)
+	return s.writeAndVerify(selected[0].directory)
+}
+
+func (s setting) writeAndVerify(directory string) error {
+	path := filepath.Join(directory, s.file)
 	if err := writeSetting(path, s.value); err != nil {
 		return err
 	}
@@ -158,6 +173,31 @@ func (g cgroup) setCPUWeight(processCount int) error {
 	return g.apply(controllerCPU, setting{"cpu.shares", strconv.Itoa(1024 * count)}, setting{"cpu.weight", strconv.Itoa(100 * count)})
 }
 
+func (g cgroup) setTopCPUWeight() error {
+	return g.apply(controllerCPU, setting{"cpu.shares", maxLegacyWeight}, setting{"cpu.weight", maxUnifiedWeight})
+}
+
+// checkAncestors returns an error if the file of an ancestor of g, other than the root of the hierarchy,
+// has less than the file of g. A weight or a protection holds only as far up as the ancestors repeat it.
+func (g cgroup) checkAncestors(c controller, legacyFile, unifiedFile string) error {
+	path, isUnified := g.getPath(c, legacyFile, unifiedFile)
+	if path == "" {
+		return errNoController
+	}
+	expected := parseNumber(readSetting(path))
+	for directory := filepath.Dir(filepath.Dir(path)); ; directory = filepath.Dir(directory) {
+		ancestor := filepath.Join(directory, filepath.Base(path))
+		actual := readSetting(ancestor)
+		// The root has no such file in v2, and is the only cgroup with a release agent in v1.
+		if actual == "" || !isUnified && unix.Access(filepath.Join(directory, "release_agent"), unix.F_OK) == nil {
+			return nil
+		}
+		if actual != "max" && parseNumber(actual) < expected {
+			return fmt.Errorf("%s is %s, expected at least %d", ancestor, actual, expected)
+		}
+	}
+}
+
 // setIdleCPUWeight makes the group yield to its siblings. Linux has cpu.idle since 5.15.
 func (g cgroup) setIdleCPUWeight() error {
 	if idle := (setting{"cpu.idle", "1"}); g.apply(controllerCPU, idle, idle) == nil {
@@ -166,10 +206,10 @@ func (g cgroup) setIdleCPUWeight() error {
 	return g.apply(controllerCPU, setting{"cpu.shares", "2"}, setting{"cpu.weight", "1"})
 }
 
-// limitCPU limits the group to the time of cpuCount CPUs, or to the least that Linux accepts.
+// limitCPU limits the group to the time of cpuCount CPUs, which is at least minThrottledCPUs.
 func (g cgroup) limitCPU(cpuCount float64) error {
-	period := strconv.FormatInt(quotaPeriod.Microseconds(), 10)
-	quota := strconv.Itoa(max(1000, int(cpuCount*float64(quotaPeriod.Microseconds()))))
+	periodMicroseconds := max(float64(quotaPeriod.Microseconds()), float64(minQuota.Microseconds())/cpuCount)
+	period, quota := strconv.Itoa(int(periodMicroseconds)), strconv.Itoa(int(math.Ceil(cpuCount*periodMicroseconds)))
 	unified := setting{"cpu.max", quota + " " + period}
 	return cmp.Or(
 		g.apply(controllerCPU, setting{"cpu.cfs_period_us", period}, unified),
@@ -225,8 +265,23 @@ func (g cgroup) getCPUTime(counter *counterFile) time.Duration {
 	if isUnified {
 		return time.Duration(findNumber(contents, "usage_usec")) * time.Microsecond
 	}
-	nanoseconds, _ := strconv.ParseInt(contents, 10, 64)
-	return time.Duration(nanoseconds)
+	return time.Duration(parseNumber(contents))
+}
+
+// getDiskBytes returns the bytes that g has read from and written to disks. counter belongs to g alone.
+func (g cgroup) getDiskBytes(counter *counterFile, disks []string) int64 {
+	path, _ := g.getPath(controllerIO, "blkio.throttle.io_service_bytes", "io.stat")
+	return parseDiskBytes(counter.read(path), disks)
+}
+
+// parseDiskBytes sums lines such as "8:0 Total 5" of v1, or "8:0 rbytes=2 wbytes=3 rios=1" of v2.
+func parseDiskBytes(text string, disks []string) (total int64) {
+	for line := range strings.Lines(text) {
+		if disk, counters, _ := strings.Cut(strings.ReplaceAll(line, "=", " "), " "); slices.Contains(disks, disk) {
+			total += findNumber(counters, "Total") + findNumber(counters, "rbytes") + findNumber(counters, "wbytes")
+		}
+	}
+	return total
 }
 
 func (g cgroup) countOOMKills() int64 {

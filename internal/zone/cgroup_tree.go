@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,17 +40,22 @@ const (
 
 // cgroupTree is a host's cgroups, beneath the agent's own:
 //
+//	gang-HOST-HASH-agent (v1 only)
 //	gang-HOST-HASH-reserved/slot-N
 //	gang-HOST-HASH-commodity/batch-N-ID
 //	gang-HOST-HASH-commodity/external
 //
 // HASH is of the state directory, so the hosts of several local clusters do not collide.
 type cgroupTree struct {
-	reserved, commodity cgroup
+	reserved, commodity, external cgroup
+	// agent gives the agent the same CPU weight as the reserved zone.
+	agent cgroup
 	// commodityBytes is the commodity zone's memory limit.
 	commodityBytes uint64
 	// The results of configuring the commodity zone.
 	cpusErr, weightErr, memoryErr error
+	// The results of configuring the reserved zone.
+	topWeightErr, protectionErr error
 }
 
 func getGroupName(config Config, zone string) string {
@@ -58,22 +64,28 @@ func getGroupName(config Config, zone string) string {
 }
 
 func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree, error) {
-	// In v1, ranks stay in the agent's cpu and blkio cgroups, where nothing limits them.
-	reserved := own.selectControllers(controllerAccounting, controllerCPUSet, controllerMemory, controllerPIDs).getChild(getGroupName(config, "reserved"))
-	commodity := own.getChild(getGroupName(config, "commodity"))
-	var directories []string
-	for _, h := range slices.Concat(reserved, commodity) {
-		directories = append(directories, h.directory)
+	// In v1, ranks stay in the agent's blkio cgroup, and in its cpu cgroup if they share CPUs.
+	controllers := []controller{controllerAccounting, controllerCPUSet, controllerMemory, controllerPIDs}
+	exclusiveErr := layout.checkExclusive()
+	if exclusiveErr == nil {
+		controllers = append(controllers, controllerCPU)
 	}
+	reserved := own.selectControllers(controllers...).getChild(getGroupName(config, "reserved"))
+	commodity := own.getChild(getGroupName(config, "commodity"))
+	agent := own.selectControllers(controllerCPU).getChild(getGroupName(config, "agent"))
 	if len(own) > 0 && own[0].isUnified {
-		directories = append(directories, filepath.Join(own[0].directory, agentsLeaf))
+		agent = own.getChild(agentsLeaf)
+	}
+	var directories []string
+	for _, h := range slices.Concat(reserved, commodity, agent) {
+		directories = append(directories, h.directory)
 	}
 	if err := recordDirectories(config.StateDirectory, directories...); err != nil {
 		return nil, err
 	}
 
 	machineBytes := uint64(findNumber(readSetting("/proc/meminfo"), "MemTotal:")) << 10
-	tree := &cgroupTree{commodityBytes: computeCommodityBytes(config, machineBytes)}
+	tree := &cgroupTree{agent: agent, commodityBytes: computeCommodityBytes(config, machineBytes)}
 	var reservedErr, commodityErr error
 	tree.reserved, reservedErr = reserved.create()
 	tree.commodity, commodityErr = commodity.create()
@@ -81,19 +93,22 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	if err != nil {
 		config.Logger.Info("some cgroup controllers are not available", "error", err)
 	}
-	// These two only refine the isolation, and v1 has no use for the first.
-	_ = tree.reserved.setCPUWeight(len(toSet(layout.reserved)))
-	_ = tree.reserved.protectMemory(config.ReservedMemoryBytes)
+	if tree.topWeightErr = exclusiveErr; exclusiveErr == nil {
+		tree.topWeightErr = cmp.Or(tree.reserved.setTopCPUWeight(), tree.reserved.checkAncestors(controllerCPU, "cpu.shares", "cpu.weight"))
+	} else {
+		// With a higher weight, ranks that poll would starve the agent for which they wait.
+		_ = tree.reserved.setCPUWeight(len(toSet(layout.reserved))) // It only refines the isolation.
+	}
+	tree.protectionErr = tree.protectReservedMemory(config.ReservedMemoryBytes)
 	tree.cpusErr = tree.commodity.setCPUs(layout.commodity)
 	tree.weightErr = tree.commodity.setIdleCPUWeight()
 	tree.memoryErr = tree.commodity.limitMemory(tree.commodityBytes)
 
-	external, err := tree.createCommodityLeaf(externalName)
-	if err != nil {
+	if tree.external, err = tree.commodity.getChild(externalName).create(); err != nil {
 		return nil, err
 	}
 	var joinList strings.Builder
-	for _, h := range external {
+	for _, h := range tree.external {
 		joinList.WriteString(filepath.Join(h.directory, "cgroup.procs") + "\n")
 	}
 	return tree, atomicfile.Write(filepath.Join(config.StateDirectory, JoinFileName), []byte(joinList.String()))
@@ -105,19 +120,30 @@ func computeCommodityBytes(config Config, machineBytes uint64) uint64 {
 	return max(machineBytes-min(machineBytes, claimedBytes), minCommodityBytes)
 }
 
-// createCommodityLeaf returns the directories that a member of the named group joins. The I/O
-// limits of v1 do not apply to child cgroups, so there it joins the zone's own directory.
-func (t *cgroupTree) createCommodityLeaf(name string) (cgroup, error) {
-	var nested, flat cgroup
-	for _, h := range t.commodity {
-		if slices.Equal(h.controllers, []controller{controllerIO}) {
-			flat = append(flat, h)
-		} else {
-			nested = append(nested, h)
-		}
+func (t *cgroupTree) protectReservedMemory(bytes uint64) error {
+	if err := t.reserved.protectMemory(bytes); err != nil {
+		return err
 	}
-	leaf, err := nested.getChild(name).create()
-	return append(leaf, flat...), err
+	if _, isUnified := t.reserved.getPath(controllerMemory, "", ""); !isUnified {
+		return errors.New("cgroup v1 has only a soft limit")
+	}
+	return t.reserved.checkAncestors(controllerMemory, "", "memory.low")
+}
+
+// raiseAgentWeight keeps the agent responsive on CPUs that other programs use too, or the ranks of
+// another cluster on the machine.
+func (t *cgroupTree) raiseAgentWeight() error {
+	if !t.agent.has(controllerCPU) {
+		return nil
+	}
+	if t.agent[0].isUnified {
+		// prepareUnifiedHierarchy has moved the agent there, unless it is in the root cgroup.
+		return t.agent.setTopCPUWeight()
+	}
+	if _, err := t.agent.create(); err != nil {
+		return err
+	}
+	return cmp.Or(t.agent.setTopCPUWeight(), t.agent.attach(os.Getpid()))
 }
 
 // recordDirectories adds directories to those that RemoveLeftovers removes.

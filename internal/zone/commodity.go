@@ -6,7 +6,13 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
 // BatchGroup is the processes of one job in the commodity zone.
@@ -14,6 +20,18 @@ type BatchGroup struct {
 	zones *Zones
 	id    string
 	group processGroup
+
+	throttle    throttle
+	ioCounter   counterFile
+	cacheMisses eventCounter
+	// directoryBytes is the sum of the arguments of AdmitIO.
+	directoryBytes atomic.Int64
+}
+
+func (z *Zones) buildBatchGroup(id string, leaf cgroup) *BatchGroup {
+	batch := &BatchGroup{zones: z, id: id, group: processGroup{cgroup: leaf}}
+	batch.throttle = throttle{batch: batch, directoryLimiter: rate.NewLimiter(rate.Inf, directoryBurstBytes), leases: map[string]lease{}, applied: noLimits}
+	return batch
 }
 
 // NewBatchGroup creates an empty group for the batch job with that ID.
@@ -23,8 +41,10 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 	name := fmt.Sprintf("%s%d-%s", batchPrefix, z.groupCount, url.PathEscape(id))
 	z.mu.Unlock()
 
-	leaf, err := z.cgroups.createCommodityLeaf(name)
-	batch := &BatchGroup{zones: z, id: id, group: processGroup{cgroup: leaf}}
+	z.pinMu.RLock()
+	defer z.pinMu.RUnlock()
+	leaf, err := z.cgroups.commodity.getChild(name).create()
+	batch := z.buildBatchGroup(id, leaf)
 	if err != nil {
 		return nil, fmt.Errorf("create the cgroup of batch job %s: %w", id, errors.Join(err, batch.group.remove()))
 	}
@@ -37,13 +57,16 @@ func (z *Zones) NewBatchGroup(id string) (*BatchGroup, error) {
 
 // Attach moves a process into the group. Its later children inherit the group.
 func (b *BatchGroup) Attach(pid int) error {
-	err := errors.Join(b.group.attach(pid, b.zones.layout.commodity), b.zones.agent.resetPriority(pid))
+	b.zones.pinMu.RLock()
+	defer b.zones.pinMu.RUnlock()
+	err := errors.Join(b.group.attach(pid, b.zones.GetHousekeepingCPUs()), b.zones.agent.resetPriority(pid))
 	if err == nil {
 		err = errors.Join(setIdlePriority(pid), preferAsOOMVictim(pid))
 	}
 	if err != nil {
 		return fmt.Errorf("attach process %d to batch job %s: %w", pid, b.id, err)
 	}
+	b.cacheMisses.addProcess(cacheMissEvent, pid)
 	return nil
 }
 
@@ -61,6 +84,9 @@ func (b *BatchGroup) GetCPUTime() time.Duration { return b.group.getCPUTime() }
 // Release removes the group. The caller has reaped its processes.
 func (b *BatchGroup) Release() {
 	z := b.zones
+	b.close()
+	z.pinMu.RLock()
+	defer z.pinMu.RUnlock()
 	if err := b.group.remove(); err != nil {
 		z.config.Logger.Warn("cannot remove the cgroup of a batch job", "job", b.id, "error", err)
 	}
@@ -79,17 +105,31 @@ func (z *Zones) listBatchGroups() (groups []*BatchGroup, releasedTime time.Durat
 	return slices.Collect(maps.Keys(z.batchGroups)), z.releasedBatchTime
 }
 
-// listCommodityProcesses includes the processes of other schedulers.
-func (z *Zones) listCommodityProcesses() []int {
-	if z.cgroups.commodity.has(controllerAccounting) {
-		return z.cgroups.commodity.listProcesses()
-	}
-	var pids []int
+// close lifts the throttle and closes the counters.
+func (b *BatchGroup) close() {
+	b.throttle.close()
+	b.ioCounter.close()
+	b.cacheMisses.close()
+}
+
+// listNeighbors returns the batch jobs' groups and that of other schedulers.
+func (z *Zones) listNeighbors() []*BatchGroup {
 	groups, _ := z.listBatchGroups()
-	for _, batch := range groups {
-		pids = append(pids, batch.group.listProcesses()...)
+	return append(groups, z.external)
+}
+
+// listNeighborUsage returns the counters of the groups that have run, sorted by name.
+func (z *Zones) listNeighborUsage() (usages []*stragglerpb.NeighborUsage) {
+	for _, batch := range z.listNeighbors() {
+		if cpuTime := batch.GetCPUTime(); cpuTime > 0 {
+			usages = append(usages, &stragglerpb.NeighborUsage{
+				Name: batch.id, CpuNanoseconds: int64(cpuTime), CacheMissCount: batch.cacheMisses.getCount(),
+				DiskBytes: batch.group.cgroup.getDiskBytes(&batch.ioCounter, z.limitedDisks) + batch.directoryBytes.Load(),
+			})
+		}
 	}
-	return pids
+	slices.SortFunc(usages, func(a, b *stragglerpb.NeighborUsage) int { return strings.Compare(a.Name, b.Name) })
+	return usages
 }
 
 // getCommodityCPUTime includes the processes of other schedulers, and never decreases.

@@ -17,6 +17,8 @@ type hostReading struct {
 	cpus map[int]cpuTimes
 	// The CPU times of the agent and the commodity zone.
 	agent, commodity time.Duration
+	// diskRequests is the result of readDiskRequestTime.
+	diskRequests time.Duration
 }
 
 // hostCounters is the files from which the host's counters are read.
@@ -46,7 +48,7 @@ func (z *Zones) readHost() hostReading {
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &agent) // The clock always exists.
 	return hostReading{
 		cpus: parseCPUTimes(z.counters.stat.read("/proc/stat")), time: time.Now(),
-		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(),
+		agent: time.Duration(agent.Nano()), commodity: z.getCommodityCPUTime(), diskRequests: z.counters.readDiskRequestTime(),
 	}
 }
 

@@ -27,7 +27,9 @@ type cpuLayout struct {
 	zonesOverlap bool
 }
 
-func divideCPUs(config Config) (cpuLayout, error) {
+// divideCPUs reserves whole cores. If the count leaves a sibling over, neither zone gets it, unless the
+// commodity zone would have no other CPU.
+func divideCPUs(config Config, machine topology) (cpuLayout, error) {
 	count := config.ReservedCPUCount
 	if len(config.CPUs) == 0 || slices.Min(config.CPUs) < 0 || slices.Max(config.CPUs) >= maxCPUCount {
 		return cpuLayout{}, fmt.Errorf("CPUs are %v, expected at least one, each from 0 to %d", config.CPUs, maxCPUCount-1)
@@ -35,16 +37,40 @@ func divideCPUs(config Config) (cpuLayout, error) {
 	if count < 0 || count > len(config.CPUs) && !config.SharedCPUs {
 		return cpuLayout{}, fmt.Errorf("reserved CPU count is %d, expected 0 to %d", count, len(config.CPUs))
 	}
+	cpus := config.CPUs
+	if !config.SharedCPUs && len(toSet(cpus)) == len(cpus) {
+		cpus = machine.groupByCore(cpus)
+	}
 	var layout cpuLayout
 	for index := range count {
-		layout.reserved = append(layout.reserved, config.CPUs[index%len(config.CPUs)])
+		layout.reserved = append(layout.reserved, cpus[index%len(cpus)])
 	}
 	layout.isDedicated = !config.SharedCPUs && len(toSet(layout.reserved)) == count
-	layout.commodity = slices.DeleteFunc(toSet(config.CPUs), func(cpu int) bool { return slices.Contains(layout.reserved, cpu) })
+	layout.commodity = subtractSet(toSet(cpus), machine.groupByCore(layout.reserved))
+	if len(layout.commodity) == 0 {
+		layout.commodity = subtractSet(toSet(cpus), layout.reserved)
+	}
 	if len(layout.commodity) == 0 {
 		layout.commodity, layout.zonesOverlap = toSet(config.CPUs), true
 	}
 	return layout, nil
+}
+
+// listSlotCPUs returns the CPUs of a slot that has those indexes into reserved.
+func (l cpuLayout) listSlotCPUs(indexes []int) (cpus []int) {
+	if !l.isDedicated {
+		// The kernel balances ranks that share cores better than a fixed assignment does.
+		return toSet(l.reserved)
+	}
+	for _, index := range indexes {
+		cpus = append(cpus, l.reserved[index])
+	}
+	return toSet(cpus)
+}
+
+// subtractSet returns the elements of cpus that are not in removed.
+func subtractSet(cpus, removed []int) []int {
+	return slices.DeleteFunc(slices.Clone(cpus), func(cpu int) bool { return slices.Contains(removed, cpu) })
 }
 
 // toSet returns the distinct elements of cpus in ascending order.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/proctree"
 )
 
@@ -45,6 +47,21 @@ func (g *processGroup) attach(pid int, cpus []int) error {
 	g.mu.Unlock()
 	// Joining a cpuset keeps the process's narrower affinity, so this comes second.
 	return setAffinity(pid, cpus)
+}
+
+// setAffinity also covers threads that start meanwhile, which may inherit the old setting.
+func (g *processGroup) setAffinity(cpus []int) error {
+	set := newCPUSet(cpus)
+	listThreads := func() (ids []int) {
+		for _, pid := range g.listProcesses() {
+			ids = append(ids, proctree.ListThreads(pid)...)
+		}
+		return ids
+	}
+	if err := forEachListedThread(listThreads, func(id int) error { return unix.SchedSetaffinity(id, set) }); err != nil {
+		return fmt.Errorf("set affinity to CPUs %v: %w", cpus, err)
+	}
+	return nil
 }
 
 func (g *processGroup) listProcesses() []int {

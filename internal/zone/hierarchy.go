@@ -170,6 +170,11 @@ func findNumber(text, key string) int64 {
 	if index < 0 || index+1 == len(fields) {
 		return 0
 	}
-	number, _ := strconv.ParseInt(fields[index+1], 10, 64)
+	return parseNumber(fields[index+1])
+}
+
+// parseNumber returns 0 if text is not a number.
+func parseNumber(text string) int64 {
+	number, _ := strconv.ParseInt(text, 10, 64)
 	return number
 }

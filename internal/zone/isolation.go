@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -13,36 +14,48 @@ import (
 
 // probeIsolation tries each mechanism, selects those that the throttle uses, and describes all.
 func (z *Zones) probeIsolation(resctrlDirectory string) []*gangpb.Isolation {
-	reserved, commodity := z.cgroups.reserved, z.cgroups.commodity
+	reserved, commodity := z.cgroups.reserved, z.cgroups.external
 	// A slot that never has a process shows what later slots will get.
 	trial := processGroup{cgroup: reserved.getChild(slotPrefix + "trial")}
 	_, createErr := trial.cgroup.create()
-	cpusErr := errors.Join(createErr, trial.cgroup.setCPUs(toSet(z.layout.reserved)))
+	cpusErr := errors.Join(createErr, trial.cgroup.setCPUs(toSet(z.home.reserved)))
 	memoryErr := trial.cgroup.limitMemory(1 << 30)
 	tasksErr := trial.cgroup.limitTasks(maxTasksPerGroup)
 	_ = trial.remove() // Close removes it otherwise.
+	partitionErr := cmp.Or(z.home.checkExclusive(), cpusErr, z.cgroups.cpusErr)
+	if partitionErr == nil {
+		partitionErr = z.partition.probe(reserved, toSet(z.home.reserved))
+	}
 
 	quotaErr := cmp.Or(commodity.limitCPU(1), commodity.removeCPULimit())
-	z.throttle.hasQuota = quotaErr == nil
+	z.hasQuota = quotaErr == nil
 	disks := listDisks()
-	ioErr := cmp.Or(commodity.limitIO(disks, fullBytesPerSecond, fullOperationsPerSecond), commodity.limitIO(disks, 0, 0))
+	ioErr := cmp.Or(commodity.limitIO(disks, nominalDiskBytesPerSecond, nominalDiskBytesPerSecond/bytesPerOperation), commodity.limitIO(disks, 0, 0))
 	if ioErr == nil && len(disks) == 0 {
 		ioErr = errors.New("the machine has no writable disk")
 	}
 	if ioErr == nil {
-		z.throttle.disks = disks
+		z.limitedDisks = disks
 	}
-	cacheDetail, cacheErr := createCachePartition(resctrlDirectory, z.config, z.layout)
+	cacheDetail, cacheErr := createCachePartition(resctrlDirectory, z.config, z.home)
+	if cacheErr == nil {
+		z.cacheDirectory = filepath.Join(resctrlDirectory, getGroupName(z.config, "commodity"))
+	}
 
-	cpuDetail := fmt.Sprintf("reserved CPUs %s, commodity CPUs %s", formatCPUs(toSet(z.layout.reserved)), formatCPUs(z.layout.commodity))
+	cpuDetail := fmt.Sprintf("reserved CPUs %s, commodity CPUs %s", formatCPUs(toSet(z.home.reserved)), formatCPUs(z.home.commodity))
 	return []*gangpb.Isolation{
 		describeCgroups(commodity),
-		describe("exclusive-cores", z.layout.checkExclusive(), cpuDetail, "batch jobs run at idle priority"),
+		describe("exclusive-cores", z.home.checkExclusive(), cpuDetail, "batch jobs run at idle priority"),
 		describe("cpuset", cmp.Or(cpusErr, z.cgroups.cpusErr), cpuDetail, "CPU affinity applies, which a process can change"),
+		describe("whole-cores", z.checkWholeCores(), "no other work is assigned to an SMT sibling of a reserved CPU", "work on a sibling slows a rank"),
+		describe("cpu-partition", partitionErr, "while ranks run, no other process can use the reserved CPUs", "other programs can run on the reserved CPUs"),
+		describe("cpu-weight", z.cgroups.topWeightErr, "the reserved zone has the highest CPU weight", "other programs get a fair share of a rank's CPU"),
 		describe("cpu-priority", z.cgroups.weightErr, "the commodity zone has the lowest CPU weight", "batch jobs run with SCHED_IDLE"),
 		describe("cpu-quota", quotaErr, "a throttle sets a CPU quota", "a throttle uses SIGSTOP and SIGCONT"),
 		describe("memory-limit", cmp.Or(memoryErr, z.cgroups.memoryErr),
 			"each slot has its reservation, and the commodity zone "+humanize.IBytes(z.cgroups.commodityBytes), "memory is reserved but not limited"),
+		describe("memory-protection", z.cgroups.protectionErr, "the ranks' pages are reclaimed last", "other programs can evict the ranks' file pages"),
+		describe("numa-local", z.checkLocalMemory(), "a rank's memory is on the NUMA node of its CPUs", "a rank can run from remote memory"),
 		describe("pids-limit", tasksErr, fmt.Sprintf("%d tasks for each slot and batch job", maxTasksPerGroup), "tasks are not limited"),
 		describe("io-limit", ioErr, "a throttle limits disks "+strings.Join(disks, ", "), "batch jobs have idle I/O priority"),
 		describe("cache-partition", cacheErr, cacheDetail, "the zones share the cache"),
@@ -57,6 +70,22 @@ func (l cpuLayout) checkExclusive() error {
 		return errors.New("all CPUs are reserved, so batch jobs and the agent share them with ranks")
 	}
 	return nil
+}
+
+func (z *Zones) checkWholeCores() error {
+	for _, cpu := range z.home.reserved {
+		if z.topology.hasForeignSibling[cpu] || z.topology.sharesCore(cpu, z.home.commodity) {
+			return cmp.Or(z.home.checkExclusive(), fmt.Errorf("CPU %d has a sibling outside the reserved zone", cpu))
+		}
+	}
+	return z.home.checkExclusive()
+}
+
+func (z *Zones) checkLocalMemory() error {
+	if len(z.topology.machineNodes) > 1 && !z.home.isDedicated {
+		return z.home.checkExclusive()
+	}
+	return z.topology.checkPageMigration()
 }
 
 func describeCgroups(group cgroup) *gangpb.Isolation {

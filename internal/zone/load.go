@@ -14,6 +14,8 @@ const (
 	// minUpdateInterval lets the callers of several jobs share one reading.
 	minUpdateInterval = 30 * time.Millisecond
 	noiseTimeConstant = 700 * time.Millisecond
+	// recentTimeConstant is as short as the 10 ms resolution of /proc/stat permits.
+	recentTimeConstant = 150 * time.Millisecond
 	// averageTimeConstant spans several episodes, so it tells a host that is often noisy.
 	averageTimeConstant = 10 * time.Minute
 )
@@ -26,26 +28,30 @@ type loadReading struct {
 	lentCPUs []int
 }
 
-// loadMonitor measures the noise on the reserved CPUs. It reads counters only when asked.
+// loadMonitor measures the noise on the host's CPUs. It reads counters only when asked.
 type loadMonitor struct {
 	zones *Zones
 
 	mu       sync.Mutex
 	previous loadReading
-	// noiseByCPU is the smoothed share of each reserved CPU that went to work of neither zone. It
-	// can be slightly negative, so that the rounding errors of /proc/stat cancel.
-	noiseByCPU   map[int]float64
-	averageNoise float64
+	signals  signalMonitor
+	// noiseByCPU and recentNoise are the smoothed share of each CPU that went to work of neither zone.
+	// It can be slightly negative, so that the rounding errors of /proc/stat cancel.
+	noiseByCPU, recentNoise map[int]float64
+	// noisyTimes is when each CPU last had minCoreNoise in noiseByCPU.
+	noisyTimes                                  map[int]time.Time
+	averageNoise, neighborCPUs, diskQueueLength float64
 }
 
 // GetLoad returns the host's load, without the fields about the store.
 func (z *Zones) GetLoad() *gangpb.HostLoad {
-	load := &gangpb.HostLoad{CommodityShare: z.throttle.getShare()}
+	load := &gangpb.HostLoad{CommodityShare: z.getCommodityShare()}
+	load.ComputeSpeed, load.MemoryBytesPerSecond = z.speed.getSpeeds()
 	noiseByCPU := z.monitor.getNoiseByCPU()
-	load.AverageNoise = z.monitor.getAverageNoise()
+	z.monitor.fillAverages(load)
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	load.Noise = computeHostNoise(z.layout.reserved, z.isTaken, noiseByCPU)
+	load.Noise = computeHostNoise(z.layout.Load().reserved, z.isTaken, noiseByCPU)
 	for slot := range z.slots {
 		load.ReservedCpusUsed += uint32(len(slot.indexes))
 	}
@@ -73,10 +79,31 @@ func (m *loadMonitor) getNoiseByCPU() map[int]float64 {
 	return maps.Clone(m.noiseByCPU)
 }
 
-func (m *loadMonitor) getAverageNoise() float64 {
+func (m *loadMonitor) getRecentNoise() map[int]float64 {
+	m.update()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return max(0, min(m.averageNoise, 1))
+	return maps.Clone(m.recentNoise)
+}
+
+// hasBeenQuiet reports whether cpu has had no noise for returnDelay.
+func (m *loadMonitor) hasBeenQuiet(cpu int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.previous.time.Sub(m.noisyTimes[cpu]) >= returnDelay
+}
+
+func (m *loadMonitor) fillAverages(load *gangpb.HostLoad) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	load.AverageNoise, load.NeighborCpus, load.DiskQueueLength = max(0, min(m.averageNoise, 1)), max(0, m.neighborCPUs), m.diskQueueLength
+}
+
+// addReading is update without the minimum interval.
+func (m *loadMonitor) addReading() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.addReadingLocked(m.zones.readLoad())
 }
 
 func (m *loadMonitor) update() {
@@ -88,11 +115,8 @@ func (m *loadMonitor) update() {
 }
 
 func (z *Zones) readLoad() loadReading {
-	z.mu.Lock()
-	slots := slices.Collect(maps.Keys(z.slots))
-	z.mu.Unlock()
 	reading := loadReading{hostReading: z.readHost(), slots: map[*Slot]time.Duration{}, lentCPUs: z.agent.takeLentCPUs()}
-	for _, slot := range slots {
+	for _, slot := range z.listSlots() {
 		reading.slots[slot] = slot.group.getCPUTime()
 	}
 	return reading
@@ -102,43 +126,79 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 	previous := m.previous
 	m.previous = current
 	if m.noiseByCPU == nil {
-		m.noiseByCPU = map[int]float64{}
+		m.noiseByCPU, m.recentNoise, m.noisyTimes = map[int]float64{}, map[int]float64{}, map[int]time.Time{}
 		return
 	}
-	elapsed := current.time.Sub(previous.time)
-	cpus := toSet(m.zones.layout.reserved)
+	layout, elapsed := m.zones.layout.Load(), current.time.Sub(previous.time)
+	if elapsed <= 0 {
+		return
+	}
+	m.signals.addInterval(previous.hostReading, current.hostReading, layout.reserved)
+	smooth := func(average, value float64, timeConstant time.Duration) float64 {
+		return average + (1-math.Exp(-float64(elapsed)/float64(timeConstant)))*(value-average)
+	}
+	noiseByCPU, neighborCPUs := measureNoise(previous, current, layout, toSet(m.zones.config.CPUs))
+	for cpu, noise := range noiseByCPU {
+		m.noiseByCPU[cpu], m.recentNoise[cpu] = smooth(m.noiseByCPU[cpu], noise, noiseTimeConstant), smooth(m.recentNoise[cpu], noise, recentTimeConstant)
+		if m.noiseByCPU[cpu] >= minCoreNoise {
+			m.noisyTimes[cpu] = current.time
+		}
+	}
+	var meanNoise float64
+	for _, cpu := range layout.reserved {
+		meanNoise += m.noiseByCPU[cpu] / float64(len(layout.reserved))
+	}
+	m.averageNoise = smooth(m.averageNoise, meanNoise, averageTimeConstant)
+	m.diskQueueLength = smooth(m.diskQueueLength, max(0, float64(current.diskRequests-previous.diskRequests)/float64(elapsed)), noiseTimeConstant)
+	if len(current.lentCPUs) == 0 {
+		m.neighborCPUs = smooth(m.neighborCPUs, neighborCPUs, noiseTimeConstant)
+	}
+}
 
-	// What a reserved CPU did not spend idle or on the host's own work is noise.
-	ownTime := map[int]time.Duration{}
-	spread := func(used time.Duration, over []int) {
-		for _, cpu := range over {
-			ownTime[cpu] += used / time.Duration(len(over))
+// measureNoise returns the share of each of cpus that was spent neither idle nor on the host's own work,
+// and the number of CPUs outside the reserved zone that others than the agent kept busy. It omits the CPUs
+// on which the agent's share is unknown.
+func measureNoise(previous, current loadReading, layout *cpuLayout, cpus []int) (noiseByCPU map[int]float64, neighborCPUs float64) {
+	elapsed := current.time.Sub(previous.time)
+	toShare := func(used time.Duration) float64 { return float64(used) / float64(elapsed) }
+	noiseByCPU = map[int]float64{}
+	for _, cpu := range cpus {
+		if times, exists := current.cpus[cpu]; exists {
+			noiseByCPU[cpu] = 1 - toShare(times.idle-previous.cpus[cpu].idle)
+		}
+	}
+	subtract := func(used time.Duration, from []int) {
+		for _, cpu := range from {
+			noiseByCPU[cpu] -= toShare(used) / float64(len(from))
 		}
 	}
 	for slot, used := range current.slots {
-		spread(used-previous.slots[slot], slot.cpus)
+		subtract(used-previous.slots[slot], layout.listSlotCPUs(slot.indexes))
 	}
 	// The last CPU time of a slot released since the previous reading is not noise either.
 	for slot, used := range previous.slots {
 		if _, exists := current.slots[slot]; !exists {
-			spread(slot.group.getCPUTime()-used, slot.cpus)
+			subtract(slot.group.getCPUTime()-used, layout.listSlotCPUs(slot.indexes))
 		}
 	}
-	if m.zones.layout.zonesOverlap {
-		spread(current.agent-previous.agent+current.commodity-previous.commodity, cpus)
-	}
-
-	weight := 1 - math.Exp(-float64(elapsed)/float64(noiseTimeConstant))
-	var meanNoise float64
-	for _, cpu := range cpus {
-		if times, exists := current.cpus[cpu]; exists {
-			noise := float64(elapsed-(times.idle-previous.cpus[cpu].idle)-ownTime[cpu]) / float64(elapsed)
-			if slices.Contains(current.lentCPUs, cpu) {
-				noise = m.noiseByCPU[cpu] // The agent's share of the CPU is unknown.
-			}
-			m.noiseByCPU[cpu] += weight * (noise - m.noiseByCPU[cpu])
-			meanNoise += noise / float64(len(cpus))
+	agentTime, commodityTime := current.agent-previous.agent, current.commodity-previous.commodity
+	if layout.zonesOverlap {
+		subtract(agentTime+commodityTime, layout.commodity)
+		neighborCPUs = toShare(commodityTime)
+	} else {
+		neighborCPUs = -toShare(agentTime)
+		for _, cpu := range layout.commodity {
+			neighborCPUs += noiseByCPU[cpu]
+		}
+		// Only the sum over the zone is known, so each CPU gets the most that it can have had.
+		for _, cpu := range layout.commodity {
+			noiseByCPU[cpu] = min(noiseByCPU[cpu], neighborCPUs-toShare(commodityTime))
 		}
 	}
-	m.averageNoise += (1 - math.Exp(-float64(elapsed)/float64(averageTimeConstant))) * (meanNoise - m.averageNoise)
+	if len(current.lentCPUs) > 0 {
+		for _, cpu := range slices.Concat(current.lentCPUs, layout.commodity) {
+			delete(noiseByCPU, cpu)
+		}
+	}
+	return noiseByCPU, neighborCPUs
 }

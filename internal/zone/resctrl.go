@@ -39,12 +39,9 @@ func createCachePartition(root string, config Config, layout cpuLayout) (string,
 		return "", err
 	}
 	// The kernel rejects a schema that it does not apply, and prints masks in another width.
-	cpus := formatCPUs(layout.commodity)
-	if err := errors.Join(writeSetting(filepath.Join(directory, "schemata"), schema+"\n"), writeSetting(filepath.Join(directory, "cpus_list"), cpus)); err != nil {
+	err = errors.Join(writeSetting(filepath.Join(directory, "schemata"), schema+"\n"), setting{"cpus_list", formatCPUs(layout.commodity)}.writeAndVerify(directory))
+	if err != nil {
 		return "", err
-	}
-	if actual := readSetting(filepath.Join(directory, "cpus_list")); actual != cpus {
-		return "", fmt.Errorf("resctrl group has CPUs %q, expected %q", actual, cpus)
 	}
 	return fmt.Sprintf("resctrl: the commodity zone fills at most %d of %d cache ways", ways, allWays), nil
 }

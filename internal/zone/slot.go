@@ -1,13 +1,14 @@
 package zone
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 )
 
 // maxTasksPerGroup stops a fork bomb, and is far above the threads of a rank or a batch job.
@@ -17,19 +18,25 @@ const maxTasksPerGroup = 4096
 type Slot struct {
 	zones       *Zones
 	indexes     []int // into cpuLayout.reserved
-	cpus        []int
 	memoryBytes uint64
 	group       processGroup
+	isLent      atomic.Bool
 	releaseOnce sync.Once
+	// memoryNodes is where localizeMemory has last moved the slot's memory.
+	memoryNodes string
 }
 
 // Reserve takes the quietest free CPUs and memoryBytes of memory, or returns ErrExhausted.
 func (z *Zones) Reserve(cpuCount int, memoryBytes uint64) (*Slot, error) {
+	z.pinMu.RLock()
 	slot, err := z.allocateSlot(cpuCount, memoryBytes, z.monitor.getNoiseByCPU())
 	if err != nil {
+		z.pinMu.RUnlock()
 		return nil, fmt.Errorf("reserve %d CPUs and %d bytes on host %s: %w", cpuCount, memoryBytes, z.config.Name, err)
 	}
-	if err := slot.createCgroup(); err != nil {
+	err = slot.createCgroup()
+	z.pinMu.RUnlock()
+	if err != nil {
 		slot.Release()
 		return nil, fmt.Errorf("create the cgroup of a slot on host %s: %w", z.config.Name, err)
 	}
@@ -51,25 +58,62 @@ func (z *Zones) allocateSlot(cpuCount int, memoryBytes uint64, noiseByCPU map[in
 	if freeBytes := z.config.ReservedMemoryBytes - z.usedBytes; cpuCount > len(free) || memoryBytes > freeBytes {
 		return nil, fmt.Errorf("%d CPUs and %d bytes are free: %w", len(free), freeBytes, ErrExhausted)
 	}
-	// Rounding keeps the order of CPUs that differ only by measurement error.
-	getNoise := func(index int) float64 { return math.Round(5 * noiseByCPU[z.layout.reserved[index]]) }
-	slices.SortStableFunc(free, func(a, b int) int { return cmp.Compare(getNoise(a), getNoise(b)) })
-
-	slot := &Slot{zones: z, indexes: free[:cpuCount], memoryBytes: memoryBytes}
+	layout := z.layout.Load()
+	slot := &Slot{zones: z, memoryBytes: memoryBytes}
+	state := coreState{layout: *layout, topology: z.topology, noiseByCPU: noiseByCPU, taken: z.listTakenCPUsLocked(layout)}
+	slot.indexes = state.selectIndexes(free, cpuCount)
 	for _, index := range slot.indexes {
 		z.isTaken[index] = true
-		slot.cpus = append(slot.cpus, z.layout.reserved[index])
 	}
-	if !z.layout.isDedicated {
-		// The kernel balances ranks that share cores better than a fixed assignment does.
-		slot.cpus = z.layout.reserved
-	}
-	slot.cpus = toSet(slot.cpus)
 	z.usedBytes += memoryBytes
 	z.groupCount++
 	slot.group.cgroup = z.cgroups.reserved.getChild(slotPrefix + strconv.Itoa(z.groupCount))
 	z.slots[slot] = struct{}{}
 	return slot, nil
+}
+
+// selectIndexes returns count of the free indexes into the reserved CPUs. It prefers, in this order, one
+// NUMA node, quiet CPUs, cores that no other slot uses, and the node with the fewest CPUs in use.
+func (s coreState) selectIndexes(free []int, count int) (selected []int) {
+	freeCounts, takenCounts := map[int]int{}, map[int]int{}
+	for _, index := range free {
+		freeCounts[s.topology.nodes[s.layout.reserved[index]]]++
+	}
+	for _, cpu := range s.taken {
+		takenCounts[s.topology.nodes[cpu]]++
+	}
+	var cpus []int
+	getCost := func(index int) []int {
+		cpu := s.layout.reserved[index]
+		node := s.topology.nodes[cpu]
+		spansNodes := freeCounts[node] < count
+		if len(cpus) > 0 {
+			spansNodes = node != s.topology.nodes[cpus[0]]
+		}
+		// Rounding keeps the order of CPUs that differ only by measurement error.
+		noise := int(math.Round(5 * s.getNoise(cpu)))
+		return []int{toCost(spansNodes), noise, toCost(s.topology.sharesCore(cpu, s.taken)), takenCounts[node]}
+	}
+	for range count {
+		index := slices.MinFunc(subtractSet(free, selected), func(a, b int) int { return slices.Compare(getCost(a), getCost(b)) })
+		selected, cpus = append(selected, index), append(cpus, s.layout.reserved[index])
+	}
+	return selected
+}
+
+func (z *Zones) listTakenCPUsLocked(layout *cpuLayout) (cpus []int) {
+	for index, isTaken := range z.isTaken {
+		if isTaken {
+			cpus = append(cpus, layout.reserved[index])
+		}
+	}
+	return cpus
+}
+
+func (z *Zones) listSlots() []*Slot {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	return slices.Collect(maps.Keys(z.slots))
 }
 
 func (s *Slot) createCgroup() error {
@@ -78,7 +122,7 @@ func (s *Slot) createCgroup() error {
 		return err
 	}
 	// ListIsolation reports a limit that this host cannot apply.
-	_ = group.setCPUs(s.cpus)
+	_ = group.setCPUs(s.GetCPUs())
 	_ = group.limitMemory(s.memoryBytes)
 	_ = group.protectMemory(s.memoryBytes)
 	_ = group.limitTasks(maxTasksPerGroup)
@@ -87,18 +131,20 @@ func (s *Slot) createCgroup() error {
 
 // Attach moves a process into the slot. Its later children inherit the slot.
 func (s *Slot) Attach(pid int) error {
-	if err := errors.Join(s.group.attach(pid, s.cpus), s.zones.agent.resetPriority(pid)); err != nil {
-		return fmt.Errorf("attach process %d to the slot on CPUs %v: %w", pid, s.cpus, err)
+	s.zones.pinMu.RLock()
+	defer s.zones.pinMu.RUnlock()
+	if err := errors.Join(s.group.attach(pid, s.GetCPUs()), s.zones.agent.resetPriority(pid)); err != nil {
+		return fmt.Errorf("attach process %d to the slot on CPUs %v: %w", pid, s.GetCPUs(), err)
 	}
 	return nil
 }
 
 // GetCPUs returns the CPUs on which the slot's processes run. If they are shared, that is all
 // reserved CPUs of the host.
-func (s *Slot) GetCPUs() []int { return slices.Clone(s.cpus) }
+func (s *Slot) GetCPUs() []int { return s.zones.layout.Load().listSlotCPUs(s.indexes) }
 
 // IsDedicated reports whether no other rank runs on the slot's CPUs.
-func (s *Slot) IsDedicated() bool { return s.zones.layout.isDedicated }
+func (s *Slot) IsDedicated() bool { return s.zones.home.isDedicated }
 
 // WasOOMKilled reports whether the kernel has killed a process of the slot for lack of memory.
 func (s *Slot) WasOOMKilled() bool { return s.group.countOOMKills() > 0 }
@@ -108,6 +154,8 @@ func (s *Slot) Release() {
 	s.releaseOnce.Do(func() {
 		z := s.zones
 		s.ReclaimCPUs()
+		z.pinMu.RLock()
+		defer z.pinMu.RUnlock()
 		if err := s.group.remove(); err != nil {
 			z.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
 		}

@@ -1,174 +1,211 @@
 package zone
 
 import (
-	"path/filepath"
+	"context"
+	"maps"
+	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
 const (
-	// After a cut, the commodity zone's share rises in rampStepCount steps. A step is longer than
-	// the detector's shortest window, so returning noise is found before it has its full strength.
-	rampStepCount    = 4
-	rampStepDuration = 750 * time.Millisecond
 	// dutyPeriod is the period of SIGSTOP and SIGCONT, on a host without a CPU quota.
 	dutyPeriod = 50 * time.Millisecond
-
-	// A share s of the disks is s times these rates. The floor keeps a throttled process from holding
-	// file system locks for long.
-	fullBytesPerSecond      = 512 << 20
-	fullOperationsPerSecond = 10_000
-	minIOShare              = 1.0 / 32
+	// The floors keep a throttled process from holding locks, of the kernel or of a file system, for long.
+	minThrottledCPUs           = 0.02
+	minThrottledBytesPerSecond = 4 << 20
+	// bytesPerOperation turns a limit on bytes into one on operations.
+	bytesPerOperation = 32 << 10
+	// nominalDiskBytesPerSecond expresses a disk limit as a share.
+	nominalDiskBytesPerSecond = 512 << 20
+	directoryBurstBytes       = 256 << 10
 )
 
-// throttle limits the commodity zone. One goroutine runs from a cut until the end of its ramp.
+// limits are those of one group. A resource without a limit has +Inf.
+type limits struct{ cpus, bytesPerSecond float64 }
+
+var noLimits = limits{math.Inf(1), math.Inf(1)}
+
+func convertRestraint(restraint *stragglerpb.Restraint) limits {
+	if restraint == nil {
+		return limits{minThrottledCPUs, minThrottledBytesPerSecond}
+	}
+	converted := noLimits
+	if restraint.Cpus > 0 {
+		converted.cpus = max(restraint.Cpus, minThrottledCPUs)
+	}
+	if restraint.DiskBytesPerSecond > 0 {
+		converted.bytesPerSecond = max(restraint.DiskBytesPerSecond, minThrottledBytesPerSecond)
+	}
+	return converted
+}
+
+// lease is one holder's request.
+type lease struct {
+	limits limits
+	end    time.Time
+}
+
+// throttle limits one group of the commodity zone. One goroutine runs while it has leases.
 type throttle struct {
-	zones *Zones
-	// hasQuota and disks are set when the zones open. disks is empty if I/O cannot be limited.
-	hasQuota bool
-	disks    []string
-	running  sync.WaitGroup
+	batch *BatchGroup
+	// directoryLimiter paces the I/O that the agent performs for the group.
+	directoryLimiter *rate.Limiter
 
 	mu        sync.Mutex
-	cutEnd    time.Time
+	leases    map[string]lease // by holder
+	applied   limits
 	isRunning bool
 	isClosed  bool
-	// appliedShare is the share in force. It is valid while isRunning.
-	appliedShare float64
 }
 
-// Throttle cuts the commodity zone at once, for at least duration, and then gives its capacity back
-// gradually. It reports whether the zone had any process. If not, it does nothing.
-func (z *Zones) Throttle(duration time.Duration) (hadWork bool) {
-	if len(z.listCommodityProcesses()) == 0 {
-		return false
+// Throttle limits the neighbor that restraint names for duration, and replaces the previous request
+// of holder for it. The strictest of several holders' limits apply. A nil restraint cuts every
+// neighbor as far as possible. The result reports whether any such neighbor has a process.
+func (z *Zones) Throttle(holder string, restraint *stragglerpb.Restraint, duration time.Duration) (hadWork bool) {
+	for _, batch := range z.listNeighbors() {
+		if restraint == nil || restraint.Neighbor == batch.id {
+			requested := convertRestraint(restraint)
+			hasProcess := len(batch.group.listProcesses()) > 0
+			if hasProcess || requested == noLimits {
+				batch.throttle.setLease(holder, lease{requested, time.Now().Add(duration)})
+			}
+			hadWork = hadWork || hasProcess
+		}
 	}
-	z.throttle.start(time.Now().Add(duration))
-	return true
+	return hadWork
 }
 
-// getShareAt returns the commodity zone's share of its capacity, at sinceCut after the cut's end.
-func getShareAt(sinceCut time.Duration) float64 {
-	if sinceCut < 0 {
-		return 0
-	}
-	return min(1, float64(sinceCut/rampStepDuration+1)/(rampStepCount+1))
-}
-
-func (t *throttle) start(cutEnd time.Time) {
+func (t *throttle) setLease(holder string, requested lease) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.isClosed {
 		return
 	}
-	if cutEnd.After(t.cutEnd) {
-		t.cutEnd = cutEnd
-	}
-	t.applyLocked(0)
+	t.leases[holder] = requested
+	t.updateLocked()
 	if !t.isRunning {
 		t.isRunning = true
-		t.running.Go(t.run)
+		go t.run()
 	}
 }
 
+// run ends leases on time, and stands in for a CPU quota where there is none.
 func (t *throttle) run() {
-	for share := t.advance(); share < 1; share = t.advance() {
-		running := time.Duration(share * float64(dutyPeriod))
-		if !t.hasQuota && running > 0 {
-			t.signalZone(unix.SIGCONT)
-		}
+	for running, ok := t.beginPeriod(); ok; running, ok = t.beginPeriod() {
 		time.Sleep(running)
-		if !t.hasQuota {
-			t.signalZone(unix.SIGSTOP)
+		if running < dutyPeriod {
+			t.stopProcesses()
+			time.Sleep(dutyPeriod - running)
 		}
-		time.Sleep(dutyPeriod - running)
 	}
 }
 
-// advance applies and returns the current share. Once it returns 1, the caller must exit.
-func (t *throttle) advance() float64 {
+// beginPeriod returns how long the processes may run. Once ok is false, the caller must exit.
+func (t *throttle) beginPeriod() (running time.Duration, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	share := getShareAt(time.Since(t.cutEnd))
-	if t.isClosed {
-		share = 1
+	t.updateLocked()
+	t.isRunning = len(t.leases) > 0
+	z := t.batch.zones
+	if z.hasQuota || t.applied.cpus == noLimits.cpus {
+		return dutyPeriod, t.isRunning
 	}
-	if share != t.appliedShare {
-		t.applyLocked(share)
+	signalProcesses(t.batch.group.listProcesses(), unix.SIGCONT)
+	return time.Duration(min(1, t.applied.cpus/float64(len(z.home.commodity))) * float64(dutyPeriod)), t.isRunning
+}
+
+func (t *throttle) stopProcesses() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.applied.cpus != noLimits.cpus {
+		signalProcesses(t.batch.group.listProcesses(), unix.SIGSTOP)
 	}
-	t.isRunning = share < 1
+}
+
+// updateLocked drops the leases that have ended, and applies the strictest limits of the others.
+func (t *throttle) updateLocked() {
+	maps.DeleteFunc(t.leases, func(_ string, l lease) bool { return t.isClosed || l.limits == noLimits || time.Now().After(l.end) })
+	next := noLimits
+	for _, l := range t.leases {
+		next = limits{min(next.cpus, l.limits.cpus), min(next.bytesPerSecond, l.limits.bytesPerSecond)}
+	}
+	logger := t.batch.zones.config.Logger
+	if next.cpus != t.applied.cpus {
+		if err := t.limitCPU(next.cpus); err != nil {
+			logger.Warn("cannot set a CPU quota", "neighbor", t.batch.id, "cpus", next.cpus, "error", err)
+		}
+	}
+	if next.bytesPerSecond != t.applied.bytesPerSecond {
+		if err := t.limitIO(next.bytesPerSecond); err != nil {
+			logger.Warn("cannot set I/O limits", "neighbor", t.batch.id, "bytes_per_second", next.bytesPerSecond, "error", err)
+		}
+	}
+	t.applied = next
+}
+
+func (t *throttle) limitCPU(cpus float64) error {
+	group := &t.batch.group
+	switch {
+	case !t.batch.zones.hasQuota:
+		signalProcesses(group.listProcesses(), unix.SIGCONT) // The next period applies the limit.
+		return nil
+	case cpus >= maxCPUCount:
+		return group.cgroup.removeCPULimit()
+	}
+	return group.cgroup.limitCPU(cpus)
+}
+
+func (t *throttle) limitIO(bytesPerSecond float64) error {
+	if bytesPerSecond > math.MaxUint32*bytesPerOperation {
+		t.directoryLimiter.SetLimit(rate.Inf)
+		bytesPerSecond = 0
+	} else {
+		t.directoryLimiter.SetLimit(rate.Limit(bytesPerSecond))
+	}
+	disks := t.batch.zones.limitedDisks
+	if len(disks) == 0 {
+		return nil
+	}
+	return t.batch.group.cgroup.limitIO(disks, int(bytesPerSecond), int(bytesPerSecond/bytesPerOperation))
+}
+
+// close lifts the throttle for good.
+func (t *throttle) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isClosed = true
+	t.updateLocked()
+}
+
+// getCommodityShare returns the lowest share of the zone's capacity that any group may use: 1 when none is throttled.
+func (z *Zones) getCommodityShare() float64 {
+	const maxThrottledShare = 0.99
+	share := 1.0
+	for _, batch := range z.listNeighbors() {
+		batch.throttle.mu.Lock()
+		applied := batch.throttle.applied
+		batch.throttle.mu.Unlock()
+		if applied != noLimits {
+			share = min(share, maxThrottledShare, applied.cpus/float64(len(z.home.commodity)), applied.bytesPerSecond/nominalDiskBytesPerSecond)
+		}
+	}
 	return share
 }
 
-func (t *throttle) applyLocked(share float64) {
-	t.appliedShare = share
-	zone := t.zones.cgroups.commodity
-	var err error
-	switch {
-	case t.hasQuota && share < 1:
-		err = zone.limitCPU(share * float64(len(t.zones.layout.commodity)))
-	case t.hasQuota:
-		err = zone.removeCPULimit()
-	case share < 1:
-		t.signalZone(unix.SIGSTOP)
-	default:
-		t.signalZone(unix.SIGCONT)
-	}
-	if err != nil {
-		t.zones.config.Logger.Warn("cannot set the CPU quota of the commodity zone", "share", share, "error", err)
-	}
-	if len(t.disks) == 0 {
-		return
-	}
-	ioShare := max(share, minIOShare)
-	if share == 1 {
-		ioShare = 0
-	}
-	if err := zone.limitIO(t.disks, int(ioShare*fullBytesPerSecond), int(ioShare*fullOperationsPerSecond)); err != nil {
-		t.zones.config.Logger.Warn("cannot set the I/O limits of the commodity zone", "share", share, "error", err)
-	}
-}
-
-func (t *throttle) signalZone(signal unix.Signal) {
-	signalProcesses(t.zones.listCommodityProcesses(), signal)
-}
-
-// getShare returns the share in force: 1 when the zone is not throttled.
-func (t *throttle) getShare() float64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.isRunning {
-		return 1
-	}
-	return t.appliedShare
-}
-
-// stop lifts the throttle for good.
-func (t *throttle) stop() {
-	t.mu.Lock()
-	t.isClosed = true
-	t.mu.Unlock()
-	t.running.Wait()
-}
-
-// listDiskPaths returns the directories in /sys/block of the machine's physical disks.
-func listDiskPaths() []string {
-	paths, _ := filepath.Glob("/sys/block/*/device") // The pattern is valid.
-	for index, path := range paths {
-		paths[index] = filepath.Dir(path)
-	}
-	return paths
-}
-
-// listDisks returns the numbers, as "MAJOR:MINOR", of the machine's writable physical disks.
-func listDisks() []string {
-	var disks []string
-	for _, path := range listDiskPaths() {
-		if number := readSetting(filepath.Join(path, "dev")); number != "" && readSetting(filepath.Join(path, "ro")) == "0" {
-			disks = append(disks, number)
+// AdmitIO charges the group with byteCount bytes that the agent reads or writes for it, which no cgroup
+// counts. It waits as long as a throttle requires, or until ctx ends.
+func (b *BatchGroup) AdmitIO(ctx context.Context, byteCount int) {
+	for remaining := byteCount; remaining > 0; remaining -= directoryBurstBytes {
+		burst := min(remaining, directoryBurstBytes)
+		if b.throttle.directoryLimiter.WaitN(ctx, burst) != nil {
+			return
 		}
+		b.directoryBytes.Add(int64(burst))
 	}
-	return disks
 }
