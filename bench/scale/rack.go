@@ -24,7 +24,7 @@ func formatRackName(index int) string { return fmt.Sprintf("rack-%d", index) }
 // quietZones implements worker.Zones for a host without neighbors.
 type quietZones struct{ startTime time.Time }
 
-func (quietZones) Throttle(time.Duration) bool { return false }
+func (quietZones) Throttle(string, *stragglerpb.Restraint, time.Duration) bool { return false }
 
 func (z quietZones) GetSignals() *stragglerpb.HostSignals {
 	return &stragglerpb.HostSignals{ElapsedNanoseconds: int64(time.Since(z.startTime))}

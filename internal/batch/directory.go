@@ -17,6 +17,7 @@ import (
 
 // jobDirectory is a batch job's copy of its input, with its server and its only mount on this host.
 type jobDirectory struct {
+	job    *job
 	input  *store.Image
 	server *jobfs.Server
 	client *jobfs.Client
@@ -27,7 +28,7 @@ type jobDirectory struct {
 
 // openDirectory mounts the job's input. Even after an error, the caller closes the result.
 func (j *job) openDirectory() (d *jobDirectory, err error) {
-	d = &jobDirectory{scratchPath: filepath.Join(j.config.ScratchDirectory, j.description.Id)}
+	d = &jobDirectory{job: j, scratchPath: filepath.Join(j.config.ScratchDirectory, j.description.Id)}
 	d.mountPath = filepath.Join(d.scratchPath, "job")
 	if err := os.MkdirAll(d.mountPath, 0o700); err != nil {
 		return d, err
@@ -40,6 +41,7 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 		Image: d.input, ScratchDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
 		// A refusal would stop the server, and lose what the job has written so far.
 		AdmitWrite: func(byteCount int, getUnsavedBytes func() uint64) error {
+			j.admitIO(byteCount)
 			if err := admitWrite(byteCount, getUnsavedBytes); err != nil {
 				j.kill(err)
 			}
@@ -75,7 +77,7 @@ func (j *job) openInput(emptyDirectory string) (*store.Image, error) {
 
 func (d *jobDirectory) dialServer(context.Context) (net.Conn, error) {
 	client, server := net.Pipe()
-	go d.server.ServeConn(server)
+	go d.server.ServeConn(pacedConn{server, d.job})
 	return client, nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/zone"
 )
 
 const logDirectoryName = "log"
@@ -35,6 +36,8 @@ type job struct {
 	directoryCtx context.Context
 	abandon      context.CancelCauseFunc
 	savePermit   *semaphore.Weighted
+	// group is set while the program runs.
+	group atomic.Pointer[zone.BatchGroup]
 	// log is nil if opening it failed with logErr.
 	log      *joblog.Log
 	logErr   error
@@ -149,6 +152,8 @@ func (j *job) runInZone(mountPath string) (end ending, err error) {
 		return end, err
 	}
 	defer group.Release()
+	j.group.Store(group)
+	defer j.group.Store(nil)
 	config, err := guestenv.BuildSandboxConfig(j.description, mountPath, j.config.HiddenPaths)
 	if err != nil {
 		return end, err
@@ -243,6 +248,7 @@ func (j *job) forwardOutput(pipe *os.File, stream gangpb.LogStream) {
 	buffer := make([]byte, 64<<10)
 	for isEnd := false; !isEnd; {
 		length, readErr := pipe.Read(buffer)
+		j.admitIO(length)
 		spaceErr := j.admitLog(length, j.log.GetUnsavedBytes)
 		isEnd = readErr != nil || spaceErr != nil
 		if err := cmp.Or(spaceErr, j.appendOutput(stream, buffer[:length], isEnd)); err != nil {

@@ -145,6 +145,6 @@ func (r *Rank) sampleMember(m *member) *stragglerpb.RankSample {
 		return nil
 	}
 	sample := m.timing.Sample(pid)
-	sample.Rank = uint32(m.rank)
+	sample.Rank, sample.CoreNoise = uint32(m.rank), float32(m.slot.GetCoreNoise())
 	return sample
 }

@@ -31,7 +31,7 @@ const assignmentTimeout = 5 * time.Second
 
 // Zones is what a worker needs of the host's zones.
 type Zones interface {
-	Throttle(duration time.Duration) (hadWork bool)
+	Throttle(holder string, restraint *stragglerpb.Restraint, duration time.Duration) (hadWork bool)
 	GetSignals() *stragglerpb.HostSignals
 }
 

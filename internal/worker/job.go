@@ -127,7 +127,10 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 		}
 		return j.runStep(command, result)
 	case *workerpb.Command_Throttle:
-		result.ThrottledWork = j.config.Zones.Throttle(step.Throttle.Duration.AsDuration())
+		result.ThrottledWork = j.config.Zones.Throttle(j.id, step.Throttle.Restraint, step.Throttle.Duration.AsDuration())
+		return nil
+	case *workerpb.Command_Repin:
+		result.Repinned = j.repinRanks(step.Repin.Ranks)
 		return nil
 	case *workerpb.Command_Settle:
 		return j.runStep(command, result)

@@ -20,13 +20,13 @@ func TestDivideCPUs(t *testing.T) {
 		"repeated":         {Config{CPUs: []int{1, 1, 1, 0}, ReservedCPUCount: 2}, cpuLayout{[]int{1, 1}, []int{0}, false, false}},
 		"oversubscribed":   {Config{CPUs: []int{0, 1}, ReservedCPUCount: 3, SharedCPUs: true}, cpuLayout{[]int{0, 1, 0}, []int{0, 1}, false, true}},
 	} {
-		layout, err := divideCPUs(test.config)
+		layout, err := divideCPUs(test.config, topology{})
 		if difference := cmp.Diff(test.expected, layout, cmp.AllowUnexported(cpuLayout{})); err != nil || difference != "" {
 			t.Errorf("%s: error %v, layout (-expected +actual):\n%s", name, err, difference)
 		}
 	}
 	for _, config := range []Config{{}, {CPUs: []int{-1}}, {CPUs: []int{0}, ReservedCPUCount: 2}} {
-		if _, err := divideCPUs(config); err == nil {
+		if _, err := divideCPUs(config, topology{}); err == nil {
 			t.Errorf("%+v was accepted", config)
 		}
 	}
@@ -85,7 +85,7 @@ func TestUnifiedControlFiles(t *testing.T) {
 		t.Error(err)
 	}
 	checkFiles(t, directory, map[string]string{
-		"cpuset.cpus": "0-2,5", "memory.max": "1073741824", "memory.swap.max": "0", "cpu.max": "25000 50000", "pids.max": "9",
+		"cpuset.cpus": "0-2,5", "memory.max": "1073741824", "memory.swap.max": "0", "cpu.max": "5000 10000", "pids.max": "9",
 		"cpu.idle": "1", "io.max": "8:0 rbps=1000 wbps=1000 riops=10 wiops=10",
 	})
 	if cpuTime, kills := group.getCPUTime(&counterFile{}), group.countOOMKills(); cpuTime != 1500*time.Microsecond || kills != 2 {
@@ -135,6 +135,7 @@ func FuzzParseKernelFiles(f *testing.F) {
 			}
 		}
 		parseCPUTimes(second)
+		parseDiskBytes(second, []string{first, "8:0"})
 		buildCacheSchema(second, 1)
 	})
 }

@@ -20,6 +20,7 @@ func (z *Zones) GetSignals() *stragglerpb.HostSignals {
 		SpareCoreNoise:     z.listSpareCoreNoise(), // It updates the monitor.
 		Neighbors:          z.listNeighborUsage(),
 	}
+	signals.ComputeSpeed, signals.MemoryBytesPerSecond = z.speed.getSpeeds()
 	m := &z.monitor
 	m.mu.Lock()
 	defer m.mu.Unlock()

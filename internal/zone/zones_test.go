@@ -56,12 +56,18 @@ func newConfig(t testing.TB) Config {
 
 func mustOpen(t testing.TB, config Config, hierarchies []hierarchy) *Zones {
 	t.Helper()
-	z, err := openZones(config, hierarchies, "/nonexistent")
+	z, err := openZones(config, hierarchies, topology{}, "/nonexistent")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(z.Close)
 	return z
+}
+
+// stopTasks leaves the layout to the test alone.
+func stopTasks(z *Zones) {
+	z.cancel()
+	z.tasks.Wait()
 }
 
 // forEachBackend runs test with the system's cgroups, with v2 without controllers, and with none.
@@ -148,6 +154,7 @@ func TestReservedZoneIsNeverOvercommitted(t *testing.T) {
 	config := newConfig(t)
 	config.CPUs, config.ReservedCPUCount, config.ReservedMemoryBytes = []int{0, 1, 2, 3, 4, 5, 6}, 6, 1000
 	z := mustOpen(t, config, nil)
+	stopTasks(z)
 	rapid.Check(t, func(t *rapid.T) {
 		var slots []*Slot
 		defer func() {
@@ -176,13 +183,22 @@ func TestReservedZoneIsNeverOvercommitted(t *testing.T) {
 					slots = slices.Delete(slots, index, index+1)
 				}
 			},
+			"re-pin": func(t *rapid.T) {
+				if len(slots) > 0 {
+					noiseByCPU := rapid.MapOf(rapid.IntRange(0, 6), rapid.Float64Range(0, 1)).Draw(t, "noise")
+					if err := rapid.SampledFrom(slots).Draw(t, "slot").repin(noiseByCPU); err != nil {
+						t.Fatal(err)
+					}
+				}
+			},
+			"restore the layout": func(*rapid.T) { z.restoreLayout(func(int) bool { return true }) },
 			"": func(t *rapid.T) {
 				cpus, bytes = nil, 0
 				for _, slot := range slots {
 					cpus, bytes = append(cpus, slot.GetCPUs()...), bytes+slot.memoryBytes
 				}
-				load := z.GetLoad()
-				if len(toSet(cpus)) != len(cpus) || slices.Contains(cpus, 6) || int(load.ReservedCpusUsed) != len(cpus) || load.ReservedMemoryBytesUsed != bytes {
+				load, commodity := z.GetLoad(), z.GetHousekeepingCPUs()
+				if len(toSet(cpus)) != len(cpus) || len(commodity) != 1 || slices.Contains(cpus, commodity[0]) || int(load.ReservedCpusUsed) != len(cpus) || load.ReservedMemoryBytesUsed != bytes {
 					t.Fatalf("slots have CPUs %v and %d bytes, and the load is %v", cpus, bytes, load)
 				}
 			},
@@ -216,49 +232,9 @@ func TestProcessesRunOnTheirZonesCPUs(t *testing.T) {
 	})
 }
 
-func TestThrottleCutsAndRestoresTheCommodityZone(t *testing.T) {
-	forEachBackend(t, func(t *testing.T, hierarchies []hierarchy) {
-		t.Parallel()
-		z := mustOpen(t, newConfig(t), hierarchies)
-		if z.Throttle(time.Hour) || z.GetLoad().CommodityShare != 1 {
-			t.Fatal("an empty commodity zone was throttled")
-		}
-		batch, err := z.NewBatchGroup("1")
-		if err != nil {
-			t.Fatal(err)
-		}
-		pid := startScript(t, "exec sleep 60", batch.Attach).Process.Pid
-		isLimited := func() bool {
-			if !z.throttle.hasQuota {
-				return getProcessState(pid) == "T"
-			}
-			quota, _ := z.cgroups.commodity.read(controllerCPU, "cpu.cfs_quota_us", "cpu.max")
-			return quota != "-1" && !strings.HasPrefix(quota, "max")
-		}
-		if !z.Throttle(time.Second) {
-			t.Fatal("Throttle found no work")
-		}
-		waitUntil(t, "the zone is cut", func() bool { return isLimited() && z.GetSignals().CommodityThrottled })
-		waitUntil(t, "the zone has part of its capacity", func() bool { return z.GetLoad().CommodityShare > 0 })
-		waitUntil(t, "the zone has all its capacity", func() bool { return z.GetLoad().CommodityShare == 1 })
-		limits, _ := z.cgroups.commodity.read(controllerIO, "blkio.throttle.write_bps_device", "io.max")
-		if isLimited() || limits != "" {
-			t.Errorf("after the throttle, the CPU is limited: %t, and the I/O limits are %q", isLimited(), limits)
-		}
-	})
-}
-
 func TestMissingCPUControllerIsReportedOnce(t *testing.T) {
 	if err := (cgroup{}).limitCPU(1); err == nil || err.Error() != errNoController.Error() {
 		t.Errorf("limitCPU returned %q, expected %q", err, errNoController)
-	}
-}
-
-func TestShareRisesInSteps(t *testing.T) {
-	for sinceCut, expected := range map[time.Duration]float64{-1: 0, 0: 0.2, rampStepDuration: 0.4, rampStepCount * rampStepDuration: 1, time.Hour: 1} {
-		if share := getShareAt(sinceCut); share != expected {
-			t.Errorf("share %s after the cut is %v, expected %v", sinceCut, share, expected)
-		}
 	}
 }
 
@@ -298,7 +274,7 @@ func TestOpenRemovesLeftoversAndSparesOtherSchedulers(t *testing.T) {
 			}
 			return err
 		}).Process.Pid
-		if members := killed.listCommodityProcesses(); !slices.Equal(members, []int{externalPID}) {
+		if members := killed.external.group.listProcesses(); !slices.Equal(members, []int{externalPID}) {
 			t.Errorf("the commodity zone has processes %v, expected %d", members, externalPID)
 		}
 		signalProcesses([]int{externalPID}, unix.SIGSTOP) // As by a throttle.
@@ -351,7 +327,7 @@ func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 	if noise := monitor.noiseByCPU; noise[0] != 0 || noise[1] < 0.99 || noise[2] != 0 {
 		t.Errorf("noise by CPU is %v, expected it on CPU 1 only", noise)
 	}
-	if slot, err := z.allocateSlot(1, 1, monitor.noiseByCPU); err != nil || slot.cpus[0] != 2 {
+	if slot, err := z.allocateSlot(1, 1, monitor.noiseByCPU); err != nil || slot.GetCPUs()[0] != 2 {
 		t.Errorf("the new slot is %v with error %v, expected CPU 2", slot, err)
 	}
 }
@@ -359,7 +335,7 @@ func TestOwnWorkIsNotNoiseAndNewSlotsAvoidNoise(t *testing.T) {
 func TestIsolationWithoutCgroupsNamesTheFallbacks(t *testing.T) {
 	z := mustOpen(t, newConfig(t), nil)
 	for _, isolation := range z.ListIsolation() {
-		if isolation.Name != "exclusive-cores" && (isolation.InForce || !strings.Contains(isolation.Detail, "; ")) {
+		if !slices.Contains([]string{"exclusive-cores", "whole-cores", "numa-local"}, isolation.Name) && (isolation.InForce || !strings.Contains(isolation.Detail, "; ")) {
 			t.Errorf("isolation is %v, expected a reason and a fallback", isolation)
 		}
 	}
@@ -380,7 +356,7 @@ func TestAttachCoversAllThreads(t *testing.T) {
 func BenchmarkGetSignals(b *testing.B) {
 	z := mustOpen(b, newConfig(b), findHierarchies())
 	for b.Loop() {
-		z.signals.previous.time = z.signals.previous.time.Add(-time.Second)
+		z.monitor.addReading()
 		z.GetSignals()
 	}
 }

@@ -1,4 +1,4 @@
 package stragglerpb
 
-// UnregisteredWork is the NeighborUsage.Name of all processes that are neither ranks nor batch jobs.
+// UnregisteredWork is the NeighborUsage.Name of the processes that have joined the commodity zone from other schedulers.
 const UnregisteredWork = "unregistered"

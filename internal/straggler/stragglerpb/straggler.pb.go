@@ -224,8 +224,11 @@ type HostSignals struct {
 	Neighbors         []*NeighborUsage `protobuf:"bytes,11,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
 	// Not cumulative: the noise of each CPU to which a rank could be re-pinned, in ascending order.
 	SpareCoreNoise []float32 `protobuf:"fixed32,30,rep,packed,name=spare_core_noise,json=spareCoreNoise,proto3" json:"spare_core_noise,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Not cumulative: as in gang.v1.HostLoad.
+	ComputeSpeed         float64 `protobuf:"fixed64,31,opt,name=compute_speed,json=computeSpeed,proto3" json:"compute_speed,omitempty"`
+	MemoryBytesPerSecond float64 `protobuf:"fixed64,32,opt,name=memory_bytes_per_second,json=memoryBytesPerSecond,proto3" json:"memory_bytes_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostSignals) Reset() {
@@ -326,6 +329,20 @@ func (x *HostSignals) GetSpareCoreNoise() []float32 {
 		return x.SpareCoreNoise
 	}
 	return nil
+}
+
+func (x *HostSignals) GetComputeSpeed() float64 {
+	if x != nil {
+		return x.ComputeSpeed
+	}
+	return 0
+}
+
+func (x *HostSignals) GetMemoryBytesPerSecond() float64 {
+	if x != nil {
+		return x.MemoryBytesPerSecond
+	}
+	return 0
 }
 
 // TraceRecord is one input of a job's detector. A trace is a sequence of them, each after its size.
@@ -577,7 +594,7 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\x12<\n" +
 	"\x1adirectory_wait_nanoseconds\x18\x0f \x01(\x03R\x18directoryWaitNanoseconds\x12\x1d\n" +
 	"\n" +
-	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\x9e\x04\n" +
+	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\xfa\x04\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
@@ -589,7 +606,9 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x13commodity_throttled\x18\a \x01(\bR\x12commodityThrottled\x12-\n" +
 	"\x12commodity_confined\x18\b \x01(\bR\x11commodityConfined\x12>\n" +
 	"\tneighbors\x18\v \x03(\v2 .gang.straggler.v1.NeighborUsageR\tneighbors\x12(\n" +
-	"\x10spare_core_noise\x18\x1e \x03(\x02R\x0espareCoreNoiseJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
+	"\x10spare_core_noise\x18\x1e \x03(\x02R\x0espareCoreNoise\x12#\n" +
+	"\rcompute_speed\x18\x1f \x01(\x01R\fcomputeSpeed\x125\n" +
+	"\x17memory_bytes_per_second\x18  \x01(\x01R\x14memoryBytesPerSecondJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
 	"\vTraceRecord\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x127\n" +

@@ -96,7 +96,7 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// 0 for Signal and Throttle, which belong to no operation.
+	// 0 for Signal, Throttle and Repin, which belong to no operation.
 	Operation uint64 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
 	// The newest cut of this incarnation that is known to have committed, or 0.
 	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation,proto3" json:"saved_operation,omitempty"`
@@ -121,6 +121,7 @@ type Command struct {
 	//	*Command_Stop
 	//	*Command_Signal
 	//	*Command_Throttle
+	//	*Command_Repin
 	//	*Command_Resume
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -323,6 +324,15 @@ func (x *Command) GetThrottle() *Throttle {
 	return nil
 }
 
+func (x *Command) GetRepin() *Repin {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Repin); ok {
+			return x.Repin
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResume() *Resume {
 	if x != nil {
 		if x, ok := x.Step.(*Command_Resume); ok {
@@ -388,6 +398,10 @@ type Command_Throttle struct {
 	Throttle *Throttle `protobuf:"bytes,22,opt,name=throttle,proto3,oneof"`
 }
 
+type Command_Repin struct {
+	Repin *Repin `protobuf:"bytes,40,opt,name=repin,proto3,oneof"`
+}
+
 type Command_Resume struct {
 	Resume *Resume `protobuf:"bytes,23,opt,name=resume,proto3,oneof"`
 }
@@ -417,6 +431,8 @@ func (*Command_Stop) isCommand_Step() {}
 func (*Command_Signal) isCommand_Step() {}
 
 func (*Command_Throttle) isCommand_Step() {}
+
+func (*Command_Repin) isCommand_Step() {}
 
 func (*Command_Resume) isCommand_Step() {}
 
@@ -1109,9 +1125,12 @@ func (x *Signal) GetSignals() []*gangpb.JobSignal {
 	return nil
 }
 
+// Throttle limits a neighbor for duration, and replaces the job's previous limits for that neighbor.
 type Throttle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Duration      *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Duration *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	// Without it, every neighbor is cut as far as possible.
+	Restraint     *stragglerpb.Restraint `protobuf:"bytes,2,opt,name=restraint,proto3" json:"restraint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1172,118 @@ func (x *Throttle) GetDuration() *durationpb.Duration {
 	return nil
 }
 
+func (x *Throttle) GetRestraint() *stragglerpb.Restraint {
+	if x != nil {
+		return x.Restraint
+	}
+	return nil
+}
+
+// Repin moves ranks to quieter CPUs of their host.
+type Repin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranks         []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repin) Reset() {
+	*x = Repin{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repin) ProtoMessage() {}
+
+func (x *Repin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repin.ProtoReflect.Descriptor instead.
+func (*Repin) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Repin) GetRanks() []uint32 {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+type RepinnedRank struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	FromCpus      []int32                `protobuf:"varint,2,rep,packed,name=from_cpus,json=fromCpus,proto3" json:"from_cpus,omitempty"`
+	ToCpus        []int32                `protobuf:"varint,3,rep,packed,name=to_cpus,json=toCpus,proto3" json:"to_cpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepinnedRank) Reset() {
+	*x = RepinnedRank{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepinnedRank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepinnedRank) ProtoMessage() {}
+
+func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
+func (*RepinnedRank) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RepinnedRank) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *RepinnedRank) GetFromCpus() []int32 {
+	if x != nil {
+		return x.FromCpus
+	}
+	return nil
+}
+
+func (x *RepinnedRank) GetToCpus() []int32 {
+	if x != nil {
+		return x.ToCpus
+	}
+	return nil
+}
+
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1167,8 +1298,10 @@ type Result struct {
 	Logs        *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs,proto3" json:"logs,omitempty"`
 	HostFiles   *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
 	StoredBytes uint64             `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// From Throttle: the commodity zone was running something.
+	// From Throttle: the neighbor had a process.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
+	// From Repin: the ranks for which a quieter CPU existed.
+	Repinned []*RepinnedRank `protobuf:"bytes,40,rep,name=repinned,proto3" json:"repinned,omitempty"`
 	// From Capture.
 	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1177,7 +1310,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1322,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1335,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1268,6 +1401,13 @@ func (x *Result) GetThrottledWork() bool {
 	return false
 }
 
+func (x *Result) GetRepinned() []*RepinnedRank {
+	if x != nil {
+		return x.Repinned
+	}
+	return nil
+}
+
 func (x *Result) GetWorkAtRisk() *WorkAtRisk {
 	if x != nil {
 		return x.WorkAtRisk
@@ -1285,7 +1425,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1437,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1450,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -1347,7 +1487,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1499,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1512,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -1445,7 +1585,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1597,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1610,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -1548,7 +1688,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1700,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1713,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -1634,7 +1774,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1786,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1799,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -1679,7 +1819,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1831,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1844,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -1731,7 +1871,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1883,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1896,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -1784,7 +1924,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1936,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1949,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -1843,7 +1983,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1995,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2008,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -1889,7 +2029,7 @@ var File_internal_worker_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xbc\a\n" +
+	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xeb\a\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -1911,7 +2051,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x05place\x18\x13 \x01(\v2\x15.gang.worker.v1.PlaceH\x00R\x05place\x12*\n" +
 	"\x04stop\x18\x14 \x01(\v2\x14.gang.worker.v1.StopH\x00R\x04stop\x120\n" +
 	"\x06signal\x18\x15 \x01(\v2\x16.gang.worker.v1.SignalH\x00R\x06signal\x126\n" +
-	"\bthrottle\x18\x16 \x01(\v2\x18.gang.worker.v1.ThrottleH\x00R\bthrottle\x120\n" +
+	"\bthrottle\x18\x16 \x01(\v2\x18.gang.worker.v1.ThrottleH\x00R\bthrottle\x12-\n" +
+	"\x05repin\x18( \x01(\v2\x15.gang.worker.v1.RepinH\x00R\x05repin\x120\n" +
 	"\x06resume\x18\x17 \x01(\v2\x16.gang.worker.v1.ResumeH\x00R\x06resumeB\x06\n" +
 	"\x04step\",\n" +
 	"\n" +
@@ -1954,9 +2095,16 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\fgrace_period\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vgracePeriod\"N\n" +
 	"\x06Signal\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x05R\x06signal\x12,\n" +
-	"\asignals\x18\x02 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"A\n" +
+	"\asignals\x18\x02 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"}\n" +
 	"\bThrottle\x125\n" +
-	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xaf\x04\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12:\n" +
+	"\trestraint\x18\x02 \x01(\v2\x1c.gang.straggler.v1.RestraintR\trestraint\"\x1d\n" +
+	"\x05Repin\x12\x14\n" +
+	"\x05ranks\x18\x01 \x03(\rR\x05ranks\"X\n" +
+	"\fRepinnedRank\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
+	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xe9\x04\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -1967,7 +2115,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
-	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x12<\n" +
+	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x128\n" +
+	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
 	"\fwork_at_risk\x18\t \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
 	"workAtRisk\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
@@ -2045,7 +2194,7 @@ func file_internal_worker_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_worker_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -2064,37 +2213,40 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*Stop)(nil),                    // 14: gang.worker.v1.Stop
 	(*Signal)(nil),                  // 15: gang.worker.v1.Signal
 	(*Throttle)(nil),                // 16: gang.worker.v1.Throttle
-	(*Result)(nil),                  // 17: gang.worker.v1.Result
-	(*RankImage)(nil),               // 18: gang.worker.v1.RankImage
-	(*Failure)(nil),                 // 19: gang.worker.v1.Failure
-	(*Report)(nil),                  // 20: gang.worker.v1.Report
-	(*RankExit)(nil),                // 21: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 22: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 23: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 24: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 25: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 26: gang.worker.v1.ReadStdinRequest
-	nil,                             // 27: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 28: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 29: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 30: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 31: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 32: google.protobuf.Duration
-	(*gangpb.JobSignal)(nil),        // 33: gang.v1.JobSignal
-	(*vnetpb.StreamCounters)(nil),   // 34: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 35: gang.v1.SavedImage
-	(*gangpb.Cause)(nil),            // 36: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 37: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 38: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 39: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 40: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 41: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 42: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 43: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 44: google.protobuf.Empty
+	(*Repin)(nil),                   // 17: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 18: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 19: gang.worker.v1.Result
+	(*RankImage)(nil),               // 20: gang.worker.v1.RankImage
+	(*Failure)(nil),                 // 21: gang.worker.v1.Failure
+	(*Report)(nil),                  // 22: gang.worker.v1.Report
+	(*RankExit)(nil),                // 23: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 24: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 25: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 26: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 27: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 28: gang.worker.v1.ReadStdinRequest
+	nil,                             // 29: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 30: gang.worker.v1.Result.PidsEntry
+	(*gangpb.JobIncarnation)(nil),   // 31: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 32: gang.v1.Job
+	(*gangpb.CheckpointPlan)(nil),   // 33: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
+	(*gangpb.JobSignal)(nil),        // 35: gang.v1.JobSignal
+	(*stragglerpb.Restraint)(nil),   // 36: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 37: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 38: gang.v1.SavedImage
+	(*gangpb.Cause)(nil),            // 39: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 40: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 41: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 42: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 43: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 44: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 45: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 46: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 47: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
-	29, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	31, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -2108,63 +2260,66 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	14, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
 	15, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
 	16, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	7,  // 14: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	30, // 15: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	30, // 16: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	31, // 17: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	32, // 18: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	27, // 19: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	30, // 20: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	18, // 21: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	12, // 22: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	32, // 23: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	32, // 24: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	30, // 25: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	32, // 26: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	33, // 27: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	32, // 28: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	19, // 29: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	28, // 30: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	34, // 31: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	18, // 32: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	35, // 33: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	35, // 34: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	35, // 35: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	12, // 36: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	35, // 37: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 38: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	36, // 39: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	37, // 40: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	38, // 41: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	21, // 42: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	32, // 43: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	19, // 44: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	39, // 45: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	29, // 46: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	29, // 47: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	40, // 48: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	29, // 49: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	41, // 50: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	29, // 51: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 52: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	29, // 53: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	29, // 54: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	23, // 55: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	24, // 56: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	25, // 57: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	26, // 58: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	17, // 59: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	20, // 60: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	22, // 61: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	42, // 62: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	43, // 63: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	44, // 64: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	42, // 65: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	59, // [59:66] is the sub-list for method output_type
-	52, // [52:59] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	17, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	7,  // 15: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
+	32, // 16: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	32, // 17: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	33, // 18: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	34, // 19: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	29, // 20: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	32, // 21: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	20, // 22: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	12, // 23: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	34, // 24: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	34, // 25: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	32, // 26: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	34, // 27: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	35, // 28: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	34, // 29: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	36, // 30: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	21, // 31: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	30, // 32: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	37, // 33: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	20, // 34: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	38, // 35: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	38, // 36: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	38, // 37: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	18, // 38: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	12, // 39: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	38, // 40: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 41: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	39, // 42: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	40, // 43: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	41, // 44: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	23, // 45: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	34, // 46: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	21, // 47: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	42, // 48: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	31, // 49: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	31, // 50: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	43, // 51: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	31, // 52: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	44, // 53: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	31, // 54: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 55: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	31, // 56: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	31, // 57: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	25, // 58: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	26, // 59: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	27, // 60: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	28, // 61: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	19, // 62: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	22, // 63: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	24, // 64: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	45, // 65: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	46, // 66: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	47, // 67: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	45, // 68: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	62, // [62:69] is the sub-list for method output_type
+	55, // [55:62] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
@@ -2186,6 +2341,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 		(*Command_Stop)(nil),
 		(*Command_Signal)(nil),
 		(*Command_Throttle)(nil),
+		(*Command_Repin)(nil),
 		(*Command_Resume)(nil),
 	}
 	type x struct{}
@@ -2194,7 +2350,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_worker_workerpb_worker_proto_rawDesc), len(file_internal_worker_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
