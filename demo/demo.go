@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/testcluster"
 )
 
@@ -25,7 +24,6 @@ const (
 	jobName = "ocean"
 	// disturbedRank gets the noisy neighbor, and crashedRank loses its host.
 	disturbedRank, crashedRank = 1, 0
-	noiseThreadCount           = 3
 	// measuredStepCount is the number of steps over which a step time is measured.
 	measuredStepCount = 40
 	// mitigationTimeout is how long the demo waits for the cluster to move the rank by itself. The
@@ -236,10 +234,9 @@ func (d *demo) injectNoise(ctx context.Context) error {
 		return err
 	}
 	d.beginSection(fmt.Sprintf("A noisy neighbor that gang does not control appears on %s", host.Name))
-	cpus := config.CPUList(host.CPUs[:host.Reserved.CPUsTotal]).String()
-	noiseArguments := []string{"noise", "cpu", "--threads", strconv.Itoa(noiseThreadCount), "--duration", "0"}
-	d.printCommand("taskset -c %s gang %s", cpus, strings.Join(noiseArguments, " "))
-	noise, err := d.startProcess(exec.CommandContext(ctx, "taskset", append([]string{"-c", cpus, d.gang}, noiseArguments...)...), "noise")
+	d.printCommand("%s", strings.Join(testcluster.BuildNoiseCommand("gang", host), " "))
+	command := testcluster.BuildNoiseCommand(d.gang, host)
+	noise, err := d.startProcess(exec.CommandContext(ctx, command[0], command[1:]...), "noise")
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,7 @@ func (a *application) newNoiseCommand() *cobra.Command {
 	duration := config.Duration(30 * time.Second)
 	var threadCount config.Count
 	var directory string
+	var realtimeCPUs config.CPUList
 	var asJSON bool
 	command := &cobra.Command{
 		Use:       "noise cpu|cache|io",
@@ -132,7 +133,9 @@ func (a *application) newNoiseCommand() *cobra.Command {
 		ValidArgs: []string{noise.KindCPU, noise.KindCache, noise.KindIO},
 		Args:      cobra.MatchAll(expectArguments("cpu|cache|io"), cobra.OnlyValidArgs),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			result, err := noise.Run(command.Context(), noise.Config{Kind: arguments[0], Duration: time.Duration(duration), Threads: int(threadCount), Directory: directory})
+			result, err := noise.Run(command.Context(), noise.Config{
+				Kind: arguments[0], Duration: time.Duration(duration), Threads: int(threadCount), Directory: directory, RealtimeCPUs: realtimeCPUs,
+			})
 			if err != nil {
 				return err
 			}
@@ -145,6 +148,7 @@ func (a *application) newNoiseCommand() *cobra.Command {
 	}
 	command.Flags().Var(&duration, "duration", "how long to run; 0 runs until interrupted")
 	command.Flags().Var(&threadCount, "threads", "number of threads (default: one for each available CPU)")
+	command.Flags().Var(&realtimeCPUs, "realtime-cpus", "for cpu: take half of each of these CPUs at real-time priority, which outranks the reserved zone")
 	command.Flags().StringVar(&directory, "directory", ".", "`directory` on the disk that io loads; its files are unlinked at once")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command

@@ -28,6 +28,8 @@ type Config struct {
 	Threads int
 	// Directory holds the unlinked files of KindIO. Empty means the temporary directory.
 	Directory string
+	// RealtimeCPUs gives KindCPU one worker on each of these CPUs, which takes half of it at real-time priority.
+	RealtimeCPUs []int
 }
 
 // Result is the work that a run completed. Results of one kind are comparable.
@@ -57,6 +59,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if len(config.RealtimeCPUs) > 0 {
+		if config.Kind != KindCPU || config.Threads != 0 {
+			return Result{}, fmt.Errorf("generate real-time noise: kind is %q and threads is %d, expected %s and 0", config.Kind, config.Threads, KindCPU)
+		}
+		config.Threads = len(config.RealtimeCPUs)
+	}
 	if config.Threads == 0 {
 		config.Threads = runtime.NumCPU()
 	}
@@ -74,8 +82,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	start := time.Now()
 	var work atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
-	for range config.Threads {
-		group.Go(func() error { return run(ctx, &work) })
+	for index := range config.Threads {
+		group.Go(func() error {
+			if len(config.RealtimeCPUs) > 0 {
+				return loadCPUInRealtime(ctx, config.RealtimeCPUs[index], &work)
+			}
+			return run(ctx, &work)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return Result{}, fmt.Errorf("generate %s noise: %w", config.Kind, err)

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	iterationsPerUnit = 1_000_000
+
 	mebibyte       = 1 << 20
 	cacheLineBytes = 64
 	// cacheBufferBytes exceeds the share of the last-level cache that one core can use.
@@ -16,15 +18,20 @@ const (
 	diskFileBytes    = 64 * mebibyte
 )
 
+func advanceGenerator(state uint64, iterationCount int) uint64 {
+	for range iterationCount {
+		state ^= state << 13
+		state ^= state >> 7
+		state ^= state << 17
+	}
+	return state
+}
+
 // loadCPU computes in registers only.
 func loadCPU(ctx context.Context, work *atomic.Uint64) error {
 	state := uint64(1)
 	for ctx.Err() == nil {
-		for range 1_000_000 {
-			state ^= state << 13
-			state ^= state >> 7
-			state ^= state << 17
-		}
+		state = advanceGenerator(state, iterationsPerUnit)
 		work.Add(1)
 	}
 	runtime.KeepAlive(state)

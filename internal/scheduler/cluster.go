@@ -18,6 +18,15 @@ const (
 	// Hosts whose noise differs by less than noiseStep count as equal: an idle host often shows that much.
 	noiseStep     = 0.1
 	maxNoiseLevel = 10
+	// unfitNoiseLevel is the least level of a host that is slow or disturbed.
+	unfitNoiseLevel = 2
+	// A host is disturbed for minDisturbedTime after it has slowed a rank, and for up to maxDisturbedTime
+	// while a neighbor keeps its CPUs or its disk busy. Cache and disk noise leave no other sign once the
+	// rank has gone.
+	minDisturbedTime = 30 * time.Second
+	maxDisturbedTime = 10 * time.Minute
+	minBusyCPUs      = 0.3
+	minBusyDiskQueue = 0.3
 	// hostsPerSpareHost keeps 5% of the hosts free for recovery and migration.
 	hostsPerSpareHost = 20
 )
@@ -60,8 +69,19 @@ type Host struct {
 	Noise        float64
 	AverageNoise float64
 	// EpisodeCount is that of the host's StragglerHistory.
-	EpisodeCount  int
-	BatchJobCount int
+	EpisodeCount int
+	// SinceStraggler is the time since the host last slowed a rank, or nil if it never has.
+	SinceStraggler *time.Duration
+	// NeighborCPUs and DiskQueueLength are as in gangpb.HostLoad.
+	NeighborCPUs, DiskQueueLength float64
+	Speed                         Speed
+	// isSlow is set by NewCluster.
+	isSlow bool
+
+	BatchJobCount     int
+	CommodityCPUCount int
+	// IsThrottled is set while batch work on the host is restrained.
+	IsThrottled bool
 	// ReplicaCount is the number of second copies that running jobs send to this host.
 	ReplicaCount int
 	// StoreFreeBytes is 0 when unknown.
@@ -85,7 +105,22 @@ func (h *Host) countTotalSlots(demand Resources) int {
 // getNoiseLevel returns the noise to expect, from 0 to maxNoiseLevel. Noise recurs on the same hosts,
 // so its average counts too.
 func (h *Host) getNoiseLevel() int {
-	return max(0, min(int((h.Noise+h.AverageNoise/2)/noiseStep), maxNoiseLevel))
+	level := max(0, min(int((h.Noise+h.AverageNoise/2)/noiseStep), maxNoiseLevel))
+	if h.isUnfit() {
+		return max(level, unfitNoiseLevel)
+	}
+	return level
+}
+
+func (h *Host) hasBusyNeighbor() bool { return h.NeighborCPUs >= minBusyCPUs }
+
+// isUnfit reports whether the host is known to slow ranks in a way that Noise does not show.
+func (h *Host) isUnfit() bool {
+	if h.isSlow || h.SinceStraggler == nil {
+		return h.isSlow
+	}
+	isBusy := h.hasBusyNeighbor() || h.DiskQueueLength >= minBusyDiskQueue
+	return *h.SinceStraggler < minDisturbedTime || *h.SinceStraggler < maxDisturbedTime && isBusy
 }
 
 // compareNoise orders hosts by their noise, and then by how often they have slowed ranks.
@@ -105,6 +140,7 @@ func NewCluster(hosts []Host) *Cluster {
 	for index := range hosts {
 		cluster.indexByName[hosts[index].Name] = index
 	}
+	markSlowHosts(hosts)
 	return cluster
 }
 

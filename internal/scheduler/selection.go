@@ -14,7 +14,7 @@ type MigrationRequest struct {
 	Demand        Resources
 	CPUClass      string
 	ExcludedHosts []string
-	// MaxNoise excludes the hosts with a higher Noise, unless it is 0.
+	// MaxNoise excludes the hosts with a higher Noise, and those that are slow or disturbed, unless it is 0.
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string
@@ -25,27 +25,39 @@ type MigrationRequest struct {
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
-			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.Noise <= request.MaxNoise)
+			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.Noise <= request.MaxNoise && !host.isUnfit())
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
 			compareNoise(a, b),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
+			preferTrue(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),
 			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
 			cmp.Compare(b.Used.CPUs, a.Used.CPUs),
 		)
 	})
 }
 
-// SelectBatchHost returns the least loaded host that takes another batch job, or nil. A name other
-// than "" permits only that host.
+// SelectBatchHost returns the host for another batch job, or nil. It avoids hosts on which batch work
+// slows ranks, and fills the commodity CPUs of hosts without ranks first. A name other than "" permits
+// only that host.
 func (c *Cluster) SelectBatchHost(name string) *Host {
 	isEligible := func(host *Host) bool {
 		return host.BatchJobCount < MaxBatchJobsPerHost && (name == "" || host.Name == name)
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
-		return cmp.Or(cmp.Compare(a.BatchJobCount, b.BatchJobCount), cmp.Compare(a.Used.CPUs, b.Used.CPUs))
+		return cmp.Or(
+			preferTrue(!a.isHarmedByBatchWork(), !b.isHarmedByBatchWork()),
+			cmp.Compare(a.BatchJobCount/max(1, a.CommodityCPUCount), b.BatchJobCount/max(1, b.CommodityCPUCount)),
+			preferTrue(a.Used.CPUs == 0, b.Used.CPUs == 0),
+			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
+			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
+		)
 	})
+}
+
+func (h *Host) isHarmedByBatchWork() bool {
+	return h.Used.CPUs > 0 && (h.IsThrottled || h.SinceStraggler != nil && *h.SinceStraggler < minDisturbedTime)
 }
 
 // ReplicaRequest describes an image that needs another copy.

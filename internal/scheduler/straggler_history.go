@@ -17,13 +17,24 @@ type StragglerHistory struct {
 	// count is the decayed number of episodes at lastTime.
 	count    float64
 	lastTime time.Time
+	// namedTime is that of the last call of Add.
+	namedTime time.Time
 }
 
 // Add records that a straggler was named on the host.
 func (h *StragglerHistory) Add(now time.Time) {
+	h.namedTime = now
 	if h.count == 0 || now.Sub(h.lastTime) >= minEpisodeGap {
 		h.count, h.lastTime = h.getDecayedCount(now)+1, now
 	}
+}
+
+// GetTimeSinceStraggler returns the value for Host.SinceStraggler.
+func (h *StragglerHistory) GetTimeSinceStraggler(now time.Time) *time.Duration {
+	if h.count == 0 {
+		return nil
+	}
+	return new(now.Sub(h.namedTime))
 }
 
 // CountEpisodes returns the number of recent episodes. A single one is forgotten after stragglerHalfLife.

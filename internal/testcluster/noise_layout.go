@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/machine"
 )
 
@@ -37,6 +40,16 @@ func SelectNoiseLayout() (NoiseLayout, error) {
 	}
 	layout.Options.CPUs = slices.Sorted(slices.Values(cpus[:min(len(cpus), layout.Options.HostCount*layout.Options.HostCPUCount)]))
 	return layout, nil
+}
+
+// BuildNoiseCommand returns a command line for noise on all CPUs of host, which only a migration escapes.
+// Where real-time priority is refused, the agent usually cannot raise its ranks' CPU weight either.
+func BuildNoiseCommand(binary string, host Host) []string {
+	cpus := config.CPUList(host.CPUs).String()
+	if exec.Command("chrt", "--fifo", "1", "true").Run() == nil {
+		return []string{binary, "noise", "cpu", "--realtime-cpus", cpus, "--duration", "0"}
+	}
+	return []string{"taskset", "-c", cpus, binary, "noise", "cpu", "--threads", strconv.Itoa(4 * len(host.CPUs)), "--duration", "0"}
 }
 
 // listCPUsByIdleTime returns the CPUs that this process may use, the most idle first.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/mpitest"
 	tc "github.com/gang-cluster/gang/internal/testcluster"
 )
@@ -46,9 +45,8 @@ func (f *fixture) waitForRankEvent(eventType string, afterSequence uint64) tc.Ev
 func TestOutsideNoiseMovesRankWithoutRollback(t *testing.T) {
 	f, _, host := startBusyModel(t, tc.Must(tc.SelectNoiseLayout())(t))
 	ctx, stopNoise := context.WithCancel(f.ctx)
-	reservedCPUs := config.CPUList(host.CPUs[:host.Reserved.CPUsTotal]).String()
 	// In the tests' own session, the noise would share one CPU weight with everything else there.
-	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "setsid", "taskset", "-c", reservedCPUs, f.Binary, "noise", "cpu", "--threads", "8", "--duration", "0")))(t)
+	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "setsid", tc.BuildNoiseCommand(f.Binary, host)...)))(t)
 	defer noise.Wait()
 	defer stopNoise()
 	detection := f.waitForRankEvent(gangpb.EventStragglerDetected, 0)
