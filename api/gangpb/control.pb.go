@@ -815,9 +815,11 @@ type ReserveMigrationRequest struct {
 	Migration  *Migration `protobuf:"bytes,2,opt,name=migration,proto3" json:"migration,omitempty"`
 	AvoidHosts []string   `protobuf:"bytes,3,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
 	// The scheduler chooses no host with a higher HostLoad.noise. Zero means no limit.
-	MaxNoise      float64 `protobuf:"fixed64,4,opt,name=max_noise,json=maxNoise,proto3" json:"max_noise,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxNoise float64 `protobuf:"fixed64,4,opt,name=max_noise,json=maxNoise,proto3" json:"max_noise,omitempty"`
+	// Without a destination, the ranks are spread evenly over up to this many hosts. Zero means one.
+	MaxDestinationCount uint32 `protobuf:"varint,5,opt,name=max_destination_count,json=maxDestinationCount,proto3" json:"max_destination_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReserveMigrationRequest) Reset() {
@@ -878,10 +880,18 @@ func (x *ReserveMigrationRequest) GetMaxNoise() float64 {
 	return 0
 }
 
+func (x *ReserveMigrationRequest) GetMaxDestinationCount() uint32 {
+	if x != nil {
+		return x.MaxDestinationCount
+	}
+	return 0
+}
+
 type ReserveMigrationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	Address       *HostAddress           `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Migration *Migration             `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	// Those of the destinations, by name.
+	Addresses     map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,16 +926,16 @@ func (*ReserveMigrationResponse) Descriptor() ([]byte, []int) {
 	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ReserveMigrationResponse) GetDestination() string {
+func (x *ReserveMigrationResponse) GetMigration() *Migration {
 	if x != nil {
-		return x.Destination
+		return x.Migration
 	}
-	return ""
+	return nil
 }
 
-func (x *ReserveMigrationResponse) GetAddress() *HostAddress {
+func (x *ReserveMigrationResponse) GetAddresses() map[string]*HostAddress {
 	if x != nil {
-		return x.Address
+		return x.Addresses
 	}
 	return nil
 }
@@ -1331,12 +1341,14 @@ func (x *CheckpointRequest) GetContinuation() Continuation {
 }
 
 type MigrateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Ranks         []uint32               `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	Destination   string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Job         *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Ranks       []uint32               `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Destination string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	// See ReserveMigrationRequest.
+	MaxDestinationCount uint32 `protobuf:"varint,4,opt,name=max_destination_count,json=maxDestinationCount,proto3" json:"max_destination_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MigrateRequest) Reset() {
@@ -1388,6 +1400,13 @@ func (x *MigrateRequest) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *MigrateRequest) GetMaxDestinationCount() uint32 {
+	if x != nil {
+		return x.MaxDestinationCount
+	}
+	return 0
 }
 
 type SignalRequest struct {
@@ -1765,16 +1784,20 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"checkpoint\x18\x02 \x01(\v2\x13.gang.v1.CheckpointR\n" +
 	"checkpoint\x129\n" +
 	"\fcontinuation\x18\x03 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\x12*\n" +
-	"\x06result\x18\x04 \x01(\v2\x12.gang.v1.JobResultR\x06result\"\xb4\x01\n" +
+	"\x06result\x18\x04 \x01(\v2\x12.gang.v1.JobResultR\x06result\"\xe8\x01\n" +
 	"\x17ReserveMigrationRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x120\n" +
 	"\tmigration\x18\x02 \x01(\v2\x12.gang.v1.MigrationR\tmigration\x12\x1f\n" +
 	"\vavoid_hosts\x18\x03 \x03(\tR\n" +
 	"avoidHosts\x12\x1b\n" +
-	"\tmax_noise\x18\x04 \x01(\x01R\bmaxNoise\"l\n" +
-	"\x18ReserveMigrationResponse\x12 \n" +
-	"\vdestination\x18\x01 \x01(\tR\vdestination\x12.\n" +
-	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\"\x8d\x01\n" +
+	"\tmax_noise\x18\x04 \x01(\x01R\bmaxNoise\x122\n" +
+	"\x15max_destination_count\x18\x05 \x01(\rR\x13maxDestinationCount\"\xf0\x01\n" +
+	"\x18ReserveMigrationResponse\x120\n" +
+	"\tmigration\x18\x03 \x01(\v2\x12.gang.v1.MigrationR\tmigration\x12N\n" +
+	"\taddresses\x18\x04 \x03(\v20.gang.v1.ReserveMigrationResponse.AddressesEntryR\taddresses\x1aR\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x16FinishMigrationRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12\x16\n" +
@@ -1800,11 +1823,12 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\"y\n" +
 	"\x11CheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x129\n" +
-	"\fcontinuation\x18\x02 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\"s\n" +
+	"\fcontinuation\x18\x02 \x01(\x0e2\x15.gang.v1.ContinuationR\fcontinuation\"\xa7\x01\n" +
 	"\x0eMigrateRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"R\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\x122\n" +
+	"\x15max_destination_count\x18\x04 \x01(\rR\x13maxDestinationCount\"R\n" +
 	"\rSignalRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\"\xa5\x02\n" +
@@ -1877,7 +1901,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -1908,117 +1932,120 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	nil,                              // 26: gang.v1.HostReport.ProgressEntry
 	nil,                              // 27: gang.v1.DiskRevisions.ByManagerEntry
 	nil,                              // 28: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 29: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 30: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 31: gang.v1.HostLoad
-	(*Job)(nil),                      // 32: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 33: google.protobuf.Duration
-	(*Revocation)(nil),               // 34: gang.v1.Revocation
-	(*Generation)(nil),               // 35: gang.v1.Generation
-	(*Checkpoint)(nil),               // 36: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 37: gang.v1.JobResult
-	(*Migration)(nil),                // 38: gang.v1.Migration
-	(*HostAddress)(nil),              // 39: gang.v1.HostAddress
+	nil,                              // 29: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 30: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 31: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 32: gang.v1.HostLoad
+	(*Job)(nil),                      // 33: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 34: google.protobuf.Duration
+	(*Revocation)(nil),               // 35: gang.v1.Revocation
+	(*Generation)(nil),               // 36: gang.v1.Generation
+	(*Checkpoint)(nil),               // 37: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 38: gang.v1.JobResult
+	(*Migration)(nil),                // 39: gang.v1.Migration
 	(*Cause)(nil),                    // 40: gang.v1.Cause
-	(*SavedImage)(nil),               // 41: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 42: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 43: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 44: google.protobuf.Empty
-	(*Holder)(nil),                   // 45: gang.v1.Holder
+	(*HostAddress)(nil),              // 41: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 42: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 43: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 44: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 45: google.protobuf.Empty
+	(*Holder)(nil),                   // 46: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	30, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	31, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	31, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	32, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
 	26, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
 	27, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	32, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	33, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	33, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	34, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	34, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	33, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	35, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	35, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	34, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	36, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	1,  // 15: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
 	1,  // 16: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	33, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	33, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	33, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	34, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	34, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	34, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
 	28, // 20: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
 	1,  // 21: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	36, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	37, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
 	0,  // 23: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	37, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	38, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
 	1,  // 25: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	38, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	39, // 27: gang.v1.ReserveMigrationResponse.address:type_name -> gang.v1.HostAddress
-	1,  // 28: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 29: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	40, // 30: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 31: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 32: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	39, // 33: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 34: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 35: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 36: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 37: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	35, // 38: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	41, // 39: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	29, // 40: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	32, // 41: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	32, // 42: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	35, // 43: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	9,  // 44: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	32, // 45: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	42, // 46: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	39, // 47: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	39, // 48: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 49: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 50: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 51: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 52: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 53: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 54: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 55: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 56: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 57: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	32, // 58: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
-	43, // 59: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	44, // 60: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 61: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 62: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 63: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 64: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 65: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	23, // 66: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	24, // 67: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	5,  // 68: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	44, // 69: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 70: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	44, // 71: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 72: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	44, // 73: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	44, // 74: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	44, // 75: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	44, // 76: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	44, // 77: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
-	44, // 78: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 79: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	44, // 80: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	44, // 81: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	44, // 82: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	44, // 83: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	45, // 84: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	36, // 85: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	25, // 86: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	68, // [68:87] is the sub-list for method output_type
-	49, // [49:68] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	39, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	39, // 27: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	29, // 28: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 29: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 30: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	40, // 31: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 32: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	38, // 33: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	41, // 34: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 35: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 36: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 37: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 38: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	36, // 39: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	42, // 40: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	30, // 41: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	33, // 42: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	33, // 43: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	36, // 44: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	9,  // 45: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	33, // 46: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	43, // 47: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	41, // 48: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	41, // 49: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	41, // 50: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 51: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 52: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	8,  // 53: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	10, // 54: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	11, // 55: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	13, // 56: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	14, // 57: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	15, // 58: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	16, // 59: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	33, // 60: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
+	44, // 61: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	45, // 62: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	18, // 63: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	19, // 64: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	20, // 65: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	21, // 66: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	22, // 67: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	23, // 68: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	24, // 69: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	5,  // 70: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	45, // 71: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	9,  // 72: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	45, // 73: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	12, // 74: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	45, // 75: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	45, // 76: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	45, // 77: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	45, // 78: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	45, // 79: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
+	45, // 80: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	17, // 81: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	45, // 82: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	45, // 83: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	45, // 84: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	45, // 85: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	46, // 86: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	37, // 87: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	25, // 88: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	70, // [70:89] is the sub-list for method output_type
+	51, // [51:70] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2037,7 +2064,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

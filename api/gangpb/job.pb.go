@@ -1212,8 +1212,11 @@ type Migration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint64                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	// Indexes into Job.ranks.
-	Ranks         []uint32 `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	Destination   string   `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Ranks []uint32 `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	// The destination of the first rank, and of all unless destinations is set.
+	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	// One for each of ranks, if they move to several hosts.
+	Destinations  []string `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1270,13 @@ func (x *Migration) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *Migration) GetDestinations() []string {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
 }
 
 type JobResult struct {
@@ -2085,11 +2095,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\acontrol\x18\x01 \x01(\tR\acontrol\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
-	"is_suspect\x18\x03 \x01(\bR\tisSuspect\"a\n" +
+	"is_suspect\x18\x03 \x01(\bR\tisSuspect\"\x85\x01\n" +
 	"\tMigration\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\x04R\toperation\x12\x14\n" +
 	"\x05ranks\x18\x02 \x03(\rR\x05ranks\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xac\x01\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\x12\"\n" +
+	"\fdestinations\x18\x04 \x03(\tR\fdestinations\"\xac\x01\n" +
 	"\tJobResult\x12'\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x11.gang.v1.JobStateR\x05state\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +

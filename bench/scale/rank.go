@@ -30,10 +30,11 @@ func (g modelledGroup) AddRank(_ context.Context, index int, _ bool) (worker.Ran
 	return &modelledRank{index: index, stepDuration: g.stepDuration, epoch: rand.Uint64()}, nil
 }
 
-func (modelledGroup) SetPlacement(uint64, *gangpb.Job) {}
-func (modelledGroup) CheckStreams() error              { return nil }
-func (modelledGroup) ListUnreachableHosts() []string   { return nil }
-func (modelledGroup) Close()                           {}
+func (modelledGroup) SetPlacement(uint64, *gangpb.Job)       {}
+func (modelledGroup) GetStagingMemory() worker.StagingMemory { return worker.StagingMemory{} }
+func (modelledGroup) CheckStreams() error                    { return nil }
+func (modelledGroup) ListUnreachableHosts() []string         { return nil }
+func (modelledGroup) Close()                                 {}
 
 // modelledRank computes for 90% of every step and never exits. Its image is one page.
 type modelledRank struct {
@@ -98,6 +99,11 @@ func (r *modelledRank) Precopy(context.Context, sparse.Writer) (worker.Snapshot,
 	return modelledSnapshot{r.index}, nil
 }
 
+func (r *modelledRank) Presave(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.Precopy(ctx, writer)
+}
+
+func (*modelledRank) CountChangedBytes() uint64    { return 0 }
 func (r *modelledRank) EndCapture()                { r.captured = nil }
 func (*modelledRank) Freeze(context.Context) error { return nil }
 func (*modelledRank) Resume() error                { return nil }

@@ -75,6 +75,8 @@ type Coordinator struct {
 	migration  *migration
 	// placementOperation is the newest migration that has changed the placement, or 0.
 	placementOperation uint64
+	// switchoverOverhead estimates the blackout of a migration without its transfer.
+	switchoverOverhead time.Duration
 	// checkpointTasks wait for a cut to begin, and migrationTasks for their turn.
 	checkpointTasks, migrationTasks []Task
 
@@ -89,15 +91,16 @@ type Coordinator struct {
 // New returns a coordinator for the incarnation in job. Its first effects start the ranks.
 func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 	c := &Coordinator{
-		job:           proto.CloneOf(job),
-		now:           now,
-		detector:      failureDetector{clock: liveness.NewClock(now), configuredTimeout: liveness.DefaultTimeout},
-		isRestored:    len(job.Checkpoint.GetRanks()) > 0,
-		continuations: map[uint64]func(Reply){},
-		hosts:         map[string]*hostState{},
-		ending:        ending{exits: map[uint32]*workerpb.RankExit{}},
-		timeline:      timeline.NewRecorder(len(job.ListRankPlacements())),
-		account:       job.Checkpoint.GetTimeAccount().Add(nil),
+		job:                proto.CloneOf(job),
+		now:                now,
+		detector:           failureDetector{clock: liveness.NewClock(now), configuredTimeout: liveness.DefaultTimeout},
+		isRestored:         len(job.Checkpoint.GetRanks()) > 0,
+		switchoverOverhead: defaultSwitchoverOverhead,
+		continuations:      map[uint64]func(Reply){},
+		hosts:              map[string]*hostState{},
+		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},
+		timeline:           timeline.NewRecorder(len(job.ListRankPlacements())),
+		account:            job.Checkpoint.GetTimeAccount().Add(nil),
 		mitigator: straggler.NewMitigator(straggler.Config{
 			RankCount:          len(job.ListRankPlacements()),
 			Enabled:            !job.Spec.MitigationDisabled,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,9 @@ const (
 	cutDeferred cutPhase = iota
 	// cutPlanning waits for the leader's choice of replica hosts.
 	cutPlanning
+	// cutPresaving waits for hosts with too little staging memory to save what has stopped changing, while
+	// the ranks run. cutPlanning then follows again.
+	cutPresaving
 	cutFreezing
 	cutCapturing
 	// cutResuming ends the cut proper. A cut that keeps the ranks frozen skips it.
@@ -37,7 +41,7 @@ const (
 )
 
 func (p cutPhase) String() string {
-	return [...]string{"deferred", "planning", "freezing", "capturing", "resuming", "saving", "committing"}[p]
+	return [...]string{"deferred", "planning", "presaving", "freezing", "capturing", "resuming", "saving", "committing"}[p]
 }
 
 // cut takes and saves one checkpoint.
@@ -53,6 +57,9 @@ type cut struct {
 	placementOperation uint64
 	canWait            bool
 
+	// presave is nil unless the cut has had cutPresaving.
+	presave *presave
+
 	// These are set from cutFreezing on.
 	plan       *gangpb.CheckpointPlan
 	freezeTime time.Time
@@ -63,6 +70,11 @@ type cut struct {
 	resumeAccount *gangpb.TimeAccount
 	// checkpoint is set in cutCommitting.
 	checkpoint *gangpb.Checkpoint
+}
+
+type presave struct {
+	startTime   time.Time
+	storedBytes uint64
 }
 
 func (c *Coordinator) startCut() {
@@ -93,13 +105,15 @@ func (t *cut) ownsRanks() bool {
 func (t *cut) pausesRanks() bool { return t.ownsRanks() && t.phase != cutResuming }
 
 // isSaving reports whether the images of a cut are being written or sent.
-func (c *Coordinator) isSaving() bool { return c.cut != nil && c.cut.phase == cutSaving }
+func (c *Coordinator) isSaving() bool {
+	return c.cut != nil && (c.cut.phase == cutSaving || c.cut.phase == cutPresaving)
+}
 
 func (t *cut) advance(c *Coordinator) {
 	if t.phase != cutDeferred || c.now.Before(t.planTime) || c.isSwitchingOver() {
 		return
 	}
-	t.phase, t.placementOperation, t.canWait = cutPlanning, c.placementOperation, len(t.tasks) == 0 && c.canCutWait()
+	t.phase, t.placementOperation, t.canWait = cutPlanning, c.placementOperation, len(t.tasks) == 0 && t.presave == nil && c.canCutWait()
 	request := c.newPlanRequest()
 	request.CanWait = t.canWait
 	c.askLeader(t, request)
@@ -119,12 +133,18 @@ func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
 }
 
 func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
+	presavingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].mayOverflowStaging })
 	switch delay := plan.Delay.AsDuration(); {
 	case c.isSwitchingOver() || c.placementOperation != t.placementOperation:
 		// The plan may put the second copy of a rank's image on the rank's new host.
 		t.phase = cutDeferred
 	case t.canWait && delay > 0:
 		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
+	case len(presavingHosts) > 0 && t.presave == nil && !t.keepsRanksFrozen() && !c.isHeld():
+		t.phase, t.presave = cutPresaving, &presave{startTime: c.now}
+		c.requireHosts(&t.operation, presavingHosts...)
+		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
+		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
 	default:
 		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
 		c.emitCutEvent(gangpb.EventCheckpointStarted, "", "started")
@@ -134,6 +154,12 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 
 func (t *cut) completeStep(c *Coordinator, answers results) {
 	switch t.phase {
+	case cutPresaving:
+		t.phase = cutDeferred
+		c.requireHosts(&t.operation)
+		for _, answer := range answers {
+			t.presave.storedBytes += answer.StoredBytes
+		}
 	case cutFreezing:
 		t.phase = cutCapturing
 		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())
@@ -193,6 +219,9 @@ func (t *cut) commit(c *Coordinator, saved results) {
 	}
 	checkpoint.CutTime = timestamppb.New(t.freezeTime)
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
+	if t.presave != nil {
+		checkpoint.StoredBytes += t.presave.storedBytes
+	}
 	if !t.keepsRanksFrozen() {
 		checkpoint.TimeAccount = t.resumeAccount
 	}
@@ -227,6 +256,9 @@ func (t *cut) end(c *Coordinator, cause error) {
 		return
 	}
 	checkpoint, duration := t.checkpoint, c.now.Sub(t.freezeTime)
+	if t.presave != nil {
+		duration = c.now.Sub(t.presave.startTime)
+	}
 	sizes := make([]uint64, len(checkpoint.Ranks))
 	for rank, image := range checkpoint.Ranks {
 		sizes[rank] = image.SizeBytes
@@ -246,7 +278,7 @@ func (t *cut) abort(c *Coordinator, cause error) {
 	if t.phase == cutFreezing || t.phase == cutCapturing {
 		c.mitigator.NotePause(t.freezeTime, c.now)
 	}
-	if t.phase >= cutFreezing {
+	if t.phase >= cutPresaving {
 		c.emitCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause))
 	}
 	var retried []Task

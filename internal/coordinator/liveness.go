@@ -31,7 +31,8 @@ type hostState struct {
 	reportUptime time.Duration
 	workAtRisk   time.Duration
 	// releaseTime is when the latest commit ended the host's hold.
-	releaseTime time.Time
+	releaseTime        time.Time
+	mayOverflowStaging bool
 	// reportCount counts reports since output was last confirmed.
 	reportCount int
 	// sentSignal is the sequence of the newest signal that the host has, or that is on its way.
@@ -49,6 +50,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	wasHeld := c.isHeld()
 	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
+	state.mayOverflowStaging = report.MayOverflowStaging
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
 	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
 		c.heldHosts = append(c.heldHosts, host)

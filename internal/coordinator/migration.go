@@ -17,12 +17,18 @@ import (
 // maxFrozenCommitTime is how long the frozen gang waits for the leader to record a placement.
 const maxFrozenCommitTime = 250 * time.Millisecond
 
-// migrationPhase is what a migration waits for. The phases are in their order, and the two of
-// a pre-copy round repeat. Those from migrationFreezing on are the switchover.
+// migrationPhase is what a migration waits for. Those from migrationScanning to migrationPreloading
+// repeat in rounds. Those from migrationFreezing on are the switchover, and are in their order.
 type migrationPhase int
 
 const (
 	migrationReserving migrationPhase = iota
+	// migrationScanning waits for the source to find what the running ranks have changed.
+	migrationScanning
+	// migrationProbing waits for the destinations to measure their links to the source.
+	migrationProbing
+	// migrationObserving lets time pass before the next scan.
+	migrationObserving
 	// migrationPrecopying waits for the source's copy of the running ranks, and migrationPreloading for
 	// the destinations to load it.
 	migrationPrecopying
@@ -44,7 +50,8 @@ const (
 
 func (p migrationPhase) String() string {
 	return [...]string{
-		"reserving", "pre-copying", "preloading", "deferred", "freezing", "capturing", "loading", "committing", "placing", "starting", "confirming",
+		"reserving", "scanning", "probing", "observing", "pre-copying", "preloading", "deferred",
+		"freezing", "capturing", "loading", "committing", "placing", "starting", "confirming",
 	}[p]
 }
 
@@ -57,7 +64,7 @@ type migration struct {
 	ranks     []uint32
 	source    string
 	startTime time.Time
-	// destinations has an entry for each of ranks, from migrationPrecopying on.
+	// destinations has an entry for each of ranks, from migrationScanning on.
 	destinations []string
 	precopy      precopy
 	// freezeTime is set from migrationFreezing on, commitTime from migrationCommitting on, and resumeTime
@@ -82,11 +89,13 @@ func (c *Coordinator) startMigration(task Task) {
 	c.beginOperation(m)
 	c.migration = m
 	request := &gangpb.ReserveMigrationRequest{
-		Job:       c.getIncarnation(),
-		Migration: &gangpb.Migration{Operation: m.number, Ranks: m.ranks, Destination: task.Migrate.Destination},
+		Job:                 c.getIncarnation(),
+		Migration:           &gangpb.Migration{Operation: m.number, Ranks: m.ranks, Destination: task.Migrate.Destination},
+		MaxDestinationCount: task.Migrate.MaxDestinationCount,
 	}
 	if task.remedy != nil {
 		request.AvoidHosts, request.MaxNoise = task.remedy.AvoidHosts, task.remedy.MaxNoise
+		request.MaxDestinationCount = uint32(task.remedy.MaxDestinationCount)
 	}
 	c.askLeader(m, request)
 }
@@ -126,7 +135,7 @@ func (c *Coordinator) isSwitchingOver() bool {
 
 // isPrecopying reports whether the memory of running ranks is on its way to other hosts.
 func (c *Coordinator) isPrecopying() bool {
-	return c.migration != nil && (c.migration.phase == migrationPrecopying || c.migration.phase == migrationPreloading)
+	return c.migration != nil && c.migration.phase > migrationReserving && c.migration.phase < migrationDeferred
 }
 
 // listDestinationHosts returns each destination once, sorted.
@@ -149,6 +158,8 @@ func (m *migration) handleLeaderReply(c *Coordinator, reply Reply) {
 
 func (m *migration) advance(c *Coordinator) {
 	switch {
+	case m.phase == migrationObserving && c.now.Sub(m.precopy.firstScanTime) >= workerpb.ObservationTime:
+		m.beginScan(c)
 	case m.phase == migrationDeferred && (c.cut == nil || !c.cut.ownsRanks()):
 		m.phase, m.freezeTime = migrationFreezing, c.now
 		c.runStep(m, c.listHosts(), pauseTimeout, newFreezeCommand(m.ranks))
@@ -161,11 +172,6 @@ func (m *migration) advance(c *Coordinator) {
 
 func (m *migration) completeStep(c *Coordinator, answers results) {
 	switch m.phase {
-	case migrationPrecopying:
-		m.phase = migrationPreloading
-		m.receive(c, answers[0])
-	case migrationPreloading:
-		m.finishPrecopyRound(c)
 	case migrationFreezing:
 		m.phase = migrationCapturing
 		c.runStep(m, c.listHosts(), pauseTimeout, newCaptureCommand())
@@ -188,7 +194,7 @@ func (m *migration) completeStep(c *Coordinator, answers results) {
 			c.endOperation(m, nil)
 		}
 	default:
-		panic(fmt.Sprintf("%v has no step", m))
+		m.completePrecopyStep(c, answers)
 	}
 }
 
@@ -249,6 +255,8 @@ func (m *migration) end(c *Coordinator, cause error) {
 	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": c.now.Sub(m.startTime).Seconds()}
 	switch {
 	case cause == nil:
+		c.recordSwitchoverOverhead(blackout - m.precopy.predictTransfer(m.precopy.newest.copyBytes, m.precopy.newest.omittedBytes))
+		numbers["round_count"] = float64(m.precopy.roundCount)
 		numbers["blackout_bytes"] = float64(m.blackoutBytes)
 		m.emitForEachRank(c, gangpb.EventMigrationCompleted, "moved", fmt.Sprintf(" with a blackout of %v", blackout.Round(time.Millisecond)), numbers)
 	case m.phase != migrationReserving:
@@ -277,7 +285,9 @@ func (m *migration) reportOutcome(c *Coordinator, cause error, blackout time.Dur
 }
 
 func (m *migration) emitForEachRank(c *Coordinator, eventType, verb, suffix string, numbers map[string]float64) {
-	if m.task.remedy != nil {
+	if predicted := m.precopy.predictedBlackout; predicted > 0 {
+		numbers["predicted_cost_seconds"] = predicted.Seconds()
+	} else if m.task.remedy != nil {
 		numbers["predicted_cost_seconds"] = m.task.remedy.PredictedCost.Seconds()
 	}
 	for _, rank := range c.job.Spec.ListVMRanks(m.ranks...) {

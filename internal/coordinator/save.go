@@ -33,15 +33,19 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 	return min(timeout<<min(c.schedule.abortCount, maxDoublingCount), limit)
 }
 
-// runSave sends the Save step. A host whose disk hangs still answers pings and sends reports, so only
-// a timeout, which counts from the last transfer of data, shows it.
 func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.CheckpointPlan) {
 	save := &workerpb.Save{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout()), HostAddresses: map[string]string{}}
 	for _, host := range hosts {
 		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
 	}
+	c.runSaveStep(owner, hosts, plan, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}})
+}
+
+// runSaveStep sends Save or Presave. A host whose disk hangs still answers pings and sends reports, so
+// only a timeout, which counts from the last transfer of data, shows it.
+func (c *Coordinator) runSaveStep(owner protocol, hosts []string, plan *gangpb.CheckpointPlan, command *workerpb.Command) {
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
-	c.runStep(owner, hosts, timeout, &workerpb.Command{Step: &workerpb.Command_Save{Save: save}})
+	c.runStep(owner, hosts, timeout, command)
 	current := owner.getOperation().step
 	current.transferredBytes, current.replicas = map[string]uint64{}, map[string][]string{}
 	for rank, replica := range plan.RankReplicas {

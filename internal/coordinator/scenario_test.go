@@ -28,6 +28,8 @@ import (
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
 //	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
+//	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
+//	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	report host=HOST unreachable=HOST
@@ -145,12 +147,13 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 		t.Fatal(err)
 	}
 	silent, held := getArgument[[]string](t, data, "silent"), getArgument[[]string](t, data, "held")
+	overflowing := getArgument[[]string](t, data, "overflowing")
 	transferring := getArgument[[]string](t, data, "transferring")
 	for range duration / coordinator.TickInterval {
 		s.now = s.now.Add(coordinator.TickInterval)
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
-				report := &workerpb.Report{Held: slices.Contains(held, host)}
+				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
 				if slices.Contains(transferring, host) {
 					report.TransferredBytes = uint64(s.now.UnixMilli())
 				}
@@ -190,6 +193,11 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 			reply.Message = &workerpb.Result{Failure: workerpb.NewHostFailure(failureKind, blamed, errors.New(kind+" failure"))}
 		default:
 			reply.Message = s.buildSuccess(request)
+			if result, isResult := reply.Message.(*workerpb.Result); isResult {
+				getBytes := func(key string) uint64 { return uint64(getArgument[int](t, data, key)) << 20 }
+				result.Changes = []*workerpb.MemoryChange{{Rank: 1, CopyBytes: getBytes("copy"), OmittedBytes: getBytes("omitted")}}
+				result.BytesPerSecond = float64(getBytes("rate"))
+			}
 		}
 		s.apply(reply)
 	}
@@ -204,7 +212,7 @@ func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
 		}
 		return plan
 	case *gangpb.ReserveMigrationRequest:
-		return &gangpb.ReserveMigrationResponse{Destination: message.Migration.Destination}
+		return &gangpb.ReserveMigrationResponse{Migration: message.Migration}
 	case *workerpb.Command:
 		result := &workerpb.Result{}
 		if request.Host == s.hosts[0] {
@@ -231,6 +239,9 @@ func (s *scenario) perform(effects coordinator.Effects) {
 	}
 	for _, event := range effects.Events {
 		s.lines = append(s.lines, "event: "+event.Message)
+		if event.Type == gangpb.EventMigrationCompleted && event.Numbers["predicted_cost_seconds"] > 1 {
+			s.lines = append(s.lines, fmt.Sprintf("predicted: %.1fs", event.Numbers["predicted_cost_seconds"]))
+		}
 	}
 	for _, completion := range effects.Completions {
 		s.lines = append(s.lines, fmt.Sprintf("task %d: %v", completion.TaskID, cmp.Or(completion.Err, errors.New("done"))))

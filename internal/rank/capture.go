@@ -148,10 +148,27 @@ func (r *Rank) ForkBase() {
 
 // Precopy implements worker.Rank.
 func (r *Rank) Precopy(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.captureRunning(ctx, writer, (*vm.VM).Precopy)
+}
+
+// Presave implements worker.Rank.
+func (r *Rank) Presave(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.captureRunning(ctx, writer, (*vm.VM).Presave)
+}
+
+// CountChangedBytes implements worker.Rank.
+func (r *Rank) CountChangedBytes() uint64 {
+	if machine := r.getMachine(); machine != nil {
+		return machine.CountChangedBytes()
+	}
+	return 0
+}
+
+func (r *Rank) captureRunning(ctx context.Context, writer sparse.Writer, capture func(*vm.VM, context.Context, sparse.Writer) (*vm.Snapshot, error)) (worker.Snapshot, error) {
 	if exit := r.GetExit(); exit != nil {
 		return &snapshot{state: &rankpb.State{Exit: exit}}, nil
 	}
-	machine, err := r.getMachine().Precopy(ctx, writer)
+	machine, err := capture(r.getMachine(), ctx, writer)
 	if err != nil {
 		return nil, fmt.Errorf("copy memory: %w", err)
 	}
@@ -180,6 +197,14 @@ func (s *snapshot) GetOverlay() (overlay sparse.Overlay, byteCount uint64) {
 		return nil, 0
 	}
 	return s.machine, s.machine.GetOverlayBytes()
+}
+
+// GetCopiedBytes implements worker.PartialSnapshot.
+func (s *snapshot) GetCopiedBytes() uint64 {
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.GetChangedBytes()
 }
 
 // ListHostFiles implements worker.HostFileUser.

@@ -105,6 +105,11 @@ func (g *group) ListUnreachableHosts() []string {
 	return g.network.ListUnreachableHosts(g.host.FailureTimeout.Get())
 }
 
+func (g *group) GetStagingMemory() worker.StagingMemory {
+	capacity, free := g.host.Staging.CountBytes()
+	return worker.StagingMemory{Capacity: capacity, Free: free, Demand: g.host.stagingDemand.Load()}
+}
+
 func (g *group) Close() {
 	g.files.Close()
 	g.pmi.Close()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 
+	"github.com/gang-cluster/gang/internal/proctree"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
@@ -31,7 +32,34 @@ func (vm *VM) ForkBase() {
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	snapshot, err := vm.capturePrecopy(ctx, writer)
+	return vm.captureRunning(ctx, writer, vm.migrationSeries)
+}
+
+// Presave is Precopy in the series of Snapshot, which then has less to copy while the VM is frozen.
+func (vm *VM) Presave(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	return vm.captureRunning(ctx, writer, memory.CheckpointSeries)
+}
+
+// CountChangedBytes estimates the memory that Snapshot would copy now.
+func (vm *VM) CountChangedBytes() (total uint64) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	if len(vm.trackers) == 0 {
+		return proctree.CountAnonymousBytes(vm.pid)
+	}
+	for _, tracked := range vm.trackers {
+		// A process that has exited has no mappings, and nothing to copy.
+		mappings, _ := procfs.ReadMappings(tracked.pid)
+		changedBytes, _ := tracked.tracker.CountChangedBytes(listTrackedMappings(mappings))
+		total += changedBytes
+	}
+	return total
+}
+
+func (vm *VM) captureRunning(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
+	snapshot, err := vm.capturePrecopy(ctx, writer, series)
 	if err != nil {
 		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie || vm.isExiting() {
 			err = ErrExited
@@ -48,7 +76,7 @@ func (vm *VM) isExiting() bool {
 	return errors.Is(err, os.ErrNotExist)
 }
 
-func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
 	if vm.hasExited() {
 		return nil, ErrExited
 	}
@@ -66,7 +94,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer) (*Snapsh
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
 	}
-	options := memory.Options{Series: vm.migrationSeries, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
+	options := memory.Options{Series: series, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
 		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)

@@ -80,9 +80,9 @@ func (j *job) startActionLocked(action *sequencer.Action) {
 // getDemandLocked returns how urgent the transfers of a step's action are.
 func (j *job) getDemandLocked(action *sequencer.Action) pacing.Demand {
 	switch {
-	case !action.IsBackground:
+	case !action.IsBackground || action.Kind == sequencer.ProbeSource:
 		return pacing.Demand{Class: pacing.Urgent}
-	case action.Kind != sequencer.SaveImages:
+	case action.Kind != sequencer.SaveImages && action.Kind != sequencer.PresaveImages:
 		return pacing.Demand{Class: pacing.Precopy}
 	}
 	demand, now := pacing.Demand{Class: pacing.Save}, time.Now()
@@ -134,7 +134,16 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.SaveImages:
 		return j.saveImages(current, command.GetSave(), result)
 	case sequencer.ScanMemory:
-		return j.scanMemory(current, command.GetPrecopy())
+		if command.GetPresave() != nil {
+			return j.scanForPresave(current)
+		}
+		return j.scanMemory(current, command.GetScan(), result)
+	case sequencer.ObserveMemory:
+		return observeMemory(current)
+	case sequencer.PresaveImages:
+		return j.presaveImages(current, command.GetPresave(), result)
+	case sequencer.ProbeSource:
+		return j.probeSource(current, command.GetProbe(), result)
 	case sequencer.CopyMemory:
 		return j.copyMemory(current, result)
 	case sequencer.PreloadRanks, sequencer.LoadRanks:

@@ -21,12 +21,12 @@ func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
 		current.movingRanks = append(current.movingRanks, int(rank))
 	}
 	members := j.listMembers()
+	if current.isCut() {
+		current.beginCheckpointSeries(members)
+	}
 	for _, m := range members {
-		if current.isCut() {
-			m.images.retain()
-			current.series[m.index] = &rankSeries{index: m.index, images: m.images}
-		}
 		if series := current.series[m.index]; series != nil {
+			series.images.discard() // A migration's last scan only measures.
 			series.signalSequence = m.deliveredSignal
 		} else if slices.Contains(current.movingRanks, m.index) {
 			return fmt.Errorf("rank %d was not pre-copied in operation %d", m.index, current.number)
@@ -78,8 +78,7 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 }
 
 func (j *job) saveImages(current *operation, step *workerpb.Save, result *workerpb.Result) error {
-	saver := &saver{job: j, current: current, plan: step.Plan, replicaTimeout: step.ReplicaTimeout.AsDuration(), result: result}
-	saver.tasks, saver.ctx = errgroup.WithContext(current.ctx)
+	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
 	for index, series := range current.series {
 		saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(image *gangpb.SavedImage) {
 			result.Images = append(result.Images, series.describeImage(image))
@@ -107,6 +106,12 @@ type saver struct {
 	ctx     context.Context
 
 	replicaTimeout time.Duration
+}
+
+func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
+	s := &saver{job: j, current: current, plan: plan, replicaTimeout: replicaTimeout, result: result}
+	s.tasks, s.ctx = errgroup.WithContext(current.ctx)
+	return s
 }
 
 // start saves the pending snapshot of images in the background, and then calls record.

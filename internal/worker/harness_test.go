@@ -119,6 +119,11 @@ func (r *fakeRank) Precopy(context.Context, sparse.Writer) (worker.Snapshot, err
 	return r.takeSnapshot(), nil
 }
 
+func (r *fakeRank) Presave(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.Precopy(ctx, writer)
+}
+
+func (r *fakeRank) CountChangedBytes() uint64              { return 0 }
 func (r *fakeRank) Close()                                 { r.update(func(s *rankState) { s.isClosed = true }) }
 func (r *fakeRank) ForkBase()                              {}
 func (r *fakeRank) Stop(context.Context) error             { return nil }
@@ -175,10 +180,11 @@ func (g *fakeGroup) getRank(index int) *fakeRank {
 	return g.ranks[index]
 }
 
-func (g *fakeGroup) SetPlacement(uint64, *gangpb.Job) {}
-func (g *fakeGroup) CheckStreams() error              { return nil }
-func (g *fakeGroup) ListUnreachableHosts() []string   { return nil }
-func (g *fakeGroup) Close()                           {}
+func (g *fakeGroup) SetPlacement(uint64, *gangpb.Job)       {}
+func (g *fakeGroup) GetStagingMemory() worker.StagingMemory { return worker.StagingMemory{} }
+func (g *fakeGroup) CheckStreams() error                    { return nil }
+func (g *fakeGroup) ListUnreachableHosts() []string         { return nil }
+func (g *fakeGroup) Close()                                 {}
 
 // testHost is a worker.Host with a real store.
 type testHost struct {
@@ -345,9 +351,13 @@ func newResume() *workerpb.Command {
 	return &workerpb.Command{Step: &workerpb.Command_Resume{Resume: &workerpb.Resume{}}}
 }
 
-func (h *harness) newPrecopy() *workerpb.Command {
-	step := &workerpb.Precopy{Ranks: []uint32{0}, DestinationAddresses: []string{h.job.Addresses["b"].Control}}
-	return &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: step}}
+func (h *harness) newScan() *workerpb.Command {
+	step := &workerpb.Scan{Ranks: []uint32{0}, DestinationAddresses: []string{h.job.Addresses["b"].Control}}
+	return &workerpb.Command{Step: &workerpb.Command_Scan{Scan: step}}
+}
+
+func newPrecopy() *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{}}}
 }
 
 func newCapture() *workerpb.Command {

@@ -15,11 +15,17 @@ import (
 
 // scanMemory gives each moving rank the snapshot of a pre-copy round. The first round forks the rank's
 // chain, so that neither a save nor a later cut waits for the migration, or the migration for them.
-func (j *job) scanMemory(current *operation, step *workerpb.Precopy) error {
+func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *workerpb.Result) (err error) {
 	if len(step.DestinationAddresses) != len(step.Ranks) {
 		return fmt.Errorf("%d destination addresses, expected %d", len(step.DestinationAddresses), len(step.Ranks))
 	}
-	j.deferCollection(current)
+	if current.probeReference == nil {
+		j.deferCollection(current)
+		if current.probeReference, err = j.serveProbe(current); err != nil {
+			return err
+		}
+	}
+	result.ProbeReference = current.probeReference
 	var members []*member
 	for position, rank := range step.Ranks {
 		m := j.findMember(int(rank))
@@ -38,8 +44,17 @@ func (j *job) scanMemory(current *operation, step *workerpb.Precopy) error {
 	}
 	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) (err error) {
 		images := current.series[m.index].images
-		images.snapshot, err = m.Precopy(ctx, images)
-		return err
+		images.discard()
+		if images.snapshot, err = m.Precopy(ctx, images); err != nil {
+			return err
+		}
+		change := &workerpb.MemoryChange{Rank: uint32(m.index)}
+		if partial, isPartial := images.snapshot.(PartialSnapshot); isPartial {
+			_, change.OmittedBytes = partial.GetOverlay()
+			change.CopyBytes = partial.GetCopiedBytes()
+		}
+		current.update(func() { result.Changes = append(result.Changes, change) })
+		return nil
 	})
 }
 
@@ -58,6 +73,9 @@ func (j *job) deferCollection(current *operation) {
 
 // exportImage writes a rank's pending snapshot to the local store and to the destination's.
 func exportImage(ctx context.Context, current *operation, series *rankSeries, result *workerpb.Result) error {
+	if series.images.snapshot == nil {
+		return fmt.Errorf("operation %d has no snapshot to copy", current.number)
+	}
 	storedBytes, err := series.images.writeSnapshot(ctx, series.destinationAddress)
 	if err != nil {
 		return err

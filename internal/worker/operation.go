@@ -23,6 +23,8 @@ type operation struct {
 	movingRanks []int
 	// series holds, by index, the ranks of which the operation takes images.
 	series map[int]*rankSeries
+	// probeReference names the image that a migration's source serves for Probe.
+	probeReference []byte
 	// departing are ranks that the new placement has moved away.
 	departing []*member
 
@@ -65,15 +67,29 @@ func (o *operation) update(change func()) {
 	change()
 }
 
+// beginCheckpointSeries gives a cut the chains of members, in place of those that its presave had.
+func (o *operation) beginCheckpointSeries(members []*member) {
+	o.releaseSeries()
+	for _, m := range members {
+		m.images.retain()
+		o.series[m.index] = &rankSeries{index: m.index, images: m.images}
+	}
+}
+
+func (o *operation) releaseSeries() {
+	for _, series := range o.series {
+		series.images.discard()
+		series.images.release()
+	}
+	clear(o.series)
+}
+
 // release frees what the operation holds.
 func (o *operation) release() {
 	o.cancel()
 	for _, cleanUp := range o.cleanups {
 		cleanUp()
 	}
-	for _, series := range o.series {
-		series.images.discard()
-		series.images.release()
-	}
+	o.releaseSeries()
 	closeMembers(slices.AppendSeq(o.departing, maps.Values(o.arriving)))
 }

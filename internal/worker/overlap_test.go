@@ -2,6 +2,9 @@ package worker_test
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -47,9 +50,9 @@ func TestCutDoesNotWaitForAPrecopy(t *testing.T) {
 	h := newHarness(t, longInterval)
 	rank, unblocked := h.a.getRank(0), make(chan struct{})
 	rank.update(func(s *rankState) { s.memory, s.nextWriteGate = 1, unblocked })
-	precopy, copied := h.addFence(2, h.newPrecopy()), make(chan *workerpb.Result)
+	h.runSteps(h.a, 2, h.newScan())
+	precopy, copied := h.addFence(2, newPrecopy()), make(chan *workerpb.Result)
 	go func() { copied <- h.execute(h.a, precopy) }()
-	h.waitUntil(rank, "in its pre-copy", func(s rankState) bool { return s.nextWriteGate == nil })
 
 	setMemory(rank, 7)
 	h.openOperation = 2
@@ -60,4 +63,20 @@ func TestCutDoesNotWaitForAPrecopy(t *testing.T) {
 		t.Fatal(result.Failure)
 	}
 	h.expectRestoredMemory(saved.Images[0].Image, 7)
+}
+
+func TestProbeMeasuresTheLinkFromTheSource(t *testing.T) {
+	h := newHarness(t, longInterval)
+	reference := h.runSteps(h.a, 2, h.newScan()).ProbeReference
+	step := &workerpb.Probe{SourceAddress: h.job.Addresses["a"].Control, Reference: reference, MaxBytes: 4 << 20, MaxDuration: durationpb.New(time.Hour)}
+	probe := func() *workerpb.Result {
+		return h.execute(h.b, h.addFence(2, &workerpb.Command{Step: &workerpb.Command_Probe{Probe: step}}))
+	}
+	startTime := time.Now()
+	result := probe()
+	if minRate := float64(step.MaxBytes) / time.Since(startTime).Seconds(); result.BytesPerSecond < minRate {
+		t.Errorf("the probe gives %v, expected at least %.0f bytes per second", result, minRate)
+	}
+	h.runSteps(h.a, 2, newSettle())
+	h.expectFailure(probe(), workerpb.Transient)
 }

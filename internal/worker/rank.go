@@ -33,13 +33,14 @@ type Group interface {
 	// CheckStreams returns an error if a stream ended other than by its guest's close or exit.
 	CheckStreams() error
 	ListUnreachableHosts() []string
+	GetStagingMemory() StagingMemory
 	// Close follows the Close of every rank.
 	Close()
 }
 
 // Rank is one VM. ListPIDs, IsRunning, GetExit, ListSamples, Signal and Abandon may be called at any time. The caller
-// serializes the other methods, except that Freeze and Resume may overlap ForkBase, Precopy and
-// EndCapture. The methods of its snapshots may overlap all of them, and may follow Close.
+// serializes the other methods, except that Freeze and Resume may overlap ForkBase, Precopy, Presave,
+// CountChangedBytes and EndCapture. The methods of its snapshots may overlap all of them, and may follow Close.
 //
 // A rank has two series of snapshots, each with its own base: that of its checkpoints, and that of its
 // current migration. Each series has at most one snapshot that is neither accepted nor discarded.
@@ -65,6 +66,10 @@ type Rank interface {
 	ForkBase()
 	// Precopy selects the changed memory of a running rank, which the snapshot's WriteTo then copies.
 	Precopy(ctx context.Context, writer sparse.Writer) (Snapshot, error)
+	// Presave is Precopy in the series of checkpoints.
+	Presave(ctx context.Context, writer sparse.Writer) (Snapshot, error)
+	// CountChangedBytes estimates the memory that a cut would copy now.
+	CountChangedBytes() uint64
 	// Stop kills the rank and returns once its output has reached the coordinator's host.
 	Stop(ctx context.Context) error
 	// Abandon cuts the rank off from the job's shared state, because it runs elsewhere or is stale.
@@ -104,4 +109,6 @@ type HostFileUser interface {
 type PartialSnapshot interface {
 	// GetOverlay returns that memory, which is valid until the rank resumes, and its size.
 	GetOverlay() (overlay sparse.Overlay, byteCount uint64)
+	// GetCopiedBytes returns the size of the memory that WriteTo writes.
+	GetCopiedBytes() uint64
 }

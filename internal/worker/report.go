@@ -72,6 +72,7 @@ func (j *job) buildReport() *workerpb.Report {
 	j.mu.Unlock()
 	if group != nil {
 		report.UnreachableHosts = group.ListUnreachableHosts()
+		report.MayOverflowStaging = group.GetStagingMemory().mayOverflow()
 	}
 	return report
 }

@@ -185,7 +185,7 @@ func (h *harness) moveUpToCommit(extraWorkAtRisk time.Duration) {
 		h.runSteps(h.b, 2, &workerpb.Command{Step: &workerpb.Command_Receive{Receive: step}})
 	}
 	setMemory(h.a.getRank(0), 1)
-	receive(h.runSteps(h.a, 2, h.newPrecopy()), false)
+	receive(h.runSteps(h.a, 2, h.newScan(), newPrecopy()), false)
 	h.expectRunning(h.a.getRank(0), true)
 	setMemory(h.a.getRank(0), 2)
 	h.runSteps(h.b, 2, newFreeze(0), newCapture())
@@ -254,7 +254,7 @@ func TestDestinationThatCannotReachAPeerRefusesTheRank(t *testing.T) {
 	h.probeError = errors.New("timeout")
 	job := proto.CloneOf(h.job)
 	job.Ranks[1].Host = "c"
-	copied := h.runSteps(h.a, 2, h.newPrecopy())
+	copied := h.runSteps(h.a, 2, h.newScan(), newPrecopy())
 	receive := &workerpb.Command{Step: &workerpb.Command_Receive{Receive: &workerpb.Receive{Job: job, Source: "a", Images: copied.Images}}}
 	h.expectFailure(h.execute(h.b, h.addFence(2, receive)), workerpb.Transient)
 }

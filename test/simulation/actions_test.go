@@ -14,7 +14,13 @@ import (
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-const slotTimeout = 30 * time.Second
+const (
+	slotTimeout        = 30 * time.Second
+	linkBytesPerSecond = 100 << 20
+)
+
+// runningState is the image of a running rank, which cannot be resumed.
+var runningState = rankState{rankOutput: rankOutput{step: -1}}
 
 var (
 	errStreamBroken   = workerpb.NewFailure(workerpb.Broken, errors.New("a stream was reset"))
@@ -83,9 +89,16 @@ func (t *action) run() {
 	case sequencer.FinishCapture:
 		t.finish(t.finishCapture())
 	case sequencer.SaveImages:
-		t.saveImages(t.command.GetSave())
+		t.saveImages(t.command.GetSave().Plan)
 	case sequencer.CopyMemory:
-		t.copyMemory(t.command.GetPrecopy().Ranks)
+		t.copyMemory(t.current.scannedRanks)
+	case sequencer.ScanMemory:
+		t.finish(t.scanMemory())
+	case sequencer.ObserveMemory, sequencer.ProbeSource:
+		t.result.BytesPerSecond = linkBytesPerSecond
+		t.wait(t.drawDuration(0, t.maxDiskTime), func() { t.finish(nil) })
+	case sequencer.PresaveImages:
+		t.saveImages(t.command.GetPresave().Plan)
 	case sequencer.PreloadRanks, sequencer.LoadRanks:
 		t.receiveRanks(t.command.GetReceive())
 	case sequencer.PlaceRanks:
@@ -112,8 +125,6 @@ func (t *action) applyToRank(r *rank) {
 	case sequencer.ResumeRanks:
 		t.checkUncaptured(r)
 		r.resume()
-	case sequencer.ScanMemory:
-		t.checkUncaptured(r)
 	case sequencer.EndCapture:
 		r.capture = nil
 	case sequencer.DeliverSignals:
@@ -217,6 +228,7 @@ func (t *action) prepareRanks(description *gangpb.Job) {
 
 func (t *action) beginCapture(movingRanks []uint32) error {
 	t.current.movingRanks = movingRanks
+	t.current.dropSnapshots()
 	for _, r := range t.members {
 		t.checkUncaptured(r)
 		if r.isRunning || len(movingRanks) == 0 && r.isSnapshotOutstanding {
@@ -264,7 +276,7 @@ func (t *action) exportImage(r *rank, state rankState) {
 	t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(r.index), Image: saved})
 }
 
-func (t *action) saveImages(command *workerpb.Save) {
+func (t *action) saveImages(plan *gangpb.CheckpointPlan) {
 	pendingCount := 1
 	complete := func(err error) {
 		if pendingCount--; !t.isDone && (err != nil || pendingCount == 0) {
@@ -279,15 +291,15 @@ func (t *action) saveImages(command *workerpb.Save) {
 		return t.pinOnTwoHosts(taken, t.hostsByName[replica], complete)
 	}
 	for _, taken := range t.current.snapshots {
-		saved := save(t.takeImage(taken.state, nil), command.Plan.RankReplicas[taken.rank.index])
+		saved := save(t.takeImage(taken.state, nil), plan.RankReplicas[taken.rank.index])
 		saved.SignalSequence = taken.signalSequence
 		t.result.Images = append(t.result.Images, &workerpb.RankImage{Rank: uint32(taken.rank.index), Image: saved})
 	}
 	if output := t.current.output; output != nil {
-		t.result.Directory = save(t.takeImage(rankState{}, output), command.Plan.DirectoryReplica)
-		t.result.Logs = save(t.takeImage(rankState{}, output), command.Plan.DirectoryReplica)
+		t.result.Directory = save(t.takeImage(rankState{}, output), plan.DirectoryReplica)
+		t.result.Logs = save(t.takeImage(rankState{}, output), plan.DirectoryReplica)
 		if !t.stopped {
-			t.result.HostFiles = save(t.takeImage(rankState{}, nil), command.Plan.DirectoryReplica)
+			t.result.HostFiles = save(t.takeImage(rankState{}, nil), plan.DirectoryReplica)
 		}
 	}
 	complete(nil)
@@ -313,6 +325,25 @@ func (a *agent) pinOnTwoHosts(taken *image, replica *host, complete func(error))
 	return saved
 }
 
+// scanMemory finds changes of random size, so that a migration has a random number of rounds.
+func (t *action) scanMemory() error {
+	t.current.dropSnapshots()
+	t.current.scannedRanks = t.command.GetScan().GetRanks()
+	for _, r := range t.members {
+		t.checkUncaptured(r)
+		if t.command.GetPresave() == nil {
+			t.result.Changes = append(t.result.Changes, &workerpb.MemoryChange{Rank: uint32(r.index), CopyBytes: t.random.Uint64N(2) * t.random.Uint64N(linkBytesPerSecond)})
+			continue
+		}
+		if r.isSnapshotOutstanding {
+			t.reportViolation("overlap: %v on %s finds rank %d being saved (%v)", t.Action, t.host.name, r.index, t.sequencer)
+		}
+		t.counts["presave scan"]++
+		t.current.snapshots, r.isSnapshotOutstanding = append(t.current.snapshots, snapshot{rank: r, state: runningState}), true
+	}
+	return nil
+}
+
 func (t *action) copyMemory(indexes []uint32) {
 	t.wait(t.drawDiskTime(t.host.store), func() {
 		for _, index := range indexes {
@@ -321,8 +352,7 @@ func (t *action) copyMemory(indexes []uint32) {
 				t.finish(fmt.Errorf("rank %d is not on this host", index))
 				return
 			}
-			// The image of a running rank cannot be resumed.
-			t.exportImage(r, rankState{rankOutput: rankOutput{step: -1}})
+			t.exportImage(r, runningState)
 		}
 		t.finish(nil)
 	})

@@ -25,7 +25,8 @@ const (
 // host is what outlives an agent.
 type host struct {
 	node
-	store *imageStore
+	store        *imageStore
+	lacksStaging bool
 	// agent is nil while the host is down.
 	agent *agent
 }
@@ -339,9 +340,12 @@ func (d *driver) send(request coordinator.Request) {
 	}
 	complete := func(result response) {
 		if reservation, _ := result.message.(*gangpb.ReserveMigrationResponse); reservation != nil {
-			d.migration = &gangpb.Migration{Ranks: request.Message.(*gangpb.ReserveMigrationRequest).Migration.Ranks, Destination: reservation.Destination}
+			d.migration = reservation.Migration
 		}
 		if finish.GetCommit() && result.err == nil {
+			if len(d.migration.Destinations) > 0 {
+				d.counts["migration to several hosts"]++
+			}
 			delete(d.pendingPlacements, d.target)
 		}
 		d.apply(coordinator.Reply{RequestID: request.ID, Message: result.message, Err: result.err})

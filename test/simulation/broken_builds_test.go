@@ -71,7 +71,7 @@ var brokenBuilds = []struct {
 	}},
 	{"cut with a plan from before a migration", "P1: .* fewer than two hosts", []mutation.Substitution{
 		{File: coordinatorDirectory + "cut.go", Old: "case c.isSwitchingOver() || c.placementOperation != t.placementOperation:", New: "case false:"},
-		{File: leaderDirectory + "commit.go", Old: "if slices.Index(hosts, holder.GetHost()) != index {", New: "if index < 0 {"},
+		{File: leaderDirectory + "commit.go", Old: "if slices.Index(hosts, holder.GetHost()) != index {", New: "if slices.Index(hosts, holder.GetHost()) > index {"},
 	}},
 	{"resume the source after a committed migration", "P3: .* runs on", []mutation.Substitution{
 		{File: coordinatorDirectory + "migration.go", Old: "case m.phase >= migrationPlacing:", New: "case false:"},
@@ -80,7 +80,7 @@ var brokenBuilds = []struct {
 		{File: coordinatorDirectory + "cut.go", Old: "err := vnetpb.VerifyCounters(counters)", New: "err := vnetpb.VerifyCounters(counters[:0])"},
 	}},
 	{"admit onto migration destinations", "P4:", []mutation.Substitution{
-		{File: leaderDirectory + "job.go", Old: "charge(migration.GetDestination(), len(migration.GetRanks()))", New: "charge(migration.GetDestination(), 0)"},
+		{File: leaderDirectory + "job.go", Old: "charge(destination, 1)", New: "charge(destination, 0)"},
 	}},
 	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
 		{File: coordinatorDirectory + "output.go", Old: "c.restartAfter(cause)",

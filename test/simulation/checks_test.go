@@ -129,7 +129,8 @@ func (s *simulation) withdrawPlacement(target incarnation) {
 
 func (r *rank) isPlacementPending() bool {
 	pending := r.pendingPlacements[r.target]
-	return pending.GetDestination() == r.host.name && slices.Contains(pending.GetRanks(), uint32(r.index))
+	position := slices.Index(pending.GetRanks(), uint32(r.index))
+	return position >= 0 && pending.ListDestinations()[position] == r.host.name
 }
 
 func (s *simulation) checkSingleCoordinator(target incarnation) {
@@ -146,8 +147,8 @@ func (s *simulation) checkReservedCapacity() {
 		for _, placement := range j.stored.GetRanks() {
 			counts[s.hostsByName[placement.Host].index]++
 		}
-		if migration := j.stored.GetMigration(); migration != nil {
-			counts[s.hostsByName[migration.Destination].index] += len(migration.Ranks)
+		for _, destination := range j.stored.GetMigration().ListDestinations() {
+			counts[s.hostsByName[destination].index]++
 		}
 	}
 	for _, h := range s.hosts {

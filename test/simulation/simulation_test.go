@@ -110,6 +110,9 @@ func (s *simulation) scheduleRandomly(count int, action func()) {
 // runSchedule runs the schedule that seed determines.
 func runSchedule(seed uint64, isTracing bool) *simulation {
 	s := newSimulation(seed, 3, isTracing)
+	for _, h := range s.hosts {
+		h.lacksStaging = s.drawBool(0.1)
+	}
 	for range s.drawInteger(1, 3) {
 		s.addJob()
 	}

@@ -70,6 +70,14 @@ func (s *simulation) sendUserRequest() {
 	}
 	fence := &gangpb.JobIncarnation{JobId: j.id, Incarnation: j.stored.Incarnation}
 	switch choice := s.random.IntN(24); {
+	case choice < 3:
+		request := &gangpb.MigrateRequest{Job: fence, MaxDestinationCount: uint32(s.drawInteger(1, 3))}
+		for rank, placement := range j.stored.Ranks {
+			if placement.Host == j.stored.Ranks[0].Host {
+				request.Ranks = append(request.Ranks, uint32(rank))
+			}
+		}
+		s.sendTask(j, "migrate", request)
 	case choice < 12:
 		destination := drawElement(&s.engine, []string{"", h.name})
 		s.sendTask(j, "migrate", &gangpb.MigrateRequest{Job: fence, Ranks: []uint32{uint32(s.random.IntN(j.rankCount))}, Destination: destination})

@@ -40,9 +40,9 @@ type worker struct {
 }
 
 type operation struct {
-	number              uint64
-	movingRanks         []uint32
-	arriving, departing []*rank
+	number                    uint64
+	movingRanks, scannedRanks []uint32
+	arriving, departing       []*rank
 	// snapshots are those of a cut, and output is its snapshot of the shared state.
 	snapshots []snapshot
 	output    []rankOutput
@@ -124,10 +124,15 @@ func (w *worker) findOrCreateOperation(number uint64) *operation {
 	return w.operations[len(w.operations)-1]
 }
 
-func (o *operation) release() {
+func (o *operation) dropSnapshots() {
 	for _, taken := range o.snapshots {
 		taken.rank.isSnapshotOutstanding = false
 	}
+	o.snapshots = nil
+}
+
+func (o *operation) release() {
+	o.dropSnapshots()
 	for _, r := range slices.Concat(o.departing, o.arriving) {
 		r.close(true)
 	}
@@ -195,7 +200,7 @@ func (a *agent) buildReport(target incarnation) *workerpb.Report {
 	if w == nil {
 		return nil
 	}
-	report := &workerpb.Report{Failure: w.failure}
+	report := &workerpb.Report{Failure: w.failure, MayOverflowStaging: a.host.lacksStaging}
 	for _, r := range w.members {
 		if r.state.exit != nil {
 			report.Exits = append(report.Exits, r.state.exit)

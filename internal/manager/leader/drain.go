@@ -177,7 +177,7 @@ func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, er
 		}
 	}
 	for {
-		_, err := c.selectDestination(j, ranks, "", nil)
+		_, err := c.selectDestinations(j, ranks, "", nil)
 		if err == nil {
 			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...)}, nil
 		}

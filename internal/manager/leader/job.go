@@ -194,8 +194,8 @@ func (c *Core) chargeJob(j *job, sign int) {
 	for _, placement := range saved.GetRanks() {
 		charge(placement.GetHost(), 1)
 	}
-	if migration := saved.GetMigration(); migration != nil {
-		charge(migration.GetDestination(), len(migration.GetRanks()))
+	for _, destination := range saved.GetMigration().ListDestinations() {
+		charge(destination, 1)
 	}
 }
 

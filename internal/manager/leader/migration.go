@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/scheduler"
@@ -23,46 +24,64 @@ func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationR
 		if migration.GetOperation() <= j.record.GetLastMigrationOperation() {
 			return nil, status.Errorf(codes.Aborted, "migration %d of job %s has ended or was replaced", migration.GetOperation(), j.GetId())
 		}
-		destination, err := c.selectDestination(j, migration.GetRanks(), migration.GetDestination(), request)
+		destinations, err := c.selectDestinations(j, migration.GetRanks(), migration.GetDestination(), request)
 		if err != nil {
 			return nil, status.Errorf(codes.Aborted, "migrate ranks %v of job %s: %v", migration.GetRanks(), j.GetId(), err)
 		}
-		j.Migration = &gangpb.Migration{Operation: migration.GetOperation(), Ranks: slices.Clone(migration.GetRanks()), Destination: destination}
+		j.Migration = &gangpb.Migration{Operation: migration.GetOperation(), Ranks: slices.Clone(migration.GetRanks()), Destination: destinations[0]}
+		if len(countNames(destinations)) > 1 {
+			j.Migration.Destinations = destinations
+		}
 		j.record.LastMigrationOperation = migration.GetOperation()
 		j.migrationSource = j.GetRanks()[migration.GetRanks()[0]].GetHost()
 		c.saveJob(j)
 	}
-	destination := j.GetMigration().GetDestination()
-	return &gangpb.ReserveMigrationResponse{Destination: destination, Address: c.hostsByName[destination].getAddress()}, nil
+	return &gangpb.ReserveMigrationResponse{Migration: proto.CloneOf(j.GetMigration()), Addresses: c.collectAddresses(j.GetMigration().ListDestinations())}, nil
 }
 
-// selectDestination returns a host that has room for the ranks once the job's current reservation is
-// released. If requested is not "", it is the only candidate. limits has the hosts to avoid and the
-// most noise, and may be nil.
-func (c *Core) selectDestination(j *job, ranks []uint32, requested string, limits *gangpb.ReserveMigrationRequest) (string, error) {
+// selectDestinations returns a host for each of ranks that has room once the job's current reservation is
+// released. If requested is not "", it is the only candidate. limits has the hosts to avoid, the most
+// noise and the most hosts, and may be nil.
+func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limits *gangpb.ReserveMigrationRequest) ([]string, error) {
 	if j.isBatch() || len(ranks) == 0 {
-		return "", errors.New("there is no MPI rank to move")
+		return nil, errors.New("there is no MPI rank to move")
 	}
 	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise()}
 	for index, rank := range ranks {
 		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
-			return "", fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
+			return nil, fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
 		}
 		request.ExcludedHosts = append(request.ExcludedHosts, j.GetRanks()[rank].GetHost())
 		request.Holders = append(request.Holders, listHolderHosts(findImage(j.GetCheckpoint(), imageName(rank)))...)
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
-	if reserved := j.GetMigration(); reserved != nil {
-		cluster.Release(slices.Repeat([]string{reserved.GetDestination()}, len(reserved.GetRanks())), request.Demand)
-	}
+	cluster.Release(j.GetMigration().ListDestinations(), request.Demand)
 	if requested != "" {
-		return requested, c.checkDestination(cluster, request, requested)
+		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested)
 	}
 	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
-	if destination := cluster.SelectDestination(request); destination != nil {
-		return destination.Name, nil
+	for hostCount := min(max(int(limits.GetMaxDestinationCount()), 1), len(ranks)); hostCount > 0; hostCount-- {
+		if destinations := spreadRanks(cluster, request, hostCount); destinations != nil {
+			return destinations, nil
+		}
 	}
-	return "", fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks))
+	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks))
+}
+
+// spreadRanks returns a destination for each rank in even shares on hostCount hosts, or nil.
+func spreadRanks(cluster *scheduler.Cluster, request scheduler.MigrationRequest, hostCount int) (destinations []string) {
+	rankCount := request.RankCount
+	for ; hostCount > 0; hostCount-- {
+		remainingCount := rankCount - len(destinations)
+		request.RankCount = (remainingCount + hostCount - 1) / hostCount
+		selected := cluster.SelectDestination(request)
+		if selected == nil {
+			return nil
+		}
+		request.ExcludedHosts = append(slices.Clip(request.ExcludedHosts), selected.Name)
+		destinations = append(destinations, slices.Repeat([]string{selected.Name}, request.RankCount)...)
+	}
+	return destinations
 }
 
 func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string) error {
@@ -103,8 +122,8 @@ func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationReq
 	case len(request.GetPids()) != rankCount:
 		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), rankCount)
 	default:
-		for _, rank := range migration.GetRanks() {
-			j.Ranks[rank] = &gangpb.RankPlacement{Host: migration.GetDestination()}
+		for position, destination := range migration.ListDestinations() {
+			j.Ranks[migration.GetRanks()[position]] = &gangpb.RankPlacement{Host: destination}
 		}
 		j.SetPIDs(migration.GetRanks(), request.GetPids())
 		j.Migration, j.record.CommittedMigrationOperation = nil, operation

@@ -84,7 +84,7 @@ func (c *Core) CheckMigration(caller pki.Identity, request *gangpb.MigrateRankRe
 	if j.FindRankHost(rank) == request.GetDestination() {
 		return true, nil
 	}
-	if _, err := c.selectDestination(j, j.GetSpec().ListVMs(rank), request.GetDestination(), nil); err != nil {
+	if _, err := c.selectDestinations(j, j.GetSpec().ListVMs(rank), request.GetDestination(), nil); err != nil {
 		return false, status.Errorf(codes.ResourceExhausted, "cannot migrate rank %d of job %s: %v", rank, j.GetId(), err)
 	}
 	return false, nil

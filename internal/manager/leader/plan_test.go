@@ -35,7 +35,7 @@ func TestMoveAvoidsAHostThatHadAStraggler(t *testing.T) {
 			Job: getFence(job), Migration: &gangpb.Migration{Operation: operation, Ranks: []uint32{0}},
 		})
 		h.check(err)
-		return response.GetDestination()
+		return response.GetMigration().GetDestination()
 	}
 	first := selectDestination(1)
 	event := &gangpb.Event{Type: gangpb.EventStragglerDetected, Job: job.GetId(), Host: first}

@@ -59,7 +59,7 @@ func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
 
 func (c *Core) buildFullView(j *job) *gangpb.Job {
 	view := c.buildBaseView(j)
-	names := append(listRankHosts(view), view.GetCoordinator(), view.GetMigration().GetDestination())
+	names := slices.Concat(listRankHosts(view), []string{view.GetCoordinator()}, view.GetMigration().ListDestinations())
 	for _, image := range iterateImages(view.GetCheckpoint()) {
 		names = append(names, listHolderHosts(image)...)
 	}

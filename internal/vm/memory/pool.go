@@ -81,6 +81,13 @@ func (p *Pool) takeUnpopulatedBlock(limitBytes uint64) *block {
 	return p.blocks[len(p.blocks)-p.populatedCount]
 }
 
+// CountBytes returns the size of the pool, and of its part that no snapshot uses.
+func (p *Pool) CountBytes() (capacity, free uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return uint64(len(p.blocks)) * blockSize, uint64(len(p.free)) * blockSize
+}
+
 // acquireBlock returns nil if the pool is nil or exhausted.
 func (p *Pool) acquireBlock() *block {
 	if p == nil {

@@ -1,6 +1,9 @@
 package memory
 
-import "slices"
+import (
+	"os"
+	"slices"
+)
 
 // Series is a sequence of snapshots, each of which holds the changes since the previous accepted one.
 // The series of a tracker are independent, so a migration and a checkpoint never wait for each other.
@@ -47,4 +50,18 @@ func (t *Tracker) markChangedLocked(changed pageSet) {
 
 func (t *Tracker) markAllChangedLocked() {
 	t.reduceCleanLocked(func(pageSet) pageSet { return nil })
+}
+
+// CountChangedBytes returns what a capture of CheckpointSeries would copy now, or a little more. It
+// changes nothing.
+func (t *Tracker) CountChangedBytes(mappings []Mapping) (uint64, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return 0, err
+	}
+	defer space.close()
+	pages, err := space.scanMappings(mappings, t.features)
+	return pages.populated.subtract(t.bases[CheckpointSeries].clean.intersect(pages.protected)).countBytes(), err
 }

@@ -30,9 +30,14 @@ const (
 	EndCapture
 	// SaveImages writes and replicates the snapshots that FinishCapture gave to a cut.
 	SaveImages
-	// ScanMemory selects the pages of a pre-copy round, and CopyMemory sends them.
+	// ScanMemory selects the pages of a pre-copy round or a presave. CopyMemory or PresaveImages sends them.
 	ScanMemory
 	CopyMemory
+	PresaveImages
+	// ObserveMemory lets time pass between two scans.
+	ObserveMemory
+	// ProbeSource measures the link from a migration's source.
+	ProbeSource
 	// PreloadRanks loads a pre-copy round on its destination, and LoadRanks the final images.
 	PreloadRanks
 	LoadRanks
@@ -74,6 +79,9 @@ var kinds = [...]struct {
 	SaveImages:       {"SaveImages", usesOwnState},
 	ScanMemory:       {"ScanMemory", usesRanks},
 	CopyMemory:       {"CopyMemory", usesOwnState},
+	PresaveImages:    {"PresaveImages", usesOwnState},
+	ObserveMemory:    {"ObserveMemory", usesOwnState},
+	ProbeSource:      {"ProbeSource", usesOwnState},
 	PreloadRanks:     {"PreloadRanks", usesOwnState},
 	LoadRanks:        {"LoadRanks", usesRanks},
 	PlaceRanks:       {"PlaceRanks", usesRanks},
@@ -133,8 +141,14 @@ func listActions(command *workerpb.Command) ([]Kind, error) {
 		return []Kind{EndCapture, ResumeRanks, DeliverSignals}, nil
 	case *workerpb.Command_Save:
 		return []Kind{SaveImages}, nil
+	case *workerpb.Command_Presave:
+		return []Kind{ScanMemory, ObserveMemory, ScanMemory, PresaveImages}, nil
+	case *workerpb.Command_Scan:
+		return []Kind{ScanMemory}, nil
+	case *workerpb.Command_Probe:
+		return []Kind{ProbeSource}, nil
 	case *workerpb.Command_Precopy:
-		return []Kind{ScanMemory, CopyMemory}, nil
+		return []Kind{CopyMemory}, nil
 	case *workerpb.Command_Receive:
 		if step.Receive.Final {
 			return []Kind{FreezeRanks, LoadRanks}, nil

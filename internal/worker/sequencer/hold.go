@@ -38,7 +38,7 @@ func (s *Sequencer) enforceHold() {
 
 // adoptWorkAtRisk makes the hold cover the arriving ranks.
 func (s *Sequencer) adoptWorkAtRisk(step *workerpb.Receive) {
-	if len(s.ranks) == 0 {
+	if len(s.ranks) == 0 || s.clock == nil {
 		// A host without ranks has not taken part in the cuts that its clock would count from.
 		s.clock = guard.NewHoldClock(step.Job.Spec.CheckpointInterval.AsDuration(), step.WorkAtRisk.GetPendingOperation())
 	}

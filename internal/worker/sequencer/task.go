@@ -155,6 +155,10 @@ func (s *Sequencer) prepareAction(action *Action) {
 			o.role = cutWriter
 			s.clock.NoteCut(s.now, o.number)
 		}
+	case ScanMemory:
+		if action.Step.Command.GetPresave() != nil {
+			o.role = cutWriter
+		}
 	case FinishCapture:
 		if s.clock != nil {
 			action.Step.Result.WorkAtRisk = s.clock.DescribeWorkAtRisk(s.now)

@@ -87,8 +87,9 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 // Command is one step of an operation.
 //
 //	start:     OpenShared, Prepare, Start
-//	cut:       Freeze, Capture, Resume, Save, (commit), Settle
-//	migration: Precopy, Receive, Freeze, Capture, Receive, (commit), Place, Start, Settle
+//	cut:       [Presave,] Freeze, Capture, Resume, Save, (commit), Settle
+//	migration: Scan, rounds of (Precopy, Receive, Scan[, Probe]), Freeze, Capture, Receive, (commit),
+//	           Place, Start, Settle
 //	end:       Stop, Capture, Save, (commit)
 //
 // A cut and a migration may be open together, but only one of them pauses the ranks at a time. Each
@@ -123,6 +124,9 @@ type Command struct {
 	//	*Command_Throttle
 	//	*Command_Repin
 	//	*Command_Resume
+	//	*Command_Scan
+	//	*Command_Probe
+	//	*Command_Presave
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +346,33 @@ func (x *Command) GetResume() *Resume {
 	return nil
 }
 
+func (x *Command) GetScan() *Scan {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPresave() *Presave {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Presave); ok {
+			return x.Presave
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -406,6 +437,18 @@ type Command_Resume struct {
 	Resume *Resume `protobuf:"bytes,23,opt,name=resume,proto3,oneof"`
 }
 
+type Command_Scan struct {
+	Scan *Scan `protobuf:"bytes,24,opt,name=scan,proto3,oneof"`
+}
+
+type Command_Probe struct {
+	Probe *Probe `protobuf:"bytes,25,opt,name=probe,proto3,oneof"`
+}
+
+type Command_Presave struct {
+	Presave *Presave `protobuf:"bytes,26,opt,name=presave,proto3,oneof"`
+}
+
 func (*Command_OpenShared) isCommand_Step() {}
 
 func (*Command_Prepare) isCommand_Step() {}
@@ -435,6 +478,12 @@ func (*Command_Throttle) isCommand_Step() {}
 func (*Command_Repin) isCommand_Step() {}
 
 func (*Command_Resume) isCommand_Step() {}
+
+func (*Command_Scan) isCommand_Step() {}
+
+func (*Command_Probe) isCommand_Step() {}
+
+func (*Command_Presave) isCommand_Step() {}
 
 // OpenShared loads the job directory, the logs and the PMI state from the job's checkpoint.
 type OpenShared struct {
@@ -784,20 +833,70 @@ func (*Settle) Descriptor() ([]byte, []int) {
 	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
-// Precopy writes images of running ranks.
+// Presave saves the memory of running ranks that has stopped changing, if the cut would otherwise
+// overflow the host's staging memory.
+type Presave struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Plan           *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	ReplicaTimeout *durationpb.Duration   `protobuf:"bytes,2,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Presave) Reset() {
+	*x = Presave{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presave) ProtoMessage() {}
+
+func (x *Presave) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presave.ProtoReflect.Descriptor instead.
+func (*Presave) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Presave) GetPlan() *gangpb.CheckpointPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *Presave) GetReplicaTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ReplicaTimeout
+	}
+	return nil
+}
+
+// Precopy writes the images of running ranks that the latest Scan has selected.
 type Precopy struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	// For each rank, its destination's store, which receives the new blocks of this operation's images
-	// while they are written. It reads from the source whatever did not arrive.
-	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Precopy) Reset() {
 	*x = Precopy{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +908,7 @@ func (x *Precopy) String() string {
 func (*Precopy) ProtoMessage() {}
 
 func (x *Precopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,17 +921,192 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Precopy) GetRanks() []uint32 {
+// Probe measures on a destination how fast it can read from the source.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceAddress string                 `protobuf:"bytes,1,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	// Result.probe_reference of the source.
+	Reference []byte `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// No further read begins once either limit is reached.
+	MaxBytes      uint64               `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxDuration   *durationpb.Duration `protobuf:"bytes,4,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Probe) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+func (x *Probe) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *Probe) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Probe) GetMaxDuration() *durationpb.Duration {
+	if x != nil {
+		return x.MaxDuration
+	}
+	return nil
+}
+
+// MemoryChange is the memory of a rank that its destination lacks.
+type MemoryChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	// What Precopy would send.
+	CopyBytes uint64 `protobuf:"varint,2,opt,name=copy_bytes,json=copyBytes,proto3" json:"copy_bytes,omitempty"`
+	// What keeps changing, and is left to the blackout.
+	OmittedBytes  uint64 `protobuf:"varint,3,opt,name=omitted_bytes,json=omittedBytes,proto3" json:"omitted_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryChange) Reset() {
+	*x = MemoryChange{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryChange) ProtoMessage() {}
+
+func (x *MemoryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryChange.ProtoReflect.Descriptor instead.
+func (*MemoryChange) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MemoryChange) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *MemoryChange) GetCopyBytes() uint64 {
+	if x != nil {
+		return x.CopyBytes
+	}
+	return 0
+}
+
+func (x *MemoryChange) GetOmittedBytes() uint64 {
+	if x != nil {
+		return x.OmittedBytes
+	}
+	return 0
+}
+
+// Scan finds what moving ranks have changed since their last Precopy, or else since their last save.
+type Scan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	// For each rank, its destination's store, which receives the new blocks of this operation's images
+	// while they are written. It reads from the source whatever did not arrive.
+	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Scan) Reset() {
+	*x = Scan{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scan) ProtoMessage() {}
+
+func (x *Scan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scan.ProtoReflect.Descriptor instead.
+func (*Scan) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Scan) GetRanks() []uint32 {
 	if x != nil {
 		return x.Ranks
 	}
 	return nil
 }
 
-func (x *Precopy) GetDestinationAddresses() []string {
+func (x *Scan) GetDestinationAddresses() []string {
 	if x != nil {
 		return x.DestinationAddresses
 	}
@@ -855,7 +1129,7 @@ type Receive struct {
 
 func (x *Receive) Reset() {
 	*x = Receive{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1141,7 @@ func (x *Receive) String() string {
 func (*Receive) ProtoMessage() {}
 
 func (x *Receive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1154,7 @@ func (x *Receive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receive.ProtoReflect.Descriptor instead.
 func (*Receive) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receive) GetJob() *gangpb.Job {
@@ -931,7 +1205,7 @@ type WorkAtRisk struct {
 
 func (x *WorkAtRisk) Reset() {
 	*x = WorkAtRisk{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1217,7 @@ func (x *WorkAtRisk) String() string {
 func (*WorkAtRisk) ProtoMessage() {}
 
 func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1230,7 @@ func (x *WorkAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkAtRisk.ProtoReflect.Descriptor instead.
 func (*WorkAtRisk) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkAtRisk) GetSinceSavedCut() *durationpb.Duration {
@@ -990,7 +1264,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1276,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1289,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Place) GetJob() *gangpb.Job {
@@ -1036,7 +1310,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1322,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1335,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stop) GetGracePeriod() *durationpb.Duration {
@@ -1083,7 +1357,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1369,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[14]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1382,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Signal) GetSignal() int32 {
@@ -1137,7 +1411,7 @@ type Throttle struct {
 
 func (x *Throttle) Reset() {
 	*x = Throttle{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1423,7 @@ func (x *Throttle) String() string {
 func (*Throttle) ProtoMessage() {}
 
 func (x *Throttle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[15]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1436,7 @@ func (x *Throttle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttle.ProtoReflect.Descriptor instead.
 func (*Throttle) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Throttle) GetDuration() *durationpb.Duration {
@@ -1189,7 +1463,7 @@ type Repin struct {
 
 func (x *Repin) Reset() {
 	*x = Repin{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1475,7 @@ func (x *Repin) String() string {
 func (*Repin) ProtoMessage() {}
 
 func (x *Repin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[16]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1488,7 @@ func (x *Repin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repin.ProtoReflect.Descriptor instead.
 func (*Repin) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Repin) GetRanks() []uint32 {
@@ -1235,7 +1509,7 @@ type RepinnedRank struct {
 
 func (x *RepinnedRank) Reset() {
 	*x = RepinnedRank{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1521,7 @@ func (x *RepinnedRank) String() string {
 func (*RepinnedRank) ProtoMessage() {}
 
 func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[17]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1534,7 @@ func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
 func (*RepinnedRank) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepinnedRank) GetRank() uint32 {
@@ -1303,14 +1577,19 @@ type Result struct {
 	// From Repin: the ranks for which a quieter CPU existed.
 	Repinned []*RepinnedRank `protobuf:"bytes,40,rep,name=repinned,proto3" json:"repinned,omitempty"`
 	// From Capture.
-	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WorkAtRisk *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	// From Scan.
+	Changes        []*MemoryChange `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
+	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference,proto3" json:"probe_reference,omitempty"`
+	// From Probe.
+	BytesPerSecond float64 `protobuf:"fixed64,18,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1601,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[18]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1614,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1415,6 +1694,27 @@ func (x *Result) GetWorkAtRisk() *WorkAtRisk {
 	return nil
 }
 
+func (x *Result) GetChanges() []*MemoryChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Result) GetProbeReference() []byte {
+	if x != nil {
+		return x.ProbeReference
+	}
+	return nil
+}
+
+func (x *Result) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 type RankImage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -1425,7 +1725,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1737,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[19]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1750,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{19}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -1487,7 +1787,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1799,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1812,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -1579,13 +1879,15 @@ type Report struct {
 	UnreachableHosts []string `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
 	// The bytes of the job's images that the host has written or sent. It changes while a save advances.
 	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The host's ranks use much more memory than its staging memory holds.
+	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging,proto3" json:"may_overflow_staging,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1899,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1912,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -1669,6 +1971,13 @@ func (x *Report) GetTransferredBytes() uint64 {
 	return 0
 }
 
+func (x *Report) GetMayOverflowStaging() bool {
+	if x != nil {
+		return x.MayOverflowStaging
+	}
+	return false
+}
+
 type RankExit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -1688,7 +1997,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +2009,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +2022,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -1774,7 +2083,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2095,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2108,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -1819,7 +2128,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2140,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2153,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -1871,7 +2180,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2192,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2205,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -1924,7 +2233,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2245,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2258,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -1983,7 +2292,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2304,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2317,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2029,7 +2338,7 @@ var File_internal_worker_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xeb\a\n" +
+	"%internal/worker/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a.internal/straggler/stragglerpb/straggler.proto\x1a#internal/vnet/vnetpb/endpoint.proto\"\xfb\b\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -2053,7 +2362,10 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06signal\x18\x15 \x01(\v2\x16.gang.worker.v1.SignalH\x00R\x06signal\x126\n" +
 	"\bthrottle\x18\x16 \x01(\v2\x18.gang.worker.v1.ThrottleH\x00R\bthrottle\x12-\n" +
 	"\x05repin\x18( \x01(\v2\x15.gang.worker.v1.RepinH\x00R\x05repin\x120\n" +
-	"\x06resume\x18\x17 \x01(\v2\x16.gang.worker.v1.ResumeH\x00R\x06resumeB\x06\n" +
+	"\x06resume\x18\x17 \x01(\v2\x16.gang.worker.v1.ResumeH\x00R\x06resume\x12*\n" +
+	"\x04scan\x18\x18 \x01(\v2\x14.gang.worker.v1.ScanH\x00R\x04scan\x12-\n" +
+	"\x05probe\x18\x19 \x01(\v2\x15.gang.worker.v1.ProbeH\x00R\x05probe\x123\n" +
+	"\apresave\x18\x1a \x01(\v2\x17.gang.worker.v1.PresaveH\x00R\apresaveB\x06\n" +
 	"\x04step\",\n" +
 	"\n" +
 	"OpenShared\x12\x1e\n" +
@@ -2073,8 +2385,22 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
-	"\x06Settle\"T\n" +
-	"\aPrecopy\x12\x14\n" +
+	"\x06Settle\"z\n" +
+	"\aPresave\x12+\n" +
+	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
+	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\t\n" +
+	"\aPrecopy\"\xa7\x01\n" +
+	"\x05Probe\x12%\n" +
+	"\x0esource_address\x18\x01 \x01(\tR\rsourceAddress\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12<\n" +
+	"\fmax_duration\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vmaxDuration\"f\n" +
+	"\fMemoryChange\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1d\n" +
+	"\n" +
+	"copy_bytes\x18\x02 \x01(\x04R\tcopyBytes\x12#\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"Q\n" +
+	"\x04Scan\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x123\n" +
 	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\"\xc8\x01\n" +
 	"\aReceive\x12\x1e\n" +
@@ -2104,7 +2430,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xe9\x04\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xf4\x05\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2118,7 +2444,10 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x128\n" +
 	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
 	"\fwork_at_risk\x18\t \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
-	"workAtRisk\x1a7\n" +
+	"workAtRisk\x126\n" +
+	"\achanges\x18\x10 \x03(\v2\x1c.gang.worker.v1.MemoryChangeR\achanges\x12'\n" +
+	"\x0fprobe_reference\x18\x11 \x01(\fR\x0eprobeReference\x12(\n" +
+	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
@@ -2132,7 +2461,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12!\n" +
 	"\fis_momentary\x18\x05 \x01(\bR\visMomentary\x12\x1a\n" +
 	"\breporter\x18\x06 \x01(\tR\breporter\x12$\n" +
-	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\x89\x03\n" +
+	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\"\xbb\x03\n" +
 	"\x06Report\x127\n" +
 	"\asamples\x18\x01 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x02 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12.\n" +
@@ -2142,7 +2471,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"workAtRisk\x121\n" +
 	"\afailure\x18\x06 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x12+\n" +
 	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x12+\n" +
-	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\"\xff\x01\n" +
+	"\x11transferred_bytes\x18\x14 \x01(\x04R\x10transferredBytes\x120\n" +
+	"\x14may_overflow_staging\x18\x15 \x01(\bR\x12mayOverflowStaging\"\xff\x01\n" +
 	"\bRankExit\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\x05R\x04code\x12 \n" +
@@ -2194,7 +2524,7 @@ func file_internal_worker_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_worker_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -2206,47 +2536,51 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*Resume)(nil),                  // 7: gang.worker.v1.Resume
 	(*Save)(nil),                    // 8: gang.worker.v1.Save
 	(*Settle)(nil),                  // 9: gang.worker.v1.Settle
-	(*Precopy)(nil),                 // 10: gang.worker.v1.Precopy
-	(*Receive)(nil),                 // 11: gang.worker.v1.Receive
-	(*WorkAtRisk)(nil),              // 12: gang.worker.v1.WorkAtRisk
-	(*Place)(nil),                   // 13: gang.worker.v1.Place
-	(*Stop)(nil),                    // 14: gang.worker.v1.Stop
-	(*Signal)(nil),                  // 15: gang.worker.v1.Signal
-	(*Throttle)(nil),                // 16: gang.worker.v1.Throttle
-	(*Repin)(nil),                   // 17: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 18: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 19: gang.worker.v1.Result
-	(*RankImage)(nil),               // 20: gang.worker.v1.RankImage
-	(*Failure)(nil),                 // 21: gang.worker.v1.Failure
-	(*Report)(nil),                  // 22: gang.worker.v1.Report
-	(*RankExit)(nil),                // 23: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 24: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 25: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 26: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 27: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 28: gang.worker.v1.ReadStdinRequest
-	nil,                             // 29: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 30: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 31: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 32: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 33: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 34: google.protobuf.Duration
-	(*gangpb.JobSignal)(nil),        // 35: gang.v1.JobSignal
-	(*stragglerpb.Restraint)(nil),   // 36: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 37: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 38: gang.v1.SavedImage
-	(*gangpb.Cause)(nil),            // 39: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 40: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 41: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 42: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 43: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 44: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 45: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 46: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 47: google.protobuf.Empty
+	(*Presave)(nil),                 // 10: gang.worker.v1.Presave
+	(*Precopy)(nil),                 // 11: gang.worker.v1.Precopy
+	(*Probe)(nil),                   // 12: gang.worker.v1.Probe
+	(*MemoryChange)(nil),            // 13: gang.worker.v1.MemoryChange
+	(*Scan)(nil),                    // 14: gang.worker.v1.Scan
+	(*Receive)(nil),                 // 15: gang.worker.v1.Receive
+	(*WorkAtRisk)(nil),              // 16: gang.worker.v1.WorkAtRisk
+	(*Place)(nil),                   // 17: gang.worker.v1.Place
+	(*Stop)(nil),                    // 18: gang.worker.v1.Stop
+	(*Signal)(nil),                  // 19: gang.worker.v1.Signal
+	(*Throttle)(nil),                // 20: gang.worker.v1.Throttle
+	(*Repin)(nil),                   // 21: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 22: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 23: gang.worker.v1.Result
+	(*RankImage)(nil),               // 24: gang.worker.v1.RankImage
+	(*Failure)(nil),                 // 25: gang.worker.v1.Failure
+	(*Report)(nil),                  // 26: gang.worker.v1.Report
+	(*RankExit)(nil),                // 27: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 28: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 29: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 30: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 31: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 32: gang.worker.v1.ReadStdinRequest
+	nil,                             // 33: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 34: gang.worker.v1.Result.PidsEntry
+	(*gangpb.JobIncarnation)(nil),   // 35: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 36: gang.v1.Job
+	(*gangpb.CheckpointPlan)(nil),   // 37: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
+	(*gangpb.JobSignal)(nil),        // 39: gang.v1.JobSignal
+	(*stragglerpb.Restraint)(nil),   // 40: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 41: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 42: gang.v1.SavedImage
+	(*gangpb.Cause)(nil),            // 43: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 44: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 45: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 46: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 47: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 48: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 49: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 50: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 51: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
-	31, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	35, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -2254,72 +2588,79 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	6,  // 5: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
 	8,  // 6: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
 	9,  // 7: gang.worker.v1.Command.settle:type_name -> gang.worker.v1.Settle
-	10, // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
-	11, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
-	13, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
-	14, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
-	15, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
-	16, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	17, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	11, // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
+	15, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
+	17, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
+	18, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
+	19, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
+	20, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
+	21, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
 	7,  // 15: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
-	32, // 16: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	32, // 17: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	33, // 18: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	34, // 19: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	29, // 20: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	32, // 21: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	20, // 22: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	12, // 23: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	34, // 24: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	34, // 25: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	32, // 26: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	34, // 27: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	35, // 28: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	34, // 29: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	36, // 30: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	21, // 31: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	30, // 32: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	37, // 33: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	20, // 34: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	38, // 35: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	38, // 36: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	38, // 37: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	18, // 38: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	12, // 39: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	38, // 40: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 41: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	39, // 42: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	40, // 43: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	41, // 44: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	23, // 45: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	34, // 46: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	21, // 47: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	42, // 48: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	31, // 49: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	31, // 50: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	43, // 51: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	31, // 52: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 53: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	31, // 54: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 55: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	31, // 56: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	31, // 57: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	25, // 58: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	26, // 59: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	27, // 60: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	28, // 61: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	19, // 62: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	22, // 63: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	24, // 64: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	45, // 65: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	46, // 66: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	47, // 67: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	45, // 68: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	62, // [62:69] is the sub-list for method output_type
-	55, // [55:62] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	14, // 16: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
+	12, // 17: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
+	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
+	36, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	36, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	37, // 21: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	38, // 22: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	33, // 23: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	37, // 24: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	38, // 25: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	38, // 26: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	36, // 27: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	24, // 28: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	16, // 29: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	38, // 30: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	38, // 31: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	36, // 32: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	38, // 33: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	39, // 34: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	38, // 35: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	40, // 36: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	25, // 37: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	34, // 38: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	41, // 39: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	24, // 40: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	42, // 41: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	42, // 42: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	42, // 43: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	22, // 44: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	16, // 45: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	13, // 46: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	42, // 47: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	0,  // 48: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	43, // 49: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	44, // 50: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	45, // 51: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	27, // 52: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	38, // 53: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	25, // 54: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	46, // 55: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	35, // 56: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	35, // 57: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 58: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	35, // 59: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 60: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	35, // 61: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 62: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	35, // 63: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	35, // 64: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	29, // 65: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	30, // 66: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	31, // 67: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	32, // 68: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	23, // 69: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	26, // 70: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	28, // 71: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	49, // 72: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	50, // 73: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	51, // 74: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	49, // 75: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	69, // [69:76] is the sub-list for method output_type
+	62, // [62:69] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
@@ -2343,6 +2684,9 @@ func file_internal_worker_workerpb_worker_proto_init() {
 		(*Command_Throttle)(nil),
 		(*Command_Repin)(nil),
 		(*Command_Resume)(nil),
+		(*Command_Scan)(nil),
+		(*Command_Probe)(nil),
+		(*Command_Presave)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2350,7 +2694,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_worker_workerpb_worker_proto_rawDesc), len(file_internal_worker_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
