@@ -110,6 +110,8 @@ func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, 
 	if result.steps, err = g.recordSteps(g.run, jobIndex, logged.String()); err != nil {
 		return err
 	}
+	// A rollback to a cut before the first step repeats that too, which must not hide the lost time.
+	result.steps[0] = harness.ParseSteps(stderr.String())[0]
 	result.status, err = g.client.GetJob(ctx, name)
 	return err
 }

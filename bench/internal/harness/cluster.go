@@ -94,8 +94,11 @@ func (c Cluster) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd 
 
 // Run runs a gang command and returns its stdout.
 func (c Cluster) Run(ctx context.Context, arguments ...string) ([]byte, error) {
+	return runCommand(c.NewCommand(ctx, arguments...))
+}
+
+func runCommand(command *exec.Cmd) ([]byte, error) {
 	var stderr bytes.Buffer
-	command := c.NewCommand(ctx, arguments...)
 	command.Stderr = &stderr
 	stdout, err := command.Output()
 	if err != nil {

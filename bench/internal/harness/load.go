@@ -144,7 +144,9 @@ func (c Cluster) RunBatch(ctx context.Context, host string, load Load) (result L
 		return result, err
 	}
 	defer os.RemoveAll(emptyDirectory)
-	output, err := c.Run(ctx, "batch", "--input", emptyDirectory, "--output", emptyDirectory, "--host", host, "--", program, loadArgument, string(description))
+	command := c.NewCommand(ctx, "batch", "--host", host, "--", program, loadArgument, string(description))
+	command.Dir = emptyDirectory // The first release has no --input for batch jobs.
+	output, err := runCommand(command)
 	if err != nil {
 		return result, err
 	}
