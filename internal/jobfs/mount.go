@@ -43,6 +43,8 @@ type Mount struct {
 	unmountOnce   sync.Once
 	unmountErr    error
 	hasLocks      atomic.Bool
+	// restoreView is set from ResolveFiles to FinishRestore.
+	restoreView atomic.Pointer[restoreView]
 
 	mu         sync.Mutex
 	handles    map[uint64]*fileHandle
@@ -105,6 +107,7 @@ func (m *Mount) Flush(ctx context.Context) error {
 // FinishRestore ends MountConfig.Restoring. Call it after the VM has reopened its files and before it
 // resumes. The rank's locks and unlinked files that it has not reopened are dropped.
 func (m *Mount) FinishRestore(ctx context.Context) error {
+	m.restoreView.Store(nil)
 	response, err := m.synchronize(ctx, &jobfspb.Request{Operation: &jobfspb.Request_Activate{Activate: true}})
 	if err != nil {
 		return fmt.Errorf("finish restore of job directory of rank %d: %w", m.config.Rank, err)
@@ -116,13 +119,20 @@ func (m *Mount) FinishRestore(ctx context.Context) error {
 	return nil
 }
 
+// joinContext returns a context that also ends with the mount and its connection.
+func (m *Mount) joinContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	for _, parent := range []context.Context{m.ctx, m.connection.ctx} {
+		stop := context.AfterFunc(parent, func() { cancel(context.Cause(parent)) })
+		context.AfterFunc(ctx, func() { stop() })
+	}
+	return ctx, func() { cancel(nil) }
+}
+
 // synchronize sends request after all requests that the kernel has queued are complete.
 func (m *Mount) synchronize(ctx context.Context, request *jobfspb.Request) (*jobfspb.Response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	for _, parent := range []context.Context{m.ctx, m.connection.ctx} {
-		defer context.AfterFunc(parent, func() { cancel(context.Cause(parent)) })()
-	}
+	ctx, cancel := m.joinContext(ctx)
+	defer cancel()
 	drained := make(chan error, 1)
 	go func() { drained <- m.device.Drain() }()
 	select {
@@ -229,8 +239,9 @@ func (m *Mount) handleRequest(request fusedev.Request, message []byte) {
 	case fusedev.OpFallocate:
 		m.allocateFile(request, message)
 	case fusedev.OpFsync, fusedev.OpFsyncdir:
-		// Other ranks already see completed writes, and only a checkpoint makes them durable.
-		request.ReplyStatus(0)
+		// Other ranks already see completed writes, and only a checkpoint makes them durable. After
+		// ENOSYS the kernel still writes mappings back, and reports success without a request.
+		request.ReplyStatus(unix.ENOSYS)
 	case fusedev.OpFlush:
 		m.releaseProcessLocks(request, message)
 	case fusedev.OpGetlk:

@@ -105,7 +105,7 @@ func (m *Mount) openInode(request fusedev.Request, message []byte) {
 	replyHandle := func(*jobfspb.Response) {
 		fusedev.Reply(request, new(m.addHandle(request, request.NodeId, input.Flags)))
 	}
-	if m.connection.openLeased(remote, m.isSuperuser()) {
+	if m.openRestored(remote) || m.connection.openLeased(remote, m.isSuperuser()) {
 		replyHandle(nil)
 	} else {
 		m.forwardRequest(request, remote, replyHandle)

@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -59,7 +60,7 @@ func (m *Mount) forwardEntryRequest(request fusedev.Request, remote *jobfspb.Req
 
 // fetchAttributes calls use with the current attributes of inode, or answers request with an error.
 func (m *Mount) fetchAttributes(request fusedev.Request, inode uint64, use func(*jobfspb.Attributes)) {
-	if attributes := m.connection.getLease(inode).attributes; attributes != nil {
+	if attributes := cmp.Or(m.restoreView.Load().getAttributes(inode), m.connection.getLease(inode).attributes); attributes != nil {
 		use(attributes)
 		return
 	}
@@ -72,6 +73,10 @@ func (m *Mount) lookUpName(request fusedev.Request, message []byte) {
 	name, _ := fusedev.CutName(rest)
 	if inode := m.trackReopen(request, name); inode != 0 {
 		m.fetchAttributes(request, inode, func(attributes *jobfspb.Attributes) { m.replyEntry(request, attributes) })
+		return
+	}
+	if attributes := m.restoreView.Load().getEntry(request.NodeId, name); attributes != nil {
+		m.replyEntry(request, attributes)
 		return
 	}
 	switch attributes, isKnown := m.connection.lookUpLeased(request.NodeId, name, m.isSuperuser()); {

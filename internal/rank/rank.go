@@ -140,7 +140,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	r.vmConfig = vm.Config{
 		Sandbox: config, Pool: host.Staging, HostFiles: r.group.config.HostFiles,
 		JobDirectory:      jobDirectory,
-		ReopenPath:        func(inode uint64) string { return filepath.Join(jobDirectory, jobfs.GetReopenPath(inode)) },
+		ResolveJobFiles:   r.resolveJobFiles,
 		MissingMounts:     missingMounts,
 		VolatilePaths:     volatilePaths,
 		HasJobLocks:       r.mount.HasLocks,

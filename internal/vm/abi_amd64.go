@@ -14,7 +14,6 @@ const (
 	resourceUsageSize = 144
 	threadNameSize    = 16
 	statSize          = 144
-	statInodeWord     = 1
 )
 
 // encodeEpollEvent returns a struct epoll_event, which is packed on x86-64.

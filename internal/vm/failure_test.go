@@ -182,7 +182,14 @@ func TestLoadRejectsIncompatibleHost(t *testing.T) {
 func TestReplacedJobFileIsReopenedByInode(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t)
-	config.ReopenPath = func(inode uint64) string { return fmt.Sprintf("%s/inode-%d", guestJobPath, inode) }
+	config.ResolveJobFiles = func(_ context.Context, files []JobFile) error {
+		for index, file := range files {
+			if file.Path == "log" {
+				files[index].Path = fmt.Sprintf("inode-%d", file.Inode)
+			}
+		}
+		return nil
+	}
 	r := launchRank(t, config, "sh", "-c", "echo first > log; exec 3< log; echo waiting; read line; cat <&3")
 	r.waitForStep()
 	r.freezeAndSave()

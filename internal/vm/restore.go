@@ -213,7 +213,7 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 	if err := r.files.create(ctx, image, r.vm.pid); err != nil {
 		return err
 	}
-	if err := r.resolveJobFiles(); err != nil {
+	if err := r.resolveJobFiles(ctx); err != nil {
 		return err
 	}
 	if err := r.updateProcessTree(ctx, image, changed); err != nil {

@@ -1,10 +1,15 @@
 package vm
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +24,17 @@ const (
 	setTimerTicks     = 0x40085400 // TFD_IOC_SET_TICKS
 	currentDirectory  = 1<<64 + unix.AT_FDCWD
 )
+
+// JobFile is a file of the job directory that a restore opens.
+type JobFile struct {
+	// Path is relative to Config.JobDirectory, and empty for that directory.
+	Path  string
+	Inode uint64
+	// RequiredAccess has the R_OK and W_OK bits of the open mode.
+	RequiredAccess uint32
+	// IsResized means that the size has changed since the previous Load.
+	IsResized bool
+}
 
 // jobFileKey identifies a way to open a file of the job directory.
 type jobFileKey struct {
@@ -55,31 +71,29 @@ func listJobFiles(state *vmpb.State) map[jobFileKey]bool {
 // resolveJobFiles selects the path by which each file of the job directory is opened. It prefers
 // the saved path, which getcwd and /proc show, but any rank may have renamed, replaced, unlinked
 // or write-protected the file since it was opened.
-func (r *Restoration) resolveJobFiles() error {
-	type probe struct {
-		stat   ptrace.Buffer
-		access *ptrace.Call
+func (r *Restoration) resolveJobFiles(ctx context.Context) error {
+	accessModes := map[uint32]uint32{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
+	directory := filepath.Clean(r.vm.config.JobDirectory)
+	keys := slices.Collect(maps.Keys(listJobFiles(r.state)))
+	files := make([]JobFile, len(keys))
+	for index, key := range keys {
+		path := strings.TrimPrefix(strings.TrimPrefix(key.path, directory), "/")
+		files[index] = JobFile{Path: path, Inode: key.inode, RequiredAccess: accessModes[key.accessMode]}
 	}
-	accessModes := map[uint32]uint64{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
+	if resolve := r.vm.config.ResolveJobFiles; resolve != nil {
+		if err := resolve(ctx, files); err != nil {
+			return err
+		}
+	}
 	var batch ptrace.Batch
-	probes := map[jobFileKey]probe{}
-	for key := range listJobFiles(r.state) {
-		r.files.jobPaths[key] = key.path
-		if r.vm.config.ReopenPath != nil {
-			path, stat := batch.PutBytes([]byte(key.path)), batch.Allocate(statSize)
-			batch.Add("get the inode of "+key.path, unix.SYS_NEWFSTATAT, currentDirectory, path, stat.Address, unix.AT_SYMLINK_NOFOLLOW).AllowFailure()
-			probes[key] = probe{stat, batch.Add("check access to "+key.path, unix.SYS_FACCESSAT, currentDirectory, path, accessModes[key.accessMode]).AllowFailure()}
+	for index, file := range files {
+		path := filepath.Join(directory, file.Path)
+		r.files.jobPaths[keys[index]] = path
+		if file.IsResized { // A mapping that the previous Load made would end at the size that the kernel saw then.
+			batch.Add("update the size of "+path, unix.SYS_NEWFSTATAT, currentDirectory, batch.PutBytes([]byte(path)), batch.Allocate(statSize).Address, 0).AllowFailure()
 		}
 	}
-	if err := r.restorers[0].run(&batch); err != nil {
-		return err
-	}
-	for key, probe := range probes {
-		if probe.stat.GetWord(statInodeWord) != key.inode || probe.access.GetError() != nil {
-			r.files.jobPaths[key] = r.vm.config.ReopenPath(key.inode)
-		}
-	}
-	return nil
+	return r.restorers[0].run(&batch)
 }
 
 // addOpen opens file at the lowest free descriptor number.

@@ -70,8 +70,9 @@ type Config struct {
 	// JobDirectory is the guest path of a mount whose inode numbers are the same on every host.
 	// Its contents are not part of the VM's image.
 	JobDirectory string
-	// ReopenPath returns a guest path that opens a file of JobDirectory that has no usable name.
-	ReopenPath func(inode uint64) string
+	// ResolveJobFiles, if set, is called before a restore opens files of JobDirectory. It replaces each
+	// path that no longer opens its inode, and sets IsResized.
+	ResolveJobFiles func(ctx context.Context, files []JobFile) error
 	// VolatilePaths are guest paths of files that are reopened and remapped by path. Their contents
 	// are neither saved nor compared.
 	VolatilePaths []string

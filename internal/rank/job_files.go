@@ -1,0 +1,21 @@
+package rank
+
+import (
+	"context"
+
+	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/vm"
+)
+
+// resolveJobFiles implements vm.Config.ResolveJobFiles.
+func (r *Rank) resolveJobFiles(ctx context.Context, files []vm.JobFile) error {
+	saved := make([]jobfs.SavedFile, len(files))
+	for index, file := range files {
+		saved[index] = jobfs.SavedFile(file)
+	}
+	err := r.mount.ResolveFiles(ctx, saved)
+	for index, file := range saved {
+		files[index] = vm.JobFile(file)
+	}
+	return err
+}
