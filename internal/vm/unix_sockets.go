@@ -48,7 +48,7 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 		return nil, err
 	}
 	if info.isConnected || info.socketType == unix.SOCK_DGRAM {
-		saved.Messages, err = peekMessages(socket, saved)
+		saved.Messages, saved.Senders, err = peekMessages(socket, saved)
 	}
 	return saved, err
 }
@@ -67,26 +67,26 @@ func getSocketPath(address []byte) (string, bool) {
 }
 
 // peekMessages returns the receive queue of a socket without consuming it.
-func peekMessages(socket handle, saved *vmpb.UnixSocket) (messages [][]byte, err error) {
+func peekMessages(socket handle, saved *vmpb.UnixSocket) (messages, senders [][]byte, err error) {
 	if err := unix.SetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0); err != nil {
-		return nil, os.NewSyscallError("set SO_PEEK_OFF", err)
+		return nil, nil, os.NewSyscallError("set SO_PEEK_OFF", err)
 	}
 	defer func() {
 		err = errors.Join(err, unix.SetsockoptString(int(socket), unix.SOL_SOCKET, unix.SO_PEEK_OFF, string(saved.Options[unix.SO_PEEK_OFF])))
 	}()
 	buffer := make([]byte, 16<<10)
 	for isContinuation := false; ; {
-		count, _, flags, _, err := unix.Recvmsg(int(socket), buffer, nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		count, isTruncated, sender, err := peekMessage(socket, buffer)
 		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.ECONNRESET) || err == nil && count == 0 && saved.IsReadShutdown {
-			return messages, nil
+			return messages, senders, nil
 		} else if err != nil {
-			return nil, os.NewSyscallError("peek at a socket", err)
+			return nil, nil, os.NewSyscallError("peek at a socket", err)
 		}
 		if !isContinuation {
-			messages = append(messages, nil)
+			messages, senders = append(messages, nil), append(senders, sender)
 		}
 		messages[len(messages)-1] = append(messages[len(messages)-1], buffer[:count]...)
-		isContinuation = saved.Type == unix.SOCK_STREAM || flags&unix.MSG_TRUNC != 0
+		isContinuation = saved.Type == unix.SOCK_STREAM || isTruncated
 	}
 }
 
@@ -105,9 +105,11 @@ func (c *descriptorCapture) linkUnixSockets() error {
 			}
 			saved.Peer = &peerIndex
 		}
-		// A restore can queue messages only through the other end of a pair.
-		if isPair := saved.IsConnected && (peer == nil || peer.peer == id); !isPair && len(saved.Messages) > 0 {
-			return newTransientError("unread datagrams on a named AF_UNIX socket")
+		if isPair := saved.IsConnected && (peer == nil || peer.peer == id); isPair {
+			saved.Senders = nil
+		}
+		if err := checkDatagramSenders(c.snapshot.state, saved); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -116,7 +118,7 @@ func (c *descriptorCapture) linkUnixSockets() error {
 // createUnixSockets creates the socket of each description that has one. The calling thread has
 // entered the sandbox.
 func (r *fileRestore) createUnixSockets() error {
-	for _, step := range []func(uint32, *vmpb.UnixSocket) error{r.createUnixSocket, r.bindUnixSocket, r.connectUnixSocket, r.configureUnixSocket} {
+	for _, step := range []func(uint32, *vmpb.UnixSocket) error{r.createUnixSocket, r.bindUnixSocket, r.queueDatagrams, r.connectUnixSocket, r.configureUnixSocket} {
 		for index, description := range r.state.Descriptions {
 			if saved := description.GetUnixSocket(); saved != nil {
 				if err := step(uint32(index), saved); err != nil {
@@ -161,10 +163,10 @@ func (r *fileRestore) createUnixSocket(index uint32, saved *vmpb.UnixSocket) err
 	} else {
 		r.descriptions[*saved.Peer] = handle(pair[1])
 	}
-	return errors.Join(queueMessages(pair[1], saved.Messages), queueMessages(pair[0], r.getPeer(saved).GetMessages()))
+	return errors.Join(queueMessages(pair[1], nil, saved.Messages), queueMessages(pair[0], nil, r.getPeer(saved).GetMessages()))
 }
 
-func queueMessages(sender int, messages [][]byte) error {
+func queueMessages(sender int, destination unix.Sockaddr, messages [][]byte) error {
 	if len(messages) == 0 {
 		return nil
 	}
@@ -173,7 +175,7 @@ func queueMessages(sender int, messages [][]byte) error {
 		return err
 	}
 	for _, message := range messages {
-		count, err := unix.SendmsgN(sender, message, nil, nil, unix.MSG_DONTWAIT)
+		count, err := unix.SendmsgN(sender, message, nil, destination, unix.MSG_DONTWAIT)
 		if err == nil && count != len(message) {
 			err = unix.ENOBUFS
 		}

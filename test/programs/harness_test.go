@@ -46,6 +46,8 @@ type scenario struct {
 	prepare func(root tree)
 	// arguments follow "-n rankCount" for both launchers, unless they start with -n.
 	arguments []string
+	// ranksPerVM, if not 0, divides the ranks among two VMs, and those of the reference among two nodes.
+	ranksPerVM int
 	// environment has NAME=VALUE entries of the user's shell, with $ROOT for the root directory.
 	environment []string
 	// shellSetup is a command that the user's shell runs before the launcher.
@@ -75,6 +77,9 @@ func (s scenario) compareWithMpirun(t *testing.T) {
 	referenceCtx, cancelReference := context.WithTimeout(t.Context(), testTimeout)
 	defer cancelReference()
 	reference := s.mpi.NewPlainCommand(referenceCtx, s.listArguments()...)
+	if s.ranksPerVM > 0 {
+		reference = s.mpi.NewMultiNodeCommand(referenceCtx, t, 2, s.ranksPerVM, s.listArguments()...)
+	}
 	s.configureCommand(reference, root)
 	reference.Stdin = strings.NewReader(input)
 	expected := Must(Must(StartProcess(reference))(t).WaitForSuccess())(t)
@@ -102,7 +107,8 @@ func (s scenario) listArguments() []string {
 
 // runDisturbed returns the job's standard output and input.
 func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Cluster, root tree) (output, input string) {
-	command := cluster.NewCommand(ctx, slices.Concat([]string{"run", "--name", jobName, "--mitigation", "off"}, s.listArguments())...)
+	options := []string{"run", "--name", jobName, "--mitigation", "off", "--ranks-per-vm", strconv.Itoa(max(s.ranksPerVM, 1))}
+	command := cluster.NewCommand(ctx, slices.Concat(options, s.listArguments())...)
 	s.configureCommand(command, root)
 	driver := &stepDriver{
 		stdin: Must(command.StdinPipe())(t), stop: make(chan struct{}), stopped: make(chan struct{}), resetInterval: make(chan struct{}, 1),

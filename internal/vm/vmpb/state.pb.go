@@ -2450,6 +2450,8 @@ type UnixSocket struct {
 	IsWriteShutdown bool   `protobuf:"varint,8,opt,name=is_write_shutdown,json=isWriteShutdown,proto3" json:"is_write_shutdown,omitempty"`
 	// The unread messages. A stream has at most one.
 	Messages [][]byte `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The address from which each message came, unless the socket is half of a pair.
+	Senders [][]byte `protobuf:"bytes,11,rep,name=senders,proto3" json:"senders,omitempty"`
 	// SOL_SOCKET option values by option number.
 	Options       map[int32][]byte `protobuf:"bytes,10,rep,name=options,proto3" json:"options,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2545,6 +2547,13 @@ func (x *UnixSocket) GetIsWriteShutdown() bool {
 func (x *UnixSocket) GetMessages() [][]byte {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *UnixSocket) GetSenders() [][]byte {
+	if x != nil {
+		return x.Senders
 	}
 	return nil
 }
@@ -3151,7 +3160,7 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"signalFile\x12B\n" +
 	"\x0enetlink_socket\x18\n" +
 	" \x01(\v2\x19.gang.vm.v1.NetlinkSocketH\x00R\rnetlinkSocketB\b\n" +
-	"\x06object\"\xa9\x03\n" +
+	"\x06object\"\xc3\x03\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12!\n" +
@@ -3162,7 +3171,8 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\abacklog\x18\x06 \x01(\rR\abacklog\x12(\n" +
 	"\x10is_read_shutdown\x18\a \x01(\bR\x0eisReadShutdown\x12*\n" +
 	"\x11is_write_shutdown\x18\b \x01(\bR\x0fisWriteShutdown\x12\x1a\n" +
-	"\bmessages\x18\t \x03(\fR\bmessages\x12=\n" +
+	"\bmessages\x18\t \x03(\fR\bmessages\x12\x18\n" +
+	"\asenders\x18\v \x03(\fR\asenders\x12=\n" +
 	"\aoptions\x18\n" +
 	" \x03(\v2#.gang.vm.v1.UnixSocket.OptionsEntryR\aoptions\x1a:\n" +
 	"\fOptionsEntry\x12\x10\n" +
