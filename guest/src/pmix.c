@@ -46,6 +46,7 @@ static const char job_namespace[] = "gang";
 static int initialization_depth;
 static int own_rank, rank_count, application_index, vm_size, local_count;
 static char *local_ranks;  // The ranks of this VM, separated by commas.
+static uint16_t *localities;  // Indexed by rank.
 static FILE *record_stream;
 static char *own_record;
 static size_t own_record_size;
@@ -58,7 +59,7 @@ static int describe_node(void) {
   size_t size;
   vm_size = get_vm_size();
   FILE *stream = open_memstream(&local_ranks, &size);
-  if (!stream || PMI_Get_clique_size(&local_count)) return ERROR;
+  if (!stream || !(localities = calloc(rank_count, sizeof *localities)) || PMI_Get_clique_size(&local_count)) return ERROR;
   for (int index = 0; index < local_count; index++) fprintf(stream, index ? ",%d" : "%d", own_rank - own_rank % vm_size + index);
   return fclose(stream) ? ERROR : SUCCESS;
 }
@@ -104,6 +105,16 @@ EXPORT int PMIx_Put(uint8_t scope, const char *key, struct value *value) {
   fprintf(record_stream, "%s %d ", key, value->type);
   for (size_t index = 0; index < size; index++) fprintf(record_stream, "%02hhx", bytes[index]);
   return fputc(';', record_stream) == EOF ? ERROR : SUCCESS;
+}
+
+// Open MPI records under this key how near each rank of its node is, and reads it back with PMIx_Get.
+static const char locality_key[] = "pmix.loc";
+
+EXPORT int PMIx_Store_internal(const struct process *process, const char *key, struct value *value) {
+  bool is_locality = is_active() && process && strcmp(key, locality_key) == 0 && value->type == TYPE_UINT16;
+  if (!is_locality || process->rank >= (uint32_t)rank_count) return NEXT(PMIx_Store_internal)(process, key, value);
+  localities[process->rank] = value->uint16;
+  return SUCCESS;
 }
 
 EXPORT int PMIx_Commit(void) { return is_active() ? SUCCESS : NEXT(PMIx_Commit)(); }
@@ -184,6 +195,7 @@ static bool find_job_value(uint32_t rank, const char *key, struct value *value) 
       {"pmix.local.size", TYPE_UINT32, local_count, NULL},
       {"pmix.lrank", TYPE_UINT16, rank % vm_size, NULL},
       {"pmix.nrank", TYPE_UINT16, rank % vm_size, NULL},
+      {locality_key, TYPE_UINT16, localities[rank], NULL},
       {"pmix.lpeers", TYPE_STRING, 0, local_ranks},
       {"pmix.nodeid", TYPE_UINT32, rank / vm_size, NULL},
       {"pmix.hname", TYPE_STRING, rank - rank % vm_size, "rank-%u"},

@@ -19,6 +19,14 @@ shift
 exec unshare --uts sh -c "hostname $name; $*"
 `
 
+// networkSetup adds an interface to a new network namespace, because Open MPI 5 does not link nodes through lo.
+const networkSetup = `ip link set lo up
+ip link add first type veth peer name second
+ip address add 192.0.2.1/24 dev first
+ip link set first up
+ip link set second up
+exec "$@"`
+
 // NewMultiNodeCommand is NewPlainCommand for nodeCount nodes of ranksPerNode ranks, which all run on this machine.
 func (i Implementation) NewMultiNodeCommand(ctx context.Context, t testing.TB, nodeCount, ranksPerNode int, arguments ...string) *exec.Cmd {
 	shell := filepath.Join(t.TempDir(), "shell")
@@ -27,15 +35,17 @@ func (i Implementation) NewMultiNodeCommand(ctx context.Context, t testing.TB, n
 	}
 	var hosts []string
 	for index := range nodeCount {
-		hosts = append(hosts, "node"+strconv.Itoa(index)+".localhost:"+strconv.Itoa(ranksPerNode))
+		hosts = append(hosts, "node"+strconv.Itoa(index)+":"+strconv.Itoa(ranksPerNode))
 	}
 	options := []string{"-launcher", "fork", "-hosts", strings.Join(hosts, ",")}
 	if strings.HasPrefix(i.Name, "openmpi") {
-		options = []string{"--mca", "plm_rsh_agent", shell, "--mca", "oob_tcp_if_include", "lo", "--hostfile", writeHostFile(t, hosts)}
+		options = []string{"--mca", "plm_rsh_agent", shell, "--hostfile", writeHostFile(t, hosts)}
 	}
 	command := i.NewPlainCommand(ctx, append(options, arguments...)...)
+	command.Args = slices.Concat([]string{"unshare", "--net", "sh", "-ec", networkSetup, "sh"}, command.Args)
+	command.Path, command.Err = exec.LookPath("unshare")
 	command.Env = slices.DeleteFunc(command.Env, func(entry string) bool { return entry == "MPIR_CVAR_NOLOCAL=1" })
-	command.Env = append(command.Env, "UCX_TLS=tcp,self,sm", "UCX_NET_DEVICES=lo", "PRTE_MCA_prte_if_include=lo")
+	command.Env = append(command.Env, "UCX_TLS=tcp,self,sm", "UCX_NET_DEVICES=lo")
 	return command
 }
 

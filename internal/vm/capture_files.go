@@ -11,15 +11,16 @@ import (
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/fileview"
+	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
 
 const (
-	// maxStagedFileBytes bounds the file contents that a snapshot keeps in memory. The rest goes
-	// to the writer while the VM is frozen.
-	maxStagedFileBytes = 8 << 20
-	fileChunkSize      = 1 << 20
+	// maxSmallFileBytes bounds the contents of small files that a snapshot keeps on the heap. The rest
+	// takes whole blocks of staging memory.
+	maxSmallFileBytes = 8 << 20
+	fileChunkSize     = 1 << 20
 
 	memfdPrefix       = "/memfd:"
 	memoryDeviceMajor = 1 // /dev/null, /dev/zero, /dev/urandom and the like
@@ -38,11 +39,11 @@ type fileCapture struct {
 	root     handle
 	writer   sparse.Writer
 
-	inodes      map[inodeKey]uint32 // indexes into State.inodes
-	slots       map[inodeKey]uint32
-	isSlotUsed  map[uint32]bool
-	nextSlot    uint32
-	stagedBytes int
+	inodes         map[inodeKey]uint32 // indexes into State.inodes
+	slots          map[inodeKey]uint32
+	isSlotUsed     map[uint32]bool
+	nextSlot       uint32
+	smallFileBytes uint64
 }
 
 func newFileCapture(vm *VM, snapshot *Snapshot, root handle, writer sparse.Writer) *fileCapture {
@@ -254,35 +255,48 @@ func (c *fileCapture) addContents(ctx context.Context, pathHandle handle, inode 
 		return err
 	}
 	defer file.close()
+	extents, err := listDataExtents(file)
+	if err != nil {
+		return err
+	}
+	size, imageOffset := countExtentBytes(extents), getSlotExtent(inode.Slot).Offset
+	if size <= fileChunkSize && c.smallFileBytes+size <= maxSmallFileBytes {
+		c.smallFileBytes += size
+		return c.addChunks(file, extents, imageOffset)
+	}
+	staged, err := memory.CaptureFile(ctx, int(file), extents, imageOffset, memory.Options{Pool: c.vm.config.Pool, Overflow: c.writer})
+	if err == nil {
+		c.snapshot.files = append(c.snapshot.files, staged)
+	}
+	return err
+}
+
+// listDataExtents returns the pages of file that are not holes.
+func listDataExtents(file handle) (extents []sparse.Extent, err error) {
 	for end := int64(0); ; {
 		start, err := unix.Seek(int(file), end, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
-			return nil
+			return uniteExtents(extents), nil
 		}
 		if err == nil {
 			end, err = unix.Seek(int(file), start, unix.SEEK_HOLE)
 		}
 		if err != nil {
-			return os.NewSyscallError("lseek", err)
+			return nil, os.NewSyscallError("lseek", err)
 		}
 		start, end = start&^(sparse.PageSize-1), (end+sparse.PageSize-1)&^(sparse.PageSize-1)
-		for ; start < end; start += fileChunkSize {
-			chunk := fileChunk{offset: getSlotExtent(inode.Slot).Offset + uint64(start), data: make([]byte, min(end-start, fileChunkSize))}
-			if _, err := unix.Pread(int(file), chunk.data, start); err != nil {
-				return os.NewSyscallError("pread", err)
-			}
-			if err := c.addChunk(ctx, chunk); err != nil {
-				return err
-			}
-		}
+		extents = append(extents, newExtent(uint64(start), uint64(end)))
 	}
 }
 
-func (c *fileCapture) addChunk(ctx context.Context, chunk fileChunk) error {
-	if c.stagedBytes += len(chunk.data); c.stagedBytes > maxStagedFileBytes && c.writer != nil {
-		return c.writer.WriteAt(ctx, chunk.data, chunk.offset)
+func (c *fileCapture) addChunks(file handle, extents []sparse.Extent, imageOffset uint64) error {
+	for _, extent := range extents {
+		chunk := fileChunk{offset: imageOffset + extent.Offset, data: make([]byte, extent.Length)}
+		if _, err := unix.Pread(int(file), chunk.data, int64(extent.Offset)); err != nil {
+			return os.NewSyscallError("pread", err)
+		}
+		c.snapshot.chunks = append(c.snapshot.chunks, chunk)
 	}
-	c.snapshot.chunks = append(c.snapshot.chunks, chunk)
 	return nil
 }
 

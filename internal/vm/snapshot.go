@@ -22,6 +22,7 @@ type Snapshot struct {
 	state  *vmpb.State
 	pages  []*memory.Snapshot
 	chunks []fileChunk
+	files  []*memory.FileSnapshot
 
 	hostFiles      hostFileTable
 	hostIdentities map[uint64]*vmpb.FileIdentity // by hostfile.File.ID
@@ -38,6 +39,11 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 	}
 	for _, pages := range s.pages {
 		if err := pages.WriteTo(ctx, writer); err != nil {
+			return err
+		}
+	}
+	for _, file := range s.files {
+		if err := file.WriteTo(ctx, writer); err != nil {
 			return err
 		}
 	}
@@ -101,12 +107,20 @@ func (s *Snapshot) Accept() {
 	for _, pages := range s.pages {
 		pages.Accept()
 	}
+	s.releaseFiles()
 }
 
 // Discard keeps the previous base, so the next snapshot includes the changes of this one.
 func (s *Snapshot) Discard() {
 	for _, pages := range s.pages {
 		pages.Discard()
+	}
+	s.releaseFiles()
+}
+
+func (s *Snapshot) releaseFiles() {
+	for _, file := range s.files {
+		file.Release()
 	}
 }
 

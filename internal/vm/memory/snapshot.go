@@ -15,9 +15,9 @@ import (
 // Snapshot holds the changes of one capture. Call WriteTo, and then Accept or Discard; calls after
 // the first of those two do nothing. Its methods must not be called concurrently.
 type Snapshot struct {
+	stagedPages
 	tracker      *Tracker
 	series       Series
-	pool         *Pool
 	access       readAccess
 	populated    pageSet // Without the borrowed pages.
 	guards       pageSet
@@ -26,7 +26,6 @@ type Snapshot struct {
 	omitted      pageSet
 	stable       pageSet
 	changedBytes uint64
-	batches      []batch
 	isFinished   bool
 	// liveSpace is set if WriteTo reads the pages from the running process.
 	liveSpace *addressSpace
@@ -35,36 +34,6 @@ type Snapshot struct {
 
 	missingMu sync.Mutex
 	missing   pageSet // Pages that a live process unmapped before they were copied.
-}
-
-type batch struct {
-	pages pageSet
-	data  *block // nil if the pages went to Options.Overflow, or are live.
-}
-
-func (s *Snapshot) stagePages(ctx context.Context, space *addressSpace, overflow sparse.Writer) error {
-	return runInParallel(ctx, countCopyWorkers(), len(s.batches), func(ctx context.Context, index int) error {
-		batch := &s.batches[index]
-		batch.data = s.pool.acquireBlock()
-		switch {
-		case batch.data != nil:
-			return space.readPages(batch.pages, batch.data[:])
-		case overflow == nil:
-			return ErrPoolExhausted
-		default:
-			return s.copyBatch(ctx, overflow, batch.pages, space.readPages)
-		}
-	})
-}
-
-// copyBatch moves pages from the process to writer without staging memory.
-func (s *Snapshot) copyBatch(ctx context.Context, writer sparse.Writer, pages pageSet, read func(pageSet, []byte) error) error {
-	data := overflowBlocks.Get().(*block)
-	defer overflowBlocks.Put(data)
-	if err := read(pages, data[:]); err != nil {
-		return err
-	}
-	return s.writeBatch(ctx, writer, pages, data)
 }
 
 // readLivePages gives zeros for the pages that are gone, also because the process has exited or called execve.
@@ -83,15 +52,6 @@ func (s *Snapshot) readLivePages(pages pageSet, buffer []byte) error {
 	return err
 }
 
-func (s *Snapshot) writeBatch(ctx context.Context, writer sparse.Writer, pages pageSet, data *block) error {
-	for extent, contents := range pages.layOut(data[:]) {
-		if err := writer.WriteAt(ctx, contents, s.tracker.region.Offset+extent.Offset); err != nil {
-			return fmt.Errorf("write pages %#x-%#x: %w", extent.Offset, extent.End(), err)
-		}
-	}
-	return nil
-}
-
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot. Before any
 // is accepted, the base may hold anything, and the whole region is replaced.
 func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
@@ -104,15 +64,11 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return fmt.Errorf("clear image range %#x-%#x: %w", extent.Offset, extent.End(), err)
 		}
 	}
+	if s.liveSpace == nil {
+		return s.writeStagedPages(ctx, writer)
+	}
 	return runInParallel(ctx, imageWorkerCount, len(s.batches), func(ctx context.Context, index int) error {
-		switch batch := s.batches[index]; {
-		case s.liveSpace != nil:
-			return s.copyBatch(ctx, writer, batch.pages, s.readLivePages)
-		case batch.data != nil:
-			return s.writeBatch(ctx, writer, batch.pages, batch.data)
-		default:
-			return nil
-		}
+		return s.copyBatch(ctx, writer, s.batches[index].pages, s.readLivePages)
 	})
 }
 
@@ -138,15 +94,6 @@ func (s *Snapshot) finish(isAccepted bool) {
 	if isAccepted {
 		b.saved, b.clean = s.populated, s.clean.subtract(s.missing)
 	}
-}
-
-func (s *Snapshot) releaseBlocks() {
-	for _, batch := range s.batches {
-		if batch.data != nil {
-			s.pool.releaseBlock(batch.data)
-		}
-	}
-	s.batches = nil
 }
 
 // GetChangedBytes returns the size of the copied pages. It includes untracked pages that did not

@@ -173,7 +173,7 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 		return snapshot, nil
 	}
 	defer space.close()
-	if err := snapshot.stagePages(ctx, space, options.Overflow); err != nil {
+	if err := snapshot.stagePages(ctx, space.readPages, options.Overflow); err != nil {
 		snapshot.releaseBlocks()
 		return nil, err
 	}
@@ -184,7 +184,8 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, options Options) *Snapshot {
 	previous := &t.bases[options.Series]
 	snapshot := &Snapshot{
-		tracker: t, series: options.Series, pool: options.Pool, access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
+		tracker: t, series: options.Series, stagedPages: stagedPages{pool: options.Pool, imageOffset: t.region.Offset},
+		access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
 		removed: previous.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
 	}
 	changed := pages.populated.subtract(previous.clean)

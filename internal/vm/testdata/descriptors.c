@@ -36,6 +36,9 @@ int main(void) {
   CHECK(bind(listener, (void *)&path, sizeof path) | listen(listener, 3));
   CHECK(bind(server, (void *)&abstract, 11));
   CHECK(connect(client, (void *)&abstract, 11));
+  struct sockaddr_un sender_name = {AF_UNIX, "\0named\0sender"}, source;
+  int named_sender = socket(AF_UNIX, SOCK_DGRAM, 0);
+  CHECK(bind(named_sender, (void *)&sender_name, 15));
   CHECK(mkfifo("/tmp/fifo", 0600));
   int fifo = CHECK(open("/tmp/fifo", O_RDWR)), counter = eventfd(0, EFD_SEMAPHORE), high = CHECK(dup2(pipe_ends[1], 700));
   CHECK(eventfd_write(counter, 1ul << 40));
@@ -51,7 +54,14 @@ int main(void) {
     CHECK(write(high, data + step, 80000) | write(stream[1], data + step, 20000) | write(fifo, data + step, 10));
     CHECK(write(datagram[1], data, 20000 + step) | write(datagram[1], data, step) | raise(SIGUSR1));
     CHECK(timerfd_settime(expired, 0, &(struct itimerspec){.it_value = {0, 1}}, 0));
+    int closed_sender = socket(AF_UNIX, SOCK_DGRAM, 0);
+    CHECK(sendto(named_sender, data, 3, 0, (void *)&abstract, 11) | sendto(closed_sender, data, 5, 0, (void *)&abstract, 11) | close(closed_sender));
     if (!wait_for_step()) return 0;
+    for (int index = 0; index < 2; index++) {
+      socklen_t length = sizeof source;
+      long size = CHECK(recvfrom(server, (char[8]){0}, 8, MSG_DONTWAIT, (void *)&source, &length));
+      printf("%ld bytes from a name of %d, which is known: %d\n", size, length, length > 0 && memcmp(&source, &sender_name, length) == 0);
+    }
     printf("ready %lx %lx\n", sum_ready(inner), sum_ready(outer));
     print_read("pipe", pipe_ends[0], 70000), print_read("stream", stream[0], 15000), print_read("shut down", stream[1], 1), print_read("fifo", fifo, 7);
     print_read("datagram", datagram[0], 50000), print_read("datagram", datagram[0], 50000), print_read("counter", counter, 8);

@@ -5,7 +5,7 @@
 
 #include "steps.h"
 
-enum { MESSAGE_WORDS = 1 << 17, WINDOW_WORDS = 3 << 19, SUM_COUNT = 2048 };
+enum { NODE_SIZE = 3, MESSAGE_WORDS = 1 << 17, WINDOW_WORDS = 3 << 19, SUM_COUNT = 2048 };
 
 static uint64_t hash_words(uint64_t hash, const void *data, size_t count) {
   for (size_t index = 0; index < count; index++) hash = mix_hash(hash, ((const uint64_t *)data)[index]);
@@ -44,9 +44,7 @@ int main(void) {
   int local_rank, local_count, unit, step;
   MPI_Comm_rank(node, &local_rank);
   MPI_Comm_size(node, &local_count);
-  int *local_counts = calloc(rank_count, sizeof *local_counts);
-  MPI_Gather(&local_count, 1, MPI_INT, local_counts, 1, MPI_INT, 0, MPI_COMM_WORLD);
-  for (int index = 0; rank == 0 && index < rank_count; index++) printf("rank %d is one of %d\n", index, local_counts[index]);
+  CHECK(local_rank == rank % NODE_SIZE && local_count == (rank < NODE_SIZE ? NODE_SIZE : rank_count - NODE_SIZE));
 
   uint64_t *own, *neighbor;
   MPI_Win window;
