@@ -35,11 +35,11 @@ func (i Implementation) NewMultiNodeCommand(ctx context.Context, t testing.TB, n
 	}
 	var hosts []string
 	for index := range nodeCount {
-		hosts = append(hosts, "node"+strconv.Itoa(index)+":"+strconv.Itoa(ranksPerNode))
+		hosts = append(hosts, "virtual"+strconv.Itoa(index)+":"+strconv.Itoa(ranksPerNode))
 	}
 	options := []string{"-launcher", "fork", "-hosts", strings.Join(hosts, ",")}
 	if strings.HasPrefix(i.Name, "openmpi") {
-		options = []string{"--mca", "plm_rsh_agent", shell, "--hostfile", writeHostFile(t, hosts)}
+		options = []string{"--mca", "plm_rsh_agent", shell, "--map-by", "slot", "--hostfile", writeHostFile(t, hosts)}
 	}
 	command := i.NewPlainCommand(ctx, append(options, arguments...)...)
 	command.Args = slices.Concat([]string{"unshare", "--net", "sh", "-ec", networkSetup, "sh"}, command.Args)
