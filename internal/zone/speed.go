@@ -56,7 +56,7 @@ func (m *speedMonitor) probe() {
 	}
 	var computeSpeed float64
 	for range computeRepeats {
-		computeSpeed = max(computeSpeed, operationsPerIteration*computeIterations/measureThreadSeconds(func() { runArithmetic(0.5) }))
+		computeSpeed = max(computeSpeed, operationsPerIteration*computeIterations/measureThreadSeconds(func() { runtime.KeepAlive(runArithmetic(0.5)) }))
 	}
 	flushCacheLines(m.buffer)
 	memorySpeed := memoryProbeBytes / measureThreadSeconds(func() { readCacheLines(m.buffer) })

@@ -111,10 +111,10 @@ func requireCgroups(t *testing.T, fileNames ...string) {
 	t.Skipf("this process has no writable cgroup with one of %v", fileNames)
 }
 
-// requireMemoryController skips the test unless children of this process's cgroup can have memory limits.
-func requireMemoryController(t *testing.T) {
+// requireController skips the test unless children of this process's cgroup can have one of the control files.
+func requireController(t *testing.T, fileNames ...string) {
 	t.Helper()
-	requireCgroups(t, "memory.limit_in_bytes", "memory.max")
+	requireCgroups(t, fileNames...)
 	// Under version 2, only a cgroup without other processes can pass a controller on.
 	_, path, _ := strings.Cut(readSetting("/proc/self/cgroup"), "0::")
 	members := strings.Fields(readSetting(filepath.Join("/sys/fs/cgroup", path, "cgroup.procs")))
@@ -239,7 +239,7 @@ func TestMissingCPUControllerIsReportedOnce(t *testing.T) {
 }
 
 func TestMemoryLimitKillsTheRank(t *testing.T) {
-	requireMemoryController(t)
+	requireController(t, "memory.limit_in_bytes", "memory.max")
 	z := mustOpen(t, newConfig(t), findHierarchies())
 	slot, err := z.Reserve(1, 32<<20)
 	if err != nil {
@@ -359,4 +359,50 @@ func BenchmarkGetSignals(b *testing.B) {
 		z.monitor.addReading()
 		z.GetSignals()
 	}
+}
+
+func TestRankOutranksUnregisteredWork(t *testing.T) {
+	requireController(t, "cpu.shares", "cpu.weight")
+	config := newConfig(t)
+	if len(config.CPUs) < 2 {
+		t.Skip("the test needs 2 CPUs")
+	}
+	z := mustOpen(t, config, findHierarchies())
+	stopTasks(z) // A partition would keep the other process off the CPU altogether.
+	slot, err := z.Reserve(1, 64<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	startScript(t, busyLoop, slot.Attach)
+	other := startScript(t, busyLoop, func(pid int) error { return setAffinity(pid, slot.GetCPUs()) }).Process.Pid
+	waitUntil(t, "the rank has run for 0.5 s", func() bool { return slot.group.getCPUTime() >= 500*time.Millisecond })
+	stat, _ := proctree.ReadStat(other)
+	if rankTime, otherTime := slot.group.getCPUTime(), time.Duration(stat.CPUTicks)*clockTick; otherTime > rankTime/5 {
+		t.Errorf("the other process ran for %s, expected less than a fifth of the rank's %s", otherTime, rankTime)
+	}
+}
+
+func TestEventCounterIncludesLaterChildren(t *testing.T) {
+	// Few test machines count cache misses, so page faults stand in for them.
+	event := cacheMissEvent
+	event.Type, event.Config = unix.PERF_TYPE_SOFTWARE, unix.PERF_COUNT_SW_PAGE_FAULTS
+	descriptor, openErr := unix.PerfEventOpen(&event, 0, -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
+	if openErr == nil {
+		_ = unix.Close(descriptor)
+	}
+	var counter eventCounter
+	defer counter.close()
+	const childCount, minFaultsPerChild = 50, 20
+	script := fmt.Sprintf("for i in $(seq %d); do /bin/true; done; exec sleep 60", childCount)
+	startScript(t, script, func(pid int) error {
+		counter.addProcess(event, pid)
+		return nil
+	})
+	if openErr != nil {
+		if count := counter.getCount(); count != 0 {
+			t.Errorf("the count is %d although the kernel refuses the event, expected 0", count)
+		}
+		return
+	}
+	waitUntil(t, "the children's faults are counted", func() bool { return counter.getCount() >= childCount*minFaultsPerChild })
 }
