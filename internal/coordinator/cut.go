@@ -147,7 +147,11 @@ func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
 		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
 	default:
 		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
-		c.emitCutEvent(gangpb.EventCheckpointStarted, "", "started")
+		started := c.newCutEvent(gangpb.EventCheckpointStarted, "", "started")
+		if t.presave != nil {
+			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
+		}
+		c.emit(started)
 		c.runStep(t, c.listHosts(), pauseTimeout, newFreezeCommand(nil))
 	}
 }
@@ -279,7 +283,7 @@ func (t *cut) abort(c *Coordinator, cause error) {
 		c.mitigator.NotePause(t.freezeTime, c.now)
 	}
 	if t.phase >= cutPresaving {
-		c.emitCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause))
+		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause)))
 	}
 	var retried []Task
 	for _, task := range t.tasks {
@@ -297,11 +301,11 @@ func (t *cut) abort(c *Coordinator, cause error) {
 	}
 }
 
-func (c *Coordinator) emitCutEvent(eventType, host, predicate string) {
-	c.emit(&gangpb.Event{
+func (c *Coordinator) newCutEvent(eventType, host, predicate string) *gangpb.Event {
+	return &gangpb.Event{
 		Type:    eventType,
 		Host:    host,
 		Message: fmt.Sprintf("checkpoint %d %s", c.getNextCheckpointID(), predicate),
 		Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
-	})
+	}
 }

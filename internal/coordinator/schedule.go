@@ -121,7 +121,7 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	}
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
 		s.isRefusalReported = true
-		c.emitCutEvent(gangpb.EventCheckpointAborted, "", fmt.Sprintf("waits: %v", cause))
+		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, "", fmt.Sprintf("waits: %v", cause)))
 	}
 }
 

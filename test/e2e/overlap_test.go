@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testcluster"
+)
+
+// restartAndCompare restores the newest checkpoint, and requires the result of mpirun with no aborted cut.
+func (f *fixture) restartAndCompare(actual execution, mpi mpitest.Implementation) {
+	f.t.Helper()
+	if aborted := f.listEvents(jobName, gangpb.EventCheckpointAborted); len(aborted) > 0 {
+		f.t.Errorf("aborted checkpoints are %+v, expected none", aborted)
+	}
+	expected := f.startReference(mpi, actual.workload)
+	f.run("restart", jobName)
+	f.expectSameResult(actual, expected)
+}
+
+func TestRankMovesWhileItsCheckpointIsSaved(t *testing.T) {
+	t.Parallel()
+	options, mpi := defaultOptions, mpitest.FindMPICH(t)
+	options.ReservedCPUCount, options.ExtraArguments = 1, []string{"--storage-bandwidth", "4MiB"}
+	f := newFixture(t, options)
+	w := newModel(getExamples(t, mpi), 2, 1200)
+	w.command = append(w.command, "--memory-mib", "48", "--dirty-percent", "100", "--sweep-mib", "16", "--history-interval", "0")
+	actual := f.start(jobName, w, "--mitigation", "off")
+	f.check(actual.WaitForStdout(f.ctx, "step 2 "))
+	started := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventCheckpointStarted, 0))(t)
+	source := f.waitForState(jobName, "running").Ranks[1].Host
+	f.run("migrate", jobName, "1")
+	moved := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventMigrationCompleted, 0))(t)
+	committed := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventCheckpointCommitted, 0))(t)
+	if moved.Time.Before(started.Time) || moved.Time.After(committed.Time) || moved.Host == source {
+		t.Errorf("the move is %+v, expected it between %v and the commit at %v", moved, started.Time, committed.Time)
+	}
+	f.restartAndCompare(actual, mpi)
+}
+
+func TestStableMemoryBeyondStagingMemoryIsSavedBeforeThePause(t *testing.T) {
+	t.Parallel()
+	options, mpi := defaultOptions, mpitest.FindMPICH(t)
+	options.HostCount, options.ExtraArguments = 2, []string{"--staging-memory", "64MiB"}
+	f := newFixture(t, options)
+	w := newModel(getExamples(t, mpi), 1, 1000)
+	w.command = append(w.command, "--memory-mib", "448", "--dirty-percent", "10", "--sweep-mib", "8", "--history-interval", "0")
+	actual := f.start(jobName, w, "--mitigation", "off", "--memory-per-rank", "1GiB")
+	// The first cut may come before the memory is in use, and the second then has all of it to copy.
+	f.check(actual.WaitForStdout(f.ctx, "step 250 "))
+	f.run("checkpoint", jobName)
+	var presavedBytes float64
+	for _, event := range f.listEvents(jobName, gangpb.EventCheckpointStarted) {
+		presavedBytes += event.Numbers["presaved_bytes"]
+	}
+	if presavedBytes == 0 {
+		t.Errorf("no checkpoint of %+v has presaved_bytes", f.listEvents(jobName, gangpb.EventCheckpointStarted))
+	}
+	f.restartAndCompare(actual, mpi)
+}
