@@ -23,6 +23,8 @@ type Snapshot struct {
 	pages  []*memory.Snapshot
 	chunks []fileChunk
 	files  []*memory.FileSnapshot
+	// pageOwners has the process of each entry of pages.
+	pageOwners []*vmpb.Process
 
 	hostFiles      hostFileTable
 	hostIdentities map[uint64]*vmpb.FileIdentity // by hostfile.File.ID
@@ -37,10 +39,11 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 			return err
 		}
 	}
-	for _, pages := range s.pages {
+	for index, pages := range s.pages {
 		if err := pages.WriteTo(ctx, writer); err != nil {
 			return err
 		}
+		s.pageOwners[index].OmittedPages = encodeExtents(pages.ListOmittedPages())
 	}
 	for _, file := range s.files {
 		if err := file.WriteTo(ctx, writer); err != nil {
@@ -280,8 +283,8 @@ func (c *capture) capturePages(ctx context.Context, options memory.Options) erro
 }
 
 func (c *capture) addPages(p *capturedProcess, pages *memory.Snapshot) {
-	c.snapshot.pages = append(c.snapshot.pages, pages)
-	p.saved.PrivatePages, p.saved.OmittedPages = encodeExtents(pages.ListPrivatePages()), encodeExtents(pages.ListOmittedPages())
+	c.snapshot.pages, c.snapshot.pageOwners = append(c.snapshot.pages, pages), append(c.snapshot.pageOwners, p.saved)
+	p.saved.PrivatePages = encodeExtents(pages.ListPrivatePages())
 	p.saved.StablePages = encodeExtents(pages.ListStablePages())
 	if !c.snapshot.state.IsPrecopy {
 		p.saved.GuardRegions = encodeExtents(pages.ListGuardRegions())

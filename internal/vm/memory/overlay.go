@@ -9,8 +9,27 @@ import (
 )
 
 // ListOmittedPages returns the addresses of the changed pages that Options.OmitsPages left out. The
-// image holds older contents or holes there, and the next capture counts them as changed.
+// image holds older contents or holes there, and the next capture counts them as changed. WriteTo adds
+// to those of a live snapshot.
 func (s *Snapshot) ListOmittedPages() []sparse.Extent { return slices.Clone(s.omitted) }
+
+// omitIfRewritten omits a batch of a live snapshot that has mostly been written again since the capture,
+// because its copy would be stale at once. Samples cannot tell that of memory that is swept slowly.
+func (s *Snapshot) omitIfRewritten(pages pageSet) bool {
+	if slices.ContainsFunc(pages, func(extent sparse.Extent) bool { return s.omittable.countBytesWithin(extent) < extent.Length }) {
+		return false
+	}
+	s.liveMu.Lock()
+	defer s.liveMu.Unlock()
+	var written pageSet
+	query := scanQuery{required: pageIsWritten, anyOf: pageIsPresent | pageIsSwapped, returned: pageIsWritten}
+	err := s.liveSpace.scan(pages.getBounds(), query, func(extent sparse.Extent, _ uint64) { written.add(extent) })
+	if err != nil || written.intersect(pages).countBytes()*sampleCount <= pages.countBytes()*maxLiveChangedSampleCount {
+		return false
+	}
+	s.omitted = s.omitted.union(pages)
+	return true
+}
 
 // GetRegion returns the extent of the image that holds the snapshot's pages.
 func (s *Snapshot) GetRegion() sparse.Extent { return s.tracker.region }

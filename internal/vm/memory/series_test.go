@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
 
@@ -68,4 +69,20 @@ func TestInterleavedSeriesLoseNoChange(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLiveSnapshotOmitsWhatIsRewrittenBeforeItsCopy(t *testing.T) {
+	f := newFixture(t, withTracking, 4*blockSize)
+	f.mapAnonymous(arenaStart, 2*chunkSize)
+	f.fill(arenaStart, 2*chunkSize, 1)
+	snapshot, err := f.tracker.Capture(t.Context(), f.listMappings(), Options{Live: true, OmitsPages: true, Quiesce: skipQuiesce})
+	check(t, err)
+	f.fill(arenaStart, chunkSize, 2)
+	writer := sparsetest.NewWriter(nil)
+	check(t, snapshot.WriteTo(t.Context(), writer))
+	if omitted, expected := snapshot.ListOmittedPages(), (sparse.Extent{Offset: arenaStart, Length: chunkSize}); len(omitted) != 1 || omitted[0] != expected {
+		t.Errorf("omitted pages are %#x, expected %#x", omitted, expected)
+	}
+	f.accept(snapshot, writer.Finish())
+	expectChangedBytes(t, f, chunkSize)
 }

@@ -32,8 +32,12 @@ type Snapshot struct {
 	// clean becomes that of the base. Tracker.mu guards it.
 	clean pageSet
 
-	missingMu sync.Mutex
-	missing   pageSet // Pages that a live process unmapped before they were copied.
+	// omittable holds the protected pages that WriteTo omits too if the live process rewrites them first.
+	omittable pageSet
+
+	// liveMu guards missing and omitted, and the scans of liveSpace, during WriteTo.
+	liveMu  sync.Mutex
+	missing pageSet // Pages that a live process unmapped before they were copied.
 }
 
 // readLivePages gives zeros for the pages that are gone, also because the process has exited or called execve.
@@ -46,8 +50,8 @@ func (s *Snapshot) readLivePages(pages pageSet, buffer []byte) error {
 		missing, err = pages, nil
 		clear(buffer)
 	}
-	s.missingMu.Lock()
-	defer s.missingMu.Unlock()
+	s.liveMu.Lock()
+	defer s.liveMu.Unlock()
 	s.missing = s.missing.union(missing)
 	return err
 }
@@ -68,6 +72,9 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 		return s.writeStagedPages(ctx, writer)
 	}
 	return runInParallel(ctx, imageWorkerCount, len(s.batches), func(ctx context.Context, index int) error {
+		if s.omitIfRewritten(s.batches[index].pages) {
+			return nil
+		}
 		return s.copyBatch(ctx, writer, s.batches[index].pages, s.readLivePages)
 	})
 }
@@ -92,7 +99,7 @@ func (s *Snapshot) finish(isAccepted bool) {
 	b := &s.tracker.bases[s.series]
 	b.outstanding = nil
 	if isAccepted {
-		b.saved, b.clean = s.populated, s.clean.subtract(s.missing)
+		b.saved, b.clean = s.populated, s.clean.subtract(s.missing).subtract(s.omitted)
 	}
 }
 

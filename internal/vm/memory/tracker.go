@@ -196,12 +196,12 @@ func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, opti
 		now := time.Now()
 		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
 		rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
-		snapshot.omitted = snapshot.omitted.subtract(tracked)
+		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
 		// Their older contents would only occupy the link.
 		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
 	}
 	copied := changed.subtract(snapshot.omitted)
-	snapshot.clean, snapshot.changedBytes = pages.populated.subtract(snapshot.omitted), copied.countBytes()
+	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
 	for _, batchPages := range copied.splitIntoBatches(blockSize) {
 		snapshot.batches = append(snapshot.batches, batch{pages: batchPages})
 	}
