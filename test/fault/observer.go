@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -28,8 +29,8 @@ const (
 	stoppedStates = "tTD"
 )
 
-// mainProcessPattern matches the status of a process that is the main process of a VM.
-var mainProcessPattern = regexp.MustCompile(fmt.Sprintf(`(?m)^NSpid:.*\d\t%d$`, sandbox.MainPID))
+// guestProcessPattern matches the status of a process in a nested PID namespace.
+var guestProcessPattern = regexp.MustCompile(`(?ms)^PPid:\t(\d+)$.*^NSpid:[^\n]*\d\t(\d+)$`)
 
 // Observer watches one host through /proc and its disk, without asking its agent.
 type Observer struct {
@@ -44,7 +45,7 @@ type Observer struct {
 	// OnStep, if set, is called with each recorded step.
 	OnStep func(Step)
 
-	// processes has a nil value for a process that is not the main process of a VM.
+	// processes has a nil value for a process that is not a child of the init of a VM.
 	processes map[int]*observedVM
 	usage     Usage
 	// scanTime is when the latest listing of the processes began.
@@ -53,6 +54,8 @@ type Observer struct {
 
 type observedVM struct {
 	statFile *os.File
+	// takesSlot is false for the first rank of a shared VM, for whose slot the main process stands.
+	takesSlot bool
 	// step is -1 until the process has published one.
 	step int
 	// blankTime is the latest time at which the process had certainly published no step.
@@ -81,7 +84,7 @@ func (o *Observer) Run(ctx context.Context) {
 		usage := Usage{Host: o.Host, SlotCount: o.SlotCount, StoreBytes: o.usage.StoreBytes}
 		// Every counted VM was listed before this loop and is alive in it, so all were alive at once.
 		for pid, vm := range o.processes {
-			if vm != nil && o.sampleVM(pid, vm) {
+			if vm != nil && o.sampleVM(pid, vm) && vm.takesSlot {
 				usage.VMCount++
 			}
 		}
@@ -112,16 +115,26 @@ func (o *Observer) updateProcesses(pids []int) {
 	}
 }
 
+// readGuestPID returns zeros for a process outside any nested PID namespace, or one that has exited.
+func readGuestPID(pid int) (guestPID, parentPID int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if match := guestProcessPattern.FindStringSubmatch(string(status)); match != nil {
+		parentPID, _ = strconv.Atoi(match[1])
+		guestPID, _ = strconv.Atoi(match[2])
+	}
+	return guestPID, parentPID
+}
+
 func openVM(pid int, previousScanTime time.Time) *observedVM {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err != nil || !mainProcessPattern.Match(status) {
+	guestPID, parentPID := readGuestPID(pid)
+	if parentGuestPID, _ := readGuestPID(parentPID); guestPID < sandbox.MainPID || guestPID != sandbox.MainPID && parentGuestPID != 1 {
 		return nil
 	}
 	statFile, err := os.Open(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
 		return nil
 	}
-	return &observedVM{statFile: statFile, step: -1, blankTime: previousScanTime}
+	return &observedVM{statFile: statFile, takesSlot: guestPID != sandbox.GetMemberPID(0), step: -1, blankTime: previousScanTime}
 }
 
 // sampleVM records a change of the VM's step, and reports whether the VM still exists.

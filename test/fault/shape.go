@@ -25,8 +25,10 @@ const (
 // Shape holds the parameters of a job that runs testdata/stepper.c.
 type Shape struct {
 	RankCount int `json:"rank_count"`
-	Seed      int `json:"seed"`
-	StepCount int `json:"step_count"`
+	// RanksPerVM is 0 for the default.
+	RanksPerVM int `json:"ranks_per_vm,omitempty"`
+	Seed       int `json:"seed"`
+	StepCount  int `json:"step_count"`
 	// StepDuration is the sleep in each step, and so a lower bound on its duration.
 	StepDuration time.Duration `json:"step_duration"`
 	Interval     time.Duration `json:"interval"`
@@ -36,13 +38,14 @@ type Shape struct {
 	Expected Output `json:"expected,omitempty"`
 }
 
-// CampaignShapes are the jobs of a campaign. Their twelve ranks exceed five hosts of two slots, so
-// one job is always queued. That is mostly the last, short one, which leaves slots for migrations.
+// CampaignShapes are the jobs of a campaign. Their sixteen ranks exceed five hosts of two slots, so
+// some job is always queued. The last has two VMs, whose ranks communicate through shared memory.
 var CampaignShapes = []Shape{
 	{RankCount: 3, Seed: 1, StepCount: 500, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second},
 	{RankCount: 3, Seed: 2, StepCount: 300, StepDuration: 40 * time.Millisecond, Interval: 3 * time.Second},
 	{RankCount: 2, Seed: 3, StepCount: 400, StepDuration: 25 * time.Millisecond, Interval: time.Second},
 	{RankCount: 4, Seed: 4, StepCount: 30, StepDuration: 50 * time.Millisecond, Interval: 2 * time.Second},
+	{RankCount: 4, RanksPerVM: 2, Seed: 6, StepCount: 240, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second},
 }
 
 func (s Shape) formatArguments(jobNumber int) []string {

@@ -106,15 +106,15 @@ func (i *injection) armTrigger(number int, job *gangpb.Job, fault stepFault, des
 	return &victim
 }
 
-// findFreeHost returns a host with a free slot, other than source, or "".
-func (i *injection) findFreeHost(source string) string {
+// findFreeHost returns a host with freeCount free slots, other than source, or "".
+func (i *injection) findFreeHost(source string, freeCount int) string {
 	rankCounts := map[string]int{source: slotCount}
 	for _, job := range i.workload.ListJobs() {
-		for _, rank := range job.Ranks {
+		for _, rank := range job.ListRankPlacements() {
 			rankCounts[rank.Host]++
 		}
 	}
-	if free := slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return rankCounts[n.name] >= slotCount }); len(free) > 0 {
+	if free := slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return rankCounts[n.name]+freeCount > slotCount }); len(free) > 0 {
 		return i.pickNode(free).name
 	}
 	return ""
@@ -154,8 +154,8 @@ func (i *injection) triggerAtStep(fault stepFault, disturb func(*node)) *node {
 		time.Sleep(time.Second)
 		return nil
 	}
-	rank := len(job.Ranks) - 1
-	destination := i.findFreeHost(job.Ranks[rank].Host)
+	rank := job.Spec.CountRanks() - 1
+	destination := i.findFreeHost(job.FindRankHost(uint32(rank)), job.Spec.GetVMSize())
 	victim := i.armTrigger(number, job, fault, destination, disturb)
 	var isDone atomic.Bool
 	i.tasks.Go(func() {

@@ -56,7 +56,7 @@ func (w *Workload) RunJob(ctx context.Context, shape Shape) (*Exit, error) {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, w.GangPath, append([]string{
 		"run", "--config", w.Client.GetConfigPath(), "--name", name, "-n", strconv.Itoa(shape.RankCount), "--memory-per-rank", "128MiB",
-		"--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(), "--", w.StepperPath,
+		"--ranks-per-vm", strconv.Itoa(max(shape.RanksPerVM, 1)), "--checkpoint-interval", shape.Interval.String(), "--mitigation", shape.getMitigation(), "--", w.StepperPath,
 	}, shape.formatArguments(number)...)...)
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
 	exit := &Exit{Job: number, Expected: shape.Expected}
@@ -198,7 +198,7 @@ func (w *Workload) RunLoad(ctx context.Context, shapes []Shape, random *rand.Ran
 	for random != nil && sleepUnlessStopped(ctx, stop, time.Duration(random.Int64N(int64(2*time.Second)))) {
 		if number, job := w.PickRunningJob(random); job != nil {
 			name := []string{OperationMigrate, OperationMigrate, OperationCheckpoint}[random.IntN(3)]
-			operation := Operation{Job: number, Name: name, Rank: random.IntN(len(job.Ranks))}
+			operation := Operation{Job: number, Name: name, Rank: random.IntN(job.Spec.CountRanks())}
 			// The history has the error. An operation may fail under faults.
 			tasks.Go(func() { _ = w.RequestOperation(ctx, operation) })
 		}
