@@ -71,7 +71,17 @@ func (x *Checkpoint) ListImages() []*SavedImage {
 			images = append(images, image)
 		}
 	}
-	return images
+	return append(images, x.GetDirectoryVolumes()...)
+}
+
+// ListDirectoryImages returns the image of the job directory, which may be nil, and then its volumes.
+func (x *Checkpoint) ListDirectoryImages() []*SavedImage {
+	return append([]*SavedImage{x.GetDirectory()}, x.GetDirectoryVolumes()...)
+}
+
+// IsDirectoryLost reports whether the job directory has an image of which no copy remains.
+func (x *Checkpoint) IsDirectoryLost() bool {
+	return slices.ContainsFunc(x.ListDirectoryImages(), func(image *SavedImage) bool { return len(image.GetHolders()) == 0 })
 }
 
 // IsOutput reports whether the checkpoint is the final state of a job, from which no rank can run.

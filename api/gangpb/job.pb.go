@@ -1420,8 +1420,10 @@ type Checkpoint struct {
 	Generation *Generation `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Indexed like Job.ranks. Empty in the input and in the final state of a finished job.
 	Ranks []*SavedImage `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
-	// The job directory.
+	// The job directory: its tree, its input, and the contents that are in no volume.
 	Directory *SavedImage `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
+	// What the ranks wrote to the job directory. At most one image for each host that had ranks.
+	DirectoryVolumes []*SavedImage `protobuf:"bytes,70,rep,name=directory_volumes,json=directoryVolumes,proto3" json:"directory_volumes,omitempty"`
 	// Standard streams and PMI state. Unset in the input.
 	Logs *SavedImage `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	// The libraries and other read-only files that the ranks have mapped or open. Unset if ranks is empty.
@@ -1492,6 +1494,13 @@ func (x *Checkpoint) GetRanks() []*SavedImage {
 func (x *Checkpoint) GetDirectory() *SavedImage {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetDirectoryVolumes() []*SavedImage {
+	if x != nil {
+		return x.DirectoryVolumes
 	}
 	return nil
 }
@@ -2110,7 +2119,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\x8d\x04\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xcf\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -2118,7 +2127,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\n" +
 	"generation\x12)\n" +
 	"\x05ranks\x18\x03 \x03(\v2\x13.gang.v1.SavedImageR\x05ranks\x121\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12@\n" +
+	"\x11directory_volumes\x18F \x03(\v2\x13.gang.v1.SavedImageR\x10directoryVolumes\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x122\n" +
 	"\n" +
 	"host_files\x18\x15 \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
@@ -2275,27 +2285,28 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	15, // 29: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
 	17, // 30: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
 	17, // 31: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	17, // 32: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	17, // 33: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	27, // 34: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	27, // 35: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	25, // 36: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	20, // 37: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	18, // 38: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	25, // 39: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	25, // 40: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	25, // 41: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	20, // 42: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	27, // 43: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	23, // 44: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	24, // 45: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	28, // 46: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	12, // 47: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 32: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	17, // 33: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	17, // 34: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	27, // 35: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	27, // 36: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	25, // 37: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	20, // 38: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	18, // 39: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	25, // 40: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	25, // 41: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	25, // 42: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	20, // 43: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	27, // 44: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	23, // 45: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	24, // 46: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	28, // 47: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	12, // 48: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

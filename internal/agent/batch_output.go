@@ -58,6 +58,10 @@ func (a *agent) replicateBatchOutput(ctx context.Context, request *gangpb.PlanCh
 	if checkpoint.Directory, err = a.pinAsPlanned(ctx, output.Directory, generation, plan); err == nil {
 		checkpoint.Logs, err = a.pinAsPlanned(ctx, output.Logs, generation, plan)
 	}
+	if err == nil && output.Volume != nil {
+		checkpoint.DirectoryVolumes = make([]*gangpb.SavedImage, 1)
+		checkpoint.DirectoryVolumes[0], err = a.pinAsPlanned(ctx, output.Volume, generation, plan)
+	}
 	if _, isReplicaFailure := errors.AsType[*workerpb.Failure](err); isReplicaFailure {
 		request.AvoidHosts = append(request.AvoidHosts[max(len(request.AvoidHosts)-maxReplicaAttemptCount, 0):], replica)
 		return fmt.Errorf("copy to host %s: %w", replica, err)

@@ -13,7 +13,6 @@ import (
 	"github.com/gang-cluster/gang/internal/delivery"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/sparse"
-	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker"
 )
 
@@ -26,7 +25,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 	defer input.Close()
 	overlays := make([]jobfs.Overlay, len(request.Dependencies))
 	for index, earlier := range request.Dependencies {
-		output, err := worker.OpenSavedImage(ctx, s.store, earlier, earlier.Checkpoint.GetDirectory())
+		output, err := worker.OpenSavedDirectory(ctx, s.store, earlier)
 		if err != nil {
 			return nil, convertStoreError(err)
 		}
@@ -47,7 +46,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
 	job := request.Job
-	err = s.readSavedImage(ctx, job, job.Checkpoint.GetDirectory(), func(image *store.Image) (err error) {
+	err = s.readSavedDirectory(ctx, job, func(image sparse.Reader) (err error) {
 		response, err = delivery.WriteOutput(ctx, job, func(w io.Writer) error { return jobfs.ExportChanges(ctx, image, w) })
 		return err
 	})

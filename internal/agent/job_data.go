@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker"
 )
@@ -53,6 +54,20 @@ func (a *agent) readSavedImage(ctx context.Context, job *gangpb.Job, saved *gang
 		defer image.Close()
 		err = read(image)
 	}
+	return convertReadError(job, err)
+}
+
+// readSavedDirectory calls read with the job directory of job's checkpoint.
+func (a *agent) readSavedDirectory(ctx context.Context, job *gangpb.Job, read func(sparse.Reader) error) error {
+	directory, err := worker.OpenSavedDirectory(ctx, a.store, job)
+	if err == nil {
+		defer directory.Close()
+		err = read(directory)
+	}
+	return convertReadError(job, err)
+}
+
+func convertReadError(job *gangpb.Job, err error) error {
 	if errors.Is(err, store.ErrLost) && !job.State.IsFinal() {
 		return status.Errorf(codes.Unavailable, "a newer checkpoint may have replaced checkpoint %d: %v", job.Checkpoint.GetId(), err)
 	}
@@ -68,7 +83,7 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 	if job.Checkpoint.GetDirectory() == nil {
 		return status.Errorf(codes.FailedPrecondition, "job %s has no saved directory", job.Id)
 	}
-	return s.readSavedImage(ctx, job, job.Checkpoint.Directory, func(image *store.Image) error {
+	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
 		writer := bufio.NewWriterSize(chunkWriter{stream}, chunkSize)
 		if err := jobfs.ExportChanges(ctx, image, writer, request.RestoredInputs...); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/zone"
@@ -45,7 +46,15 @@ type fixture struct {
 func (f *fixture) commit(ctx context.Context, _ *gangpb.Job, output Output, result *gangpb.JobResult) error {
 	var changes bytes.Buffer
 	var log []*gangpb.LogBatch
-	err := errors.Join(f.commitErr, jobfs.ExportChanges(ctx, output.Directory, &changes),
+	var volumes []sparse.Reader
+	if output.Volume != nil {
+		volumes = append(volumes, output.Volume)
+	}
+	directory, err := jobfs.MergeVolumes(ctx, output.Directory, volumes)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(f.commitErr, jobfs.ExportChanges(ctx, directory, &changes),
 		joblog.ReadImage(ctx, output.Logs, func(batch *gangpb.LogBatch) error { log = append(log, batch); return nil }))
 	if err == nil {
 		_, err = jobfs.ApplyChanges(ctx, &changes, f.outputDirectory)

@@ -20,6 +20,7 @@ type jobDirectory struct {
 	job    *job
 	input  *store.Image
 	server *jobfs.Server
+	volume *jobfs.Volume
 	client *jobfs.Client
 	mount  *jobfs.Mount
 	// scratchPath contains mountPath.
@@ -36,22 +37,23 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 	if d.input, err = j.openInput(d.mountPath); err != nil {
 		return d, err
 	}
-	admitWrite := diskspace.NewGuard(d.scratchPath, diskspace.Batch)
+	guard := diskspace.NewGuard(d.scratchPath, diskspace.Batch)
+	// A refusal would stop the directory, and lose what the job has written so far.
+	admitWrite := func(byteCount int, getUnsavedBytes func() uint64) error {
+		j.admitIO(byteCount)
+		if err := guard(byteCount, getUnsavedBytes); err != nil {
+			j.kill(err)
+		}
+		return nil
+	}
 	d.server, err = jobfs.NewServer(j.ctx, jobfs.ServerConfig{
-		Image: d.input, ScratchDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
-		// A refusal would stop the server, and lose what the job has written so far.
-		AdmitWrite: func(byteCount int, getUnsavedBytes func() uint64) error {
-			j.admitIO(byteCount)
-			if err := admitWrite(byteCount, getUnsavedBytes); err != nil {
-				j.kill(err)
-			}
-			return nil
-		},
+		Image: d.input, ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
 	})
 	if err != nil {
 		return d, err
 	}
-	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.abandon})
+	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.abandon, OnFatal: j.abandon})
+	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.abandon})
 	owner := j.description.Owner
 	d.mount, err = d.client.Mount(j.ctx, jobfs.MountConfig{Path: d.mountPath, UID: owner.GetUid(), GID: owner.GetGid()})
 	return d, err
@@ -90,6 +92,7 @@ func (d *jobDirectory) release() error {
 	}
 	if d.client != nil {
 		d.client.Close()
+		d.volume.Close()
 	}
 	if d.server != nil {
 		d.server.Close()

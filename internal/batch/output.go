@@ -6,20 +6,23 @@ import (
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/worker"
 )
 
 // Output is what a batch job leaves, in the host's store.
 type Output struct {
 	// Directory is the image of the input itself if the job changed nothing.
 	Directory, Logs *store.Image
-	StoredBytes     uint64
+	// Volume holds what the job wrote to Directory. It may be nil.
+	Volume      *store.Image
+	StoredBytes uint64
 }
 
 // writeOutput moves the directory and the log of a job that has ended into the store, and calls use.
 func (j *job) writeOutput(directory *jobDirectory, use func(Output) error) error {
 	var output Output
 	err := j.writeImages(directory, &output)
-	for _, image := range []*store.Image{output.Directory, output.Logs} {
+	for _, image := range []*store.Image{output.Directory, output.Volume, output.Logs} {
 		if image != nil {
 			defer image.Close()
 		}
@@ -27,7 +30,8 @@ func (j *job) writeOutput(directory *jobDirectory, use func(Output) error) error
 	if err != nil {
 		return err
 	}
-	if !hasChanges(j.ctx, directory.input, output.Directory) {
+	// A volume holds only contents that the job wrote and still has.
+	if output.Volume == nil && !hasChanges(j.ctx, directory.input, output.Directory) {
 		output.Directory = directory.input
 	}
 	return use(output)
@@ -47,6 +51,9 @@ func (j *job) writeImages(directory *jobDirectory, output *Output) error {
 	}
 	output.Directory, output.StoredBytes, err = j.writeImage(directory.input, snapshot.WriteTo)
 	snapshot.Discard()
+	if err == nil {
+		err = j.writeVolume(directory, output)
+	}
 	if err != nil {
 		return fmt.Errorf("store the job directory: %w", err)
 	}
@@ -59,6 +66,17 @@ func (j *job) writeImages(directory *jobDirectory, output *Output) error {
 	}
 	output.StoredBytes += logBytes
 	return nil
+}
+
+func (j *job) writeVolume(directory *jobDirectory, output *Output) error {
+	snapshot, err := directory.volume.Snapshot()
+	if snapshot == nil {
+		return err
+	}
+	var storedBytes uint64
+	output.Volume, storedBytes, err = worker.WriteVolume(j.ctx, j.config.Store, j.description.Id, snapshot)
+	output.StoredBytes += storedBytes
+	return err
 }
 
 // writeImage returns the image that write makes of base, which may be nil, and the bytes that it added.

@@ -57,6 +57,8 @@ type ending struct {
 	// result is set from endDecided on.
 	result      *gangpb.JobResult
 	gracePeriod time.Duration
+	// outputHosts have parts of the job directory. They are known from endStopped on.
+	outputHosts []string
 	saveCount   int
 	// saveFailureTime is when the first attempt to save the output failed.
 	saveFailureTime time.Time

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,7 +36,13 @@ func (*stop) String() string { return "stop" }
 
 func (*stop) isInterruptible() bool { return false }
 
-func (s *stop) completeStep(c *Coordinator, _ results) {
+func (s *stop) completeStep(c *Coordinator, answers results) {
+	c.ending.outputHosts = []string{c.job.Coordinator}
+	for index, host := range c.listHosts() {
+		if answers[index].HasDirectoryVolume && host != c.job.Coordinator {
+			c.ending.outputHosts = append(c.ending.outputHosts, host)
+		}
+	}
 	c.ending.phase, c.schedule.abortCount, c.schedule.retryTime = endStopped, 0, time.Time{}
 	c.endOperation(s, nil)
 	c.saveOutput()
@@ -75,14 +82,14 @@ func (o *outputSave) handleLeaderReply(c *Coordinator, reply Reply) {
 		c.endOperation(o, reply.Err)
 	default:
 		o.phase, o.plan = cutCapturing, reply.Message.(*gangpb.CheckpointPlan)
-		c.runStep(o, []string{c.job.Coordinator}, pauseTimeout, newCaptureCommand())
+		c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
 	}
 }
 
 func (o *outputSave) completeStep(c *Coordinator, answers results) {
 	if o.phase == cutCapturing {
 		o.phase = cutSaving
-		c.runSave(o, []string{c.job.Coordinator}, o.plan)
+		c.runSave(o, c.ending.outputHosts, o.plan)
 		return
 	}
 	checkpoint, err := c.assembleCheckpoint(o.number, answers, 0)
@@ -114,6 +121,9 @@ func (*outputSave) end(c *Coordinator, cause error) {
 		if !errors.Is(cause, ErrRefused) {
 			failure := workerpb.NewFailure(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
 			failure.Host = c.job.Coordinator
+			if blamed := getBlamedHost(cause); slices.Contains(e.outputHosts, blamed) {
+				failure.Host = blamed
+			}
 			c.restartAfter(failure)
 		}
 	case c.now.Sub(e.saveFailureTime) >= finalSavePeriod:

@@ -107,6 +107,9 @@ func (c *Coordinator) assembleCheckpoint(operation uint64, saved results, rankCo
 		if answer.Directory != nil {
 			checkpoint.Directory, checkpoint.Logs, checkpoint.HostFiles = answer.Directory, answer.Logs, answer.HostFiles
 		}
+		if answer.DirectoryVolume != nil {
+			checkpoint.DirectoryVolumes = append(checkpoint.DirectoryVolumes, answer.DirectoryVolume)
+		}
 		for _, image := range answer.Images {
 			if int(image.Rank) >= rankCount || checkpoint.Ranks[image.Rank] != nil {
 				return nil, fmt.Errorf("checkpoint %d has an unexpected image of rank %d", checkpoint.Id, image.Rank)

@@ -23,6 +23,11 @@ var ErrDisconnected = errors.New("job directory connection lost")
 type ClientConfig struct {
 	// Dial returns a connection that the job's Server serves with ServeConn.
 	Dial func(ctx context.Context) (net.Conn, error)
+	// Volume receives this host's writes. It outlives the client.
+	Volume *Volume
+	// DialVolume returns a connection that the Volume of the client with the given Address serves with ServeConn.
+	DialVolume func(ctx context.Context, address string) (net.Conn, error)
+	Address    string
 	// CacheDirectory holds cached file contents, in an unlinked file.
 	CacheDirectory string
 	Logger         *slog.Logger
@@ -99,7 +104,7 @@ func (c *Client) acquireConnection(ctx context.Context) (*connection, uint64, er
 		if err != nil {
 			return nil, 0, fmt.Errorf("connect to server: %w", err)
 		}
-		c.connection = startConnection(conn, c.config.CacheDirectory, c.reportFailure)
+		c.connection = startConnection(conn, c.config, c.reportFailure)
 	}
 	c.userCount++
 	c.lastMountID++

@@ -34,29 +34,36 @@ type connection struct {
 	cancel    context.CancelCauseFunc
 	onFailure func(error)
 	blocks    *blockCache
+	volume    *Volume
+	peers     *peerPool
 
 	mu            sync.Mutex
 	lastRequestID uint64
 	pending       map[uint64]pendingRequest
 	leases        leaseCache
-	writeBatches  map[uint64]*writeBatch // By inode.
-	mounts        map[uint64]*Mount
+	// localFiles, and unreportedFiles among them, are indexed by inode.
+	localFiles, unreportedFiles map[uint64]*localFile
+	mounts                      map[uint64]*Mount
 	// pendingRemovalCount is the number of pending requests that may delete an inode.
 	pendingRemovalCount int
 }
 
-func startConnection(conn net.Conn, cacheDirectory string, onFailure func(error)) *connection {
+func startConnection(conn net.Conn, config ClientConfig, onFailure func(error)) *connection {
 	c := &connection{
-		conn:         conn,
-		queue:        wire.NewSendQueue(),
-		onFailure:    onFailure,
-		blocks:       newBlockCache(cacheDirectory),
-		pending:      map[uint64]pendingRequest{},
-		leases:       newLeaseCache(),
-		writeBatches: map[uint64]*writeBatch{},
-		mounts:       map[uint64]*Mount{},
+		conn:            conn,
+		queue:           wire.NewSendQueue(),
+		onFailure:       onFailure,
+		blocks:          newBlockCache(config.CacheDirectory),
+		volume:          config.Volume,
+		pending:         map[uint64]pendingRequest{},
+		leases:          newLeaseCache(),
+		localFiles:      map[uint64]*localFile{},
+		unreportedFiles: map[uint64]*localFile{},
+		mounts:          map[uint64]*Mount{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.peers = &peerPool{ctx: c.ctx, dial: config.DialVolume, idleConns: map[string]chan *peerConn{}}
+	c.volume.setAnnouncer(func(keys []*jobfspb.ObjectKey) { c.announceObjects(config.Address, keys) })
 	go func() {
 		if err := c.queue.Run(conn); err != nil {
 			c.fail(err)
@@ -88,6 +95,7 @@ func (c *connection) fail(cause error) {
 }
 
 // send queues request and takes ownership of payload. A nil handler makes the request one-way.
+// requestID is 0 for a change of a file's contents, which may be queued later.
 func (c *connection) send(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,8 +103,18 @@ func (c *connection) send(request *jobfspb.Request, payload *wire.Buffer, handle
 }
 
 func (c *connection) sendLocked(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
-	c.sendBatchesLocked()
-	return c.queueLocked(request, payload, handler)
+	queue := func() {
+		c.reportWritesLocked()
+		requestID = c.queueLocked(request, payload, handler)
+	}
+	if !mayChangeContents(request) {
+		queue()
+		return requestID
+	}
+	// An append in progress has chosen its offset, and must reach the server first.
+	c.getLocalFileLocked(request.Inode).changeCount++
+	c.runAfterWritesLocked(request.Inode, queue)
+	return 0
 }
 
 func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
@@ -155,12 +173,17 @@ func (c *connection) receiveResponses() error {
 func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A batch gets its request ID, which shows that response does not reflect it.
-	c.sendBatchesLocked()
+	// The report gets a request ID, which shows that response does not reflect the writes.
+	c.reportWritesLocked()
+	if response.UnusedObject != nil {
+		c.deleteUnusedObjectLocked(response.UnusedObject, response.LastReceivedId)
+	}
 	if recall := response.Recall; recall != nil {
-		c.leases.dropLease(recall.Inode)
+		c.dropLeaseLocked(recall.Inode)
 		if recall.NeedsAcknowledgement {
-			c.sendLocked(&jobfspb.Request{Inode: recall.Inode, Operation: &jobfspb.Request_AcknowledgeRecall{AcknowledgeRecall: true}}, nil, nil)
+			c.runAfterWritesLocked(recall.Inode, func() {
+				c.sendLocked(&jobfspb.Request{Inode: recall.Inode, Operation: &jobfspb.Request_AcknowledgeRecall{AcknowledgeRecall: true}}, nil, nil)
+			})
 		}
 	}
 	if mount := c.mounts[response.ProbeMount]; mount != nil {
@@ -175,7 +198,12 @@ func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 		if mayDeleteInode(pending.request) {
 			c.pendingRemovalCount--
 		}
+		if inode := pending.request.Inode; mayChangeContents(pending.request) {
+			c.localFiles[inode].changeCount--
+			c.trimLocalFileLocked(inode)
+		}
 		c.leases.storeResponse(pending.request, response)
+		c.recordSoleObjectLocked(response.Inode)
 	}
 	return pending.handler
 }

@@ -9,7 +9,7 @@ import (
 
 func TestMountEndsWithItsContextWhileTheServerIsSilent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	client := NewClient(ClientConfig{CacheDirectory: t.TempDir(), Dial: func(context.Context) (net.Conn, error) {
+	client := NewClient(ClientConfig{Volume: NewVolume(VolumeConfig{}), CacheDirectory: t.TempDir(), Dial: func(context.Context) (net.Conn, error) {
 		conn, server := net.Pipe()
 		t.Cleanup(func() { server.Close() })
 		cancel()

@@ -7,11 +7,13 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +23,7 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
 
@@ -72,7 +75,9 @@ func check(err error) {
 type testJob struct {
 	directory string
 	image     *sparsetest.Image
-	server    *Server
+	// volumeImages belong to image.
+	volumeImages []*sparsetest.Image
+	server       *Server
 	// roundTrip delays every connection that is dialed afterwards.
 	roundTrip time.Duration
 	// failures and fatalErrors receive the callbacks of the server and the clients.
@@ -82,6 +87,7 @@ type testJob struct {
 
 	mu          sync.Mutex
 	clients     map[int]*Client
+	volumes     map[int]*Volume
 	serverConns []net.Conn
 }
 
@@ -93,7 +99,7 @@ func packAndImport(directory string, options PackOptions) *sparsetest.Image {
 	return writer.Finish()
 }
 
-func exportAndApply(image *sparsetest.Image, outputDirectory string) Summary {
+func exportAndApply(image sparse.Reader, outputDirectory string) Summary {
 	var stream bytes.Buffer
 	check(ExportChanges(context.Background(), image, &stream))
 	return must(ApplyChanges(context.Background(), &stream, outputDirectory))
@@ -137,6 +143,10 @@ func (j *testJob) closeClients() {
 func (j *testJob) stop() {
 	j.closeClients()
 	j.server.Close()
+	for _, volume := range j.volumes {
+		volume.Close()
+	}
+	j.volumes = nil
 	j.connections.Wait()
 }
 
@@ -144,6 +154,49 @@ func (j *testJob) stop() {
 func (j *testJob) restart() {
 	j.stop()
 	j.startServer()
+}
+
+// testImage is an image that needs no closing.
+type testImage struct{ *sparsetest.Image }
+
+func (testImage) Close() {}
+
+// openVolumeLocked creates the volume of a host. The first one of an incarnation adopts all saved images.
+func (j *testJob) openVolumeLocked(host int) *Volume {
+	volume := NewVolume(VolumeConfig{ScratchDirectory: j.directory, OnFailure: func(err error) { j.failures <- err }})
+	if j.volumes == nil {
+		j.volumes = map[int]*Volume{}
+		for _, image := range j.volumeImages {
+			volume.Adopt(must(LoadVolumeImage(context.Background(), testImage{image})))
+		}
+	}
+	j.volumes[host] = volume
+	return volume
+}
+
+func (j *testJob) getVolume(host int) *Volume {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.volumes[host]
+}
+
+// moveVolume does what the migration of a host's last rank does.
+func (j *testJob) moveVolume(source, destination int) {
+	if snapshot := must(j.getVolume(source).Snapshot()); snapshot != nil {
+		image, _ := writeTestVolume(snapshot)
+		j.getVolume(destination).Adopt(must(LoadVolumeImage(context.Background(), testImage{image})))
+	}
+	j.getVolume(source).Clear()
+}
+
+func (j *testJob) dialVolume(_ context.Context, address string) (net.Conn, error) {
+	clientConn, volumeConn := createSocketPair()
+	if j.roundTrip > 0 {
+		volumeConn = delayConn(volumeConn, j.roundTrip)
+	}
+	volume := j.getVolume(must(strconv.Atoi(address)))
+	j.connections.Go(func() { volume.ServeConn(volumeConn) })
+	return clientConn, nil
 }
 
 func (j *testJob) dial(context.Context) (net.Conn, error) {
@@ -240,6 +293,7 @@ func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
 	}
 	if j.clients[host] == nil {
 		j.clients[host] = NewClient(ClientConfig{
+			Volume: j.openVolumeLocked(host), DialVolume: j.dialVolume, Address: strconv.Itoa(host),
 			Dial: j.dial, CacheDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 			OnFailure: func(err error) { j.failures <- err },
 		})
@@ -297,20 +351,69 @@ func getInodeNumber(descriptor int) uint64 {
 	return status.Ino
 }
 
-// finishSnapshot writes and accepts snapshot, and returns the number of bytes written.
-func (j *testJob) finishSnapshot(snapshot *Snapshot) int {
-	writer := sparsetest.NewWriter(j.image)
-	check(snapshot.WriteTo(context.Background(), writer))
-	j.image = writer.Finish()
-	snapshot.Accept(j.image)
-	return writer.CountWrittenBytes()
+// testCut is the snapshots of the server and of the volumes that are not empty.
+type testCut struct {
+	server  *Snapshot
+	volumes []*VolumeSnapshot
 }
 
-func (j *testJob) checkpoint(mounts ...testMount) int {
+func (j *testJob) takeCut(mounts ...testMount) *testCut {
 	for _, mount := range mounts {
 		mount.flush()
 	}
-	return j.finishSnapshot(must(j.server.Snapshot()))
+	cut := &testCut{server: must(j.server.Snapshot())}
+	for _, host := range slices.Sorted(maps.Keys(j.volumes)) {
+		if snapshot := must(j.volumes[host].Snapshot()); snapshot != nil {
+			cut.volumes = append(cut.volumes, snapshot)
+		}
+	}
+	return cut
+}
+
+func (c *testCut) discard() {
+	c.server.Discard()
+	for _, snapshot := range c.volumes {
+		snapshot.Discard()
+	}
+}
+
+func writeTestVolume(snapshot *VolumeSnapshot) (image *sparsetest.Image, byteCount int) {
+	check(snapshot.Write(context.Background(), func(base Image, fill func(sparse.Writer) error) (Image, error) {
+		baseImage, _ := base.(testImage)
+		writer := sparsetest.NewWriter(baseImage.Image)
+		check(fill(writer))
+		image, byteCount = writer.Finish(), writer.CountWrittenBytes()
+		return testImage{image}, nil
+	}))
+	return image, byteCount
+}
+
+// saveCut writes and accepts cut, and returns the number of bytes written.
+func (j *testJob) saveCut(cut *testCut) int {
+	writer := sparsetest.NewWriter(j.image)
+	check(cut.server.WriteTo(context.Background(), writer))
+	j.image = writer.Finish()
+	cut.server.Accept(j.image)
+	totalByteCount := writer.CountWrittenBytes()
+	if j.volumes != nil {
+		j.volumeImages = nil
+	}
+	for _, snapshot := range cut.volumes {
+		image, byteCount := writeTestVolume(snapshot)
+		j.volumeImages, totalByteCount = append(j.volumeImages, image), totalByteCount+byteCount
+	}
+	return totalByteCount
+}
+
+func (j *testJob) checkpoint(mounts ...testMount) int { return j.saveCut(j.takeCut(mounts...)) }
+
+// mergeImages returns the directory of the last saved cut.
+func (j *testJob) mergeImages() sparse.Reader {
+	var volumes []sparse.Reader
+	for _, image := range j.volumeImages {
+		volumes = append(volumes, image)
+	}
+	return must(MergeVolumes(context.Background(), j.image, volumes))
 }
 
 // inspectServer calls inspect while the server is locked.

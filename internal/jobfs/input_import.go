@@ -36,7 +36,7 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	for _, entry := range input.entries {
 		if !hasContents(entry) {
 			entry.ContentDigest = digests[string(entry.HardLinkTarget)]
-		} else if err := importContents(ctx, stream, entry, w, nodes[string(entry.Path)].contents.Extent.Offset); err != nil {
+		} else if err := importContents(ctx, stream, entry, w, getSlotExtent(nodes[string(entry.Path)].slot).Offset); err != nil {
 			return err
 		}
 		digests[string(entry.Path)] = entry.ContentDigest

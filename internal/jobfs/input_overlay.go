@@ -227,7 +227,7 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	buffer := make([]byte, wire.MaxPayloadSize)
 	for _, merged := range paths {
 		if hasContents(merged.entry) {
-			if err := merged.copyContents(ctx, w, nodes[string(merged.entry.Path)].contents.Extent.Offset, buffer); err != nil {
+			if err := merged.copyContents(ctx, w, getSlotExtent(nodes[string(merged.entry.Path)].slot).Offset, buffer); err != nil {
 				return fmt.Errorf("copy %q: %w", merged.entry.Path, err)
 			}
 		} else if first := firstEntries[merged.node]; first != nil {

@@ -25,10 +25,10 @@ func runAfter(t *testing.T, directory, script string, overlays ...Overlay) (*tes
 func TestOverlayCarriesOutputAlongAChain(t *testing.T) {
 	directory := createFiles(t.TempDir(), map[string]string{"kept": "input", "changed": "input", "removed": "input", "retyped": "input"})
 	first, _ := runAfter(t, directory, "printf a >changed; rm removed retyped; mkdir retyped; printf a >retyped/grid; printf a >state; ln state link; ln -s kept alias")
-	left, _ := runAfter(t, directory, "printf b >changed", Overlay{Image: first.image})
-	right, _ := runAfter(t, directory, "printf c >right", Overlay{Image: first.image})
-	member, _ := runAfter(t, directory, "printf m >result", Overlay{Image: left.image})
-	last, mount := runAfter(t, directory, "printf d >>state", Overlay{Image: member.image, Subdirectory: "model-0"}, Overlay{Image: right.image})
+	left, _ := runAfter(t, directory, "printf b >changed", Overlay{Image: first.mergeImages()})
+	right, _ := runAfter(t, directory, "printf c >right", Overlay{Image: first.mergeImages()})
+	member, _ := runAfter(t, directory, "printf m >result", Overlay{Image: left.mergeImages()})
+	last, mount := runAfter(t, directory, "printf d >>state", Overlay{Image: member.mergeImages(), Subdirectory: "model-0"}, Overlay{Image: right.mergeImages()})
 	expected := map[string]string{
 		"kept": `644 "input"`, "changed": `644 "b"`, "retyped": "directory 755", "retyped/grid": `644 "a"`, "state": `644 "ad"`, "link": `644 "ad"`,
 		"alias": "-> kept", "right": `644 "c"`, "model-0": "directory 755", "model-0/result": `644 "m"`,
@@ -38,7 +38,7 @@ func TestOverlayCarriesOutputAlongAChain(t *testing.T) {
 
 	// Each job replaces its predecessor's version without a backup, and writes only its own changes.
 	for _, job := range []*testJob{first, left, right, last} {
-		expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 0)
+		expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), 0)
 	}
 	delete(expected, "model-0")
 	delete(expected, "model-0/result")
@@ -47,7 +47,7 @@ func TestOverlayCarriesOutputAlongAChain(t *testing.T) {
 
 func TestOverlayKeepsAnInputThatDiffersFromTheRemovedOne(t *testing.T) {
 	first, _ := runAfter(t, createFiles(t.TempDir(), map[string]string{"namelist": "first"}), "rm namelist")
-	_, mount := runAfter(t, createFiles(t.TempDir(), map[string]string{"namelist": "second"}), "true", Overlay{Image: first.image})
+	_, mount := runAfter(t, createFiles(t.TempDir(), map[string]string{"namelist": "second"}), "true", Overlay{Image: first.mergeImages()})
 	expectTree(t, mount.config.Path, map[string]string{"namelist": `644 "second"`})
 }
 
@@ -58,6 +58,6 @@ func TestOutputOnlyDirectoryIsUploadedEmptyAndWrittenBack(t *testing.T) {
 	job.image = packAndImport(directory, PackOptions{OutputOnly: []string{filepath.Join(directory, "results")}})
 	job.restart()
 	job.runScript(t, job.mount(0, 0), "umask 022; test ! -e results/old && printf new >results/new")
-	exportAndApply(job.image, directory)
+	exportAndApply(job.mergeImages(), directory)
 	expectTree(t, outside, map[string]string{"old": `644 "large"`, "new": `644 "new"`})
 }

@@ -26,7 +26,7 @@ type model struct {
 	mounts    []testMount
 	reference string
 	files     []openPair
-	snapshot  *Snapshot
+	snapshot  *testCut
 	// snapshotTree is the reference directory at the time of snapshot.
 	snapshotTree map[string]string
 	output       string
@@ -51,12 +51,22 @@ func TestRandomOperationsMatchPlainDirectory(t *testing.T) {
 				check(unix.Close(file.reference))
 			}
 			m.job.checkpoint(m.mounts...)
-			expectEqual(t, "scratch chunks after the last snapshot", m.job.server.backing.Scratch.CountChunks(), 0)
+			waitUntil(t, "no scratch chunk is in use after the last snapshot", func() bool { return m.job.countScratchChunks() == 0 })
 			for _, node := range must(first(readTree(context.Background(), m.job.image))).inodes {
 				expectEqual(t, "a closed inode is unlinked", node.isUnlinked(), false)
 			}
 		})
 	}
+}
+
+func (j *testJob) countScratchChunks() int {
+	chunkCount := j.server.storage.scratch.CountChunks()
+	for _, volume := range j.volumes {
+		for _, scratch := range volume.scratches {
+			chunkCount += scratch.CountChunks()
+		}
+	}
+	return chunkCount
 }
 
 func first[A, B any](a A, _ B, err error) (A, error) { return a, err }
@@ -95,7 +105,9 @@ func (m *model) runStep() {
 		m.restoreFromNewSnapshot()
 	case choice < 8:
 		m.advanceSnapshot()
-	case choice < 40 && len(m.files) < 8:
+	case choice < 20:
+		expireContention(m.job)
+	case choice < 45 && len(m.files) < 8:
 		m.openFile()
 	case choice < 120 && len(m.files) > 0:
 		m.useFile()
@@ -193,16 +205,13 @@ func (m *model) useFile() {
 func (m *model) advanceSnapshot() {
 	switch {
 	case m.snapshot == nil:
-		for _, mount := range m.mounts {
-			mount.flush()
-		}
-		m.snapshot, m.snapshotTree = must(m.job.server.Snapshot()), describeTree(m.reference)
+		m.snapshot, m.snapshotTree = m.job.takeCut(m.mounts...), describeTree(m.reference)
 		return
 	case m.random.IntN(3) == 0:
-		m.snapshot.Discard()
+		m.snapshot.discard()
 	default:
-		m.job.finishSnapshot(m.snapshot)
-		exportAndApply(m.job.image, m.output)
+		m.job.saveCut(m.snapshot)
+		exportAndApply(m.job.mergeImages(), m.output)
 		expectTree(m.t, m.output, m.snapshotTree)
 	}
 	m.snapshot = nil
@@ -210,7 +219,7 @@ func (m *model) advanceSnapshot() {
 
 func (m *model) restoreFromNewSnapshot() {
 	if m.snapshot != nil {
-		m.snapshot.Discard()
+		m.snapshot.discard()
 		m.snapshot = nil
 	}
 	var inodes []uint64

@@ -26,6 +26,9 @@ type MountConfig struct {
 	// Restoring means that a VM is being restored on the mount. Until FinishRestore, closing a file
 	// releases no lock, and the job survives the loss of this host.
 	Restoring bool
+	// RunsDuringCuts means that the mount's user is not frozen with the ranks. Its writes then go to the
+	// server, because the snapshots of the server and of a volume are not simultaneous.
+	RunsDuringCuts bool
 }
 
 // Mount is one rank's view of the job directory.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
-	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
 
 const (
@@ -19,13 +18,14 @@ const (
 	openForExecution = 0x20
 )
 
-// fileHandle is an open file description. Only the sequential request handler uses its run.
+// fileHandle is an open file description. Only the sequential request handler uses its run and writes.
 type fileHandle struct {
 	isReadOnly bool
 	// isMappingNoted is set once the server knows that the handle fills the page cache.
 	isMappingNoted atomic.Bool
 	// The latest run of sequential reads is [runStart, runEnd).
 	runStart, runEnd uint64
+	writes           writePattern
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {
@@ -132,7 +132,10 @@ func (m *Mount) writeFile(request fusedev.Request, message []byte) {
 	isWriteback := input.WriteFlags&fuse.WRITE_CACHE != 0
 	write := fileWrite{
 		mount: m.id, inode: request.NodeId, offset: input.Offset, data: data, time: time.Now().UnixNano(),
-		isAppend: input.Flags&unix.O_APPEND != 0 && !isWriteback, isWriteback: isWriteback,
+		isAppend: input.Flags&unix.O_APPEND != 0 && !isWriteback, isWriteback: isWriteback, isForServer: isWriteback || m.config.RunsDuringCuts,
+	}
+	if handle := m.getHandle(input.Fh); handle != nil && !isWriteback {
+		write.prediction = handle.writes.trackWrite(write.offset, uint64(len(data)))
 	}
 	output := &fuse.WriteOut{Size: uint32(len(data))}
 	if m.connection.writeLeased(write) {
@@ -142,10 +145,10 @@ func (m *Mount) writeFile(request fusedev.Request, message []byte) {
 	if m.transferSlots.Acquire(m.ctx, 1) != nil {
 		return
 	}
-	m.connection.send(write.encode(), wire.Append(nil, data), func(response *jobfspb.Response, _ []byte) {
+	m.connection.writeUnleased(write, func(errno unix.Errno) {
 		defer m.transferSlots.Release(1)
-		if response.Errno != 0 {
-			request.ReplyStatus(unix.Errno(response.Errno))
+		if errno != 0 {
+			request.ReplyStatus(errno)
 			return
 		}
 		fusedev.Reply(request, output)

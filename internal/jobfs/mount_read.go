@@ -53,18 +53,37 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 
 // serveRead answers read and releases its transfer slot.
 func (m *Mount) serveRead(read fileRead) {
+	if m.replyFromVolume(read) {
+		return
+	}
 	lease := m.connection.getLease(read.NodeId)
 	if lease.attributes == nil && read.isHandleReadOnly {
 		m.renewLease(read.Request)
 	}
 	// Every write outdates all cached blocks of a file, so a handle that is writing bypasses the cache.
 	isChanging := lease.isExclusive && !read.isHandleReadOnly || lease.hasWritableMapping && !read.isForMapping
-	if lease.attributes == nil || isChanging {
+	isAtEnd := read.extent.Offset >= lease.attributes.GetSize() && !lease.hasWritableMapping
+	if lease.attributes == nil || isChanging && !isAtEnd {
 		m.readFromServer(read)
 		return
 	}
 	read.extent.Length = min(read.extent.Length, lease.attributes.Size-min(lease.attributes.Size, read.extent.Offset))
 	m.readFromCache(read, lease.attributes)
+}
+
+// replyFromVolume answers read and releases its transfer slot, if this host has written all of it.
+func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
+	if !m.connection.ownsOffset(read.NodeId, read.extent.Offset) {
+		return false
+	}
+	buffer := wire.NewBuffer(int(read.extent.Length))
+	defer buffer.Release()
+	length, isRead := m.connection.readOwned(read.NodeId, buffer.Bytes(), read.extent.Offset)
+	if isRead {
+		read.ReplyBytes(buffer.Bytes()[:length])
+		m.transferSlots.Release(1)
+	}
+	return isRead
 }
 
 // trackRead returns how many bytes to fetch beyond read. The distance grows with a sequential run.
@@ -94,9 +113,7 @@ func (m *Mount) renewLease(request fusedev.Request) {
 }
 
 func (m *Mount) sendRead(inode uint64, extent sparse.Extent, isForMapping bool, handler responseHandler) {
-	m.connection.send(&jobfspb.Request{Mount: m.id, Inode: inode, Operation: &jobfspb.Request_Read{
-		Read: &jobfspb.Range{Offset: extent.Offset, Length: uint32(extent.Length), IsForMapping: isForMapping},
-	}}, nil, handler)
+	m.connection.read(remoteRead{mount: m.id, inode: inode, extent: extent, isForMapping: isForMapping}, handler)
 }
 
 // readFromServer answers read and releases its transfer slot.

@@ -149,19 +149,29 @@ func TestSnapshotStoresOnlyChangedPages(t *testing.T) {
 	check(unix.Close(descriptor))
 	expectEqual(t, "bytes of one data page and the tree", job.checkpoint(mount), 2*4096)
 	expectEqual(t, "bytes of the tree", job.checkpoint(mount), 4096)
+	descriptor = mount.open("large", unix.O_RDWR)
+	must(unix.Pwrite(descriptor, createRandomBytes(2, 2<<20), 0))
+	job.checkpoint(mount)
+	must(unix.Pwrite(descriptor, []byte("changed"), 1<<20))
+	check(unix.Close(descriptor))
+	expectEqual(t, "bytes of one data page, the tree and the volume's index", job.checkpoint(mount), 3*4096)
 }
 
 func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {
 	for name, injectFailure := range map[string]func(*testJob){
 		"connection": func(job *testJob) { check(job.serverConns[0].Close()) },
-		"storage":    func(job *testJob) { check(job.server.backing.Scratch.Close()) },
+		"storage":    func(job *testJob) { check(job.server.storage.scratch.Close()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			job := startJob(t, createFiles(t.TempDir(), map[string]string{"file": "data"}))
 			mount := job.mount(0, 0)
 			injectFailure(job)
 			results := make(chan error)
-			go func() { results <- unix.Truncate(mount.getPath("file"), 1) }()
+			go func() {
+				truncateErr := unix.Truncate(mount.getPath("file"), 1)
+				_, readErr := readPath(mount.getPath("file"))
+				results <- errors.Join(truncateErr, readErr)
+			}()
 			reported, isDisconnected := <-job.failures, name == "connection"
 			if isDisconnected {
 				reported = errors.Join(reported, <-job.failures) // by the server and by the client
@@ -173,11 +183,11 @@ func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {
 			expectEqual(t, "further reports", len(job.failures), 0)
 			select {
 			case err := <-results:
-				t.Fatalf("truncate returned %v, expected it to block", err)
+				t.Fatalf("truncate and read returned %v, expected them to block", err)
 			case <-time.After(50 * time.Millisecond):
 			}
 			mount.Abandon()
-			expectEqual(t, "truncate fails after Abandon", <-results != nil, true)
+			expectEqual(t, "a call fails after Abandon", <-results != nil, true)
 		})
 	}
 }
@@ -187,9 +197,11 @@ func TestJobDoesNotDependOnHostWithoutRunningRanks(t *testing.T) {
 	source, destination := job.mount(0, 0), job.mountWithConfig(1, MountConfig{Restoring: true})
 	source.writeText("file", "source")
 	expectEqual(t, "contents", destination.readText("file"), "source")
+	survivor := job.mount(2, 1)
+	job.moveVolume(0, 2)
 	source.Abandon()
 	check(job.serverConns[1].Close())
-	survivor := job.mount(2, 1)
+	expectEqual(t, "contents after the move", survivor.readText("file"), "source")
 	survivor.writeText("file", "new")
 	job.checkpoint(survivor)
 	expectEqual(t, "contents after the first host mounts again", job.mount(0, 0).readText("file"), "new")

@@ -36,8 +36,8 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restor
 
 // readImageFile reads a file that has no layers, without its holes.
 func readImageFile(ctx context.Context, image sparse.Reader, node *inode, buffer []byte, handler dataHandler) error {
-	start := node.contents.Extent.Offset
-	extents, err := image.ListExtents(ctx, node.contents.Extent)
+	start := getSlotExtent(node.slot).Offset
+	extents, err := image.ListExtents(ctx, getSlotExtent(node.slot))
 	if err != nil {
 		return err
 	}

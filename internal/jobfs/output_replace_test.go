@@ -23,7 +23,7 @@ func overwriteKeepingTime(path, contents string) {
 
 func exportChanges(job *testJob) []byte {
 	var stream bytes.Buffer
-	check(ExportChanges(context.Background(), job.image, &stream))
+	check(ExportChanges(context.Background(), job.mergeImages(), &stream))
 	return stream.Bytes()
 }
 
@@ -41,7 +41,7 @@ func TestOutputKeepsEveryVersionThatTheJobDidNotStartFrom(t *testing.T) {
 	check(os.Chtimes(filepath.Join(directory, "future"), time.Time{}, time.Now().Add(time.Hour)))
 	check(os.Rename(filepath.Join(directory, "older"), filepath.Join(directory, "moved")))
 	for _, expectedWarningCount := range []int{6, 1} {
-		expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), expectedWarningCount)
+		expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), expectedWarningCount)
 		expectTree(t, directory, map[string]string{
 			"unchanged": `644 "job"`, "equal": `644 "job"`, "removed": `644 "other"`,
 			"disguised": `644 "job"`, "disguised.replaced": `644 "other"`,
@@ -89,7 +89,7 @@ func TestOutputOfAnEarlierCheckpointKeepsAReplacedInput(t *testing.T) {
 	job.runScript(t, mount, "rm scratch")
 	resumedStream := exportChanges(job)
 	job.runScript(t, mount, "printf stopped | tee restart scratch >core")
-	exportAndApply(job.image, directory)
+	exportAndApply(job.mergeImages(), directory)
 	summary := must(ApplyChanges(context.Background(), bytes.NewReader(resumedStream), directory))
 	expectEqual(t, "warning count", len(summary.Warnings), 1)
 	expectTree(t, directory, map[string]string{"restart": `644 "stopped"`})
@@ -107,7 +107,7 @@ func TestTransferRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 	listTemporaryFiles := func() []string { return must(filepath.Glob(filepath.Join(directory, "results", temporaryPrefix+"*"))) }
 	var temporaryPaths []string
 	runConcurrentTransfer := readerFunc(func([]byte) (int, error) {
-		exportAndApply(job.image, directory)
+		exportAndApply(job.mergeImages(), directory)
 		temporaryPaths = listTemporaryFiles()
 		return 0, io.EOF
 	})
@@ -122,7 +122,7 @@ func TestTransferRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 	var input bytes.Buffer
 	check(PackInput(context.Background(), directory, &input, PackOptions{}))
 	expectEqual(t, "the next input has the temporary file", strings.Contains(input.String(), temporaryPrefix), false)
-	exportAndApply(job.image, directory)
+	exportAndApply(job.mergeImages(), directory)
 	expectEqual(t, "temporary file count", len(listTemporaryFiles()), 0)
 }
 

@@ -26,7 +26,7 @@ var (
 type ServerConfig struct {
 	// Image is the result of ImportInput or of a snapshot.
 	Image sparse.Reader
-	// ScratchDirectory holds the changes since the last accepted snapshot, in an unlinked file.
+	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
 	AdmitWrite diskspace.AdmitFunc
@@ -37,26 +37,21 @@ type ServerConfig struct {
 	OnFatal func(error)
 }
 
-// Server owns the job directory for one incarnation of a job.
+// Server owns the names, locks and extent maps of a job directory for one incarnation of a job.
 type Server struct {
 	config ServerConfig
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.Mutex
-	tree    *tree
-	backing blockmap.Backing
-	// imageReaders counts the reads of backing.Image that run without mu.
-	imageReaders *sync.WaitGroup
-	sessions     map[*session]struct{}
-	// failure is the reason why the server has stopped, or nil.
-	failure error
+	storage *serverStorage
 
-	// changedFiles are the files that have layers.
-	changedFiles map[*inode]struct{}
-	// deletedSlots maps a slot whose file was deleted since the last image to the generation of the deletion.
-	deletedSlots map[uint32]uint64
-	snapshot     *Snapshot
+	mu                sync.Mutex
+	tree              *tree
+	sessions          map[*session]struct{}
+	lastSessionNumber uint64
+	// failure is the reason why the server has stopped, or nil.
+	failure  error
+	snapshot *Snapshot
 
 	lockedInodes map[*inode]struct{}
 	lockCount    int
@@ -75,11 +70,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	s := &Server{
 		config:         config,
 		tree:           loaded,
-		backing:        blockmap.Backing{Image: config.Image},
-		imageReaders:   &sync.WaitGroup{},
 		sessions:       map[*session]struct{}{},
-		changedFiles:   map[*inode]struct{}{},
-		deletedSlots:   map[uint32]uint64{},
 		lockedInodes:   map[*inode]struct{}{},
 		inheritedOpens: map[uint32][]*inode{},
 	}
@@ -92,11 +83,13 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 			s.addInheritedOpen(loaded.inodes[record.Attributes.Inode], rank)
 		}
 	}
-	if s.backing.Scratch, err = blockmap.NewScratch(config.ScratchDirectory); err != nil {
+	scratch, err := blockmap.NewScratch(config.ScratchDirectory)
+	if err != nil {
 		return nil, fmt.Errorf("start job directory server: %w", err)
 	}
-	s.backing.Scratch.AdmitWrite = config.AdmitWrite
+	scratch.AdmitWrite = config.AdmitWrite
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, s.fail)
 	return s, nil
 }
 
@@ -106,10 +99,14 @@ func (s *Server) Close() {
 	s.mu.Lock()
 	s.failure = cmp.Or(s.failure, ErrClosed)
 	s.closeSessionsLocked()
-	imageReaders := s.imageReaders
 	s.mu.Unlock()
-	imageReaders.Wait()
-	_ = s.backing.Scratch.Close() // The file is unlinked, so an error loses nothing.
+	s.storage.close()
+}
+
+func (s *Server) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failLocked(err)
 }
 
 func (s *Server) closeSessionsLocked() {

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
@@ -25,37 +24,46 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 	if s.failure != nil {
 		return
 	}
-	data, imageReads, err := s.readLayers(c, request)
-	if len(imageReads) > 0 {
-		image, imageReaders := s.backing.Image, s.imageReaders
-		imageReaders.Add(1)
+	var data *wire.Buffer
+	storedExtents, err := s.locateRead(c, request)
+	if len(storedExtents) > 0 {
+		finishRead := s.storage.beginRead(c.node.slot, storedExtents)
 		s.mu.Unlock()
-		err = blockmap.ReadImage(s.ctx, image, imageReads)
-		imageReaders.Done()
+		data, err = finishRead()
 		s.mu.Lock()
 	}
 	s.completeLocked(c, err, data)
 }
 
-func (s *Server) readLayers(c *call, request *jobfspb.Range) (*wire.Buffer, []blockmap.ImageRead, error) {
+// locateRead tells the client which parts of a read are in volumes, and returns the other parts.
+func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) {
 	node := c.node
 	switch {
 	case s.tree.inodes[node.number] == nil:
-		return nil, nil, guestError(unix.ESTALE)
+		return nil, guestError(unix.ESTALE)
 	case !isRegular(node.mode) || request.Length > wire.MaxPayloadSize:
-		return nil, nil, guestError(unix.EINVAL)
+		return nil, guestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, node); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := collectMappedChanges(c, request); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
-	data := wire.NewBuffer(int(min(uint64(request.Length), node.size-min(node.size, request.Offset))))
-	imageReads, err := node.contents.ReadLayers(s.backing.Scratch, data.Bytes(), request.Offset)
-	return data, imageReads, err
+	start, end := clipRead(request.Offset, uint64(request.Length), node.size)
+	inVolumes := node.extents.clip(start, end)
+	if len(inVolumes) > 0 {
+		c.response.Extents = inVolumes.encode()
+		c.response.VolumeAddresses = node.listVolumeAddresses(c.response.Extents.Objects)
+	}
+	return inVolumes.listGaps(start, end), nil
+}
+
+// clipRead returns the part of a read that lies within a file of the given size.
+func clipRead(offset, length, size uint64) (start, end uint64) {
+	return offset, offset + min(length, size-min(size, offset))
 }
 
 // getWriteOffset returns where a write of length bytes begins in a file of the given size.
@@ -67,16 +75,14 @@ func getWriteOffset(requestedOffset uint64, isAppend bool, length int, size uint
 	return offset, offset <= MaxFileSize-uint64(length)
 }
 
+// writeFile stores a write that no lease could cover.
 func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	node, data := c.node, c.payload.Bytes()
 	if !isRegular(node.mode) {
 		return guestError(unix.EINVAL)
 	}
-	// A one-way write is covered by an exclusive lease, and the client has updated its own cache.
-	if !c.request.OneWay {
-		if err := prepareChange(c, node); err != nil {
-			return err
-		}
+	if err := prepareChange(c, node); err != nil {
+		return err
 	}
 	offset, isWithinLimit := getWriteOffset(write.Offset, write.Append, len(data), node.size)
 	if !isWithinLimit {
@@ -87,22 +93,20 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 			return err
 		}
 	}
-	s.markContentsChanged(c, node, write.Time)
-	node.size = max(node.size, offset+uint64(len(data)))
-	if err := node.contents.WriteAt(s.ctx, &s.backing, data, offset); err != nil {
-		return err
-	}
-	if !c.request.OneWay {
-		c.response.Inode = grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
-	}
+	markContentsChanged(c, node, write.Time)
+	end := offset + uint64(len(data))
+	node.size = max(node.size, end)
+	s.assignExtents(node, extentMap{{start: offset, end: end}}, nil)
+	s.storage.writeAt(node.slot, c.payload, offset)
+	c.payload = nil
+	c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
 	return nil
 }
 
 // markContentsChanged does the accounting for a change of node's contents by c.
-func (s *Server) markContentsChanged(c *call, node *inode, now int64) {
+func markContentsChanged(c *call, node *inode, now int64) {
 	node.version++
 	node.markModified(now)
-	s.changedFiles[node] = struct{}{}
 	invalidateChangedMappings(c, node)
 }
 
@@ -113,13 +117,17 @@ func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	case size > MaxFileSize:
 		return guestError(unix.EFBIG)
 	}
-	s.markContentsChanged(c, node, time.Now().UnixNano())
-	isShrinking := size < node.size
-	node.size = size
-	if isShrinking {
-		return node.contents.Truncate(s.ctx, &s.backing, size)
-	}
+	markContentsChanged(c, node, time.Now().UnixNano())
+	s.setFileSize(node, size)
 	return nil
+}
+
+func (s *Server) setFileSize(node *inode, size uint64) {
+	if size < node.size {
+		s.assignExtents(node, extentMap{{start: size, end: node.size}}, nil)
+		s.storage.truncate(node.slot, size)
+	}
+	node.size = size
 }
 
 func (s *Server) allocateFile(c *call, size uint64) error {

@@ -1,18 +1,21 @@
 package jobfs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
-// contentionPeriod is how long after a recall an inode is served without leases. Hosts that write
-// one file or directory together then pay one round trip per operation, and no recall.
+// contentionPeriod is how long after a recall an inode is served without leases on the whole
+// of it. Hosts that use one file or directory together then pay no recall for each operation.
 const contentionPeriod = 200 * time.Millisecond
 
 // sharingState is how clients currently use an inode.
 type sharingState struct {
 	leases map[*session]heldLease
+	// leasedRanges assigns ranges to the numbers of the sessions that may write them.
+	leasedRanges extentMap
 	// leaseWaiters are executed again when no recall is outstanding.
 	leaseWaiters   []*call
 	recallCount    int
@@ -28,8 +31,14 @@ type sharingState struct {
 }
 
 type heldLease struct {
+	// kind is the lease on the whole inode, if any.
 	kind       jobfspb.Lease
+	hasRanges  bool
 	isRecalled bool
+}
+
+func (l heldLease) permitsWrites() bool {
+	return l.kind == jobfspb.Lease_LEASE_EXCLUSIVE || l.hasRanges
 }
 
 func (n *inode) getSharing() *sharingState {
@@ -39,17 +48,17 @@ func (n *inode) getSharing() *sharingState {
 	return n.sharing
 }
 
-// recallLeases recalls the other sessions' leases that are at least as strong as weakest, and
-// reports whether there are any.
-func recallLeases(requester *session, node *inode, weakest jobfspb.Lease) (mustWait bool) {
+// recallLeases recalls the leases on node for which isConflicting is true, and reports whether there are any.
+func recallLeases(node *inode, isConflicting func(*session, heldLease) bool) (mustWait bool) {
 	sharing := node.getSharing()
 	for holder, lease := range sharing.leases {
-		if holder == requester || lease.kind < weakest {
+		if !isConflicting(holder, lease) {
 			continue
 		}
 		mustWait = true
 		if !lease.isRecalled {
-			sharing.leases[holder] = heldLease{kind: lease.kind, isRecalled: true}
+			lease.isRecalled = true
+			sharing.leases[holder] = lease
 			sharing.recallCount++
 			holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number, NeedsAcknowledgement: true}}, nil)
 		}
@@ -57,9 +66,9 @@ func recallLeases(requester *session, node *inode, weakest jobfspb.Lease) (mustW
 	return mustWait
 }
 
-// prepareRead defers c while another client may have writes to node in flight.
+// prepareRead defers c while another client may have unreported writes to node.
 func prepareRead(c *call, node *inode) error {
-	if recallLeases(c.session, node, jobfspb.Lease_LEASE_EXCLUSIVE) {
+	if recallLeases(node, func(holder *session, lease heldLease) bool { return holder != c.session && lease.permitsWrites() }) {
 		node.sharing.leaseWaiters = append(node.sharing.leaseWaiters, c)
 		return errDeferred
 	}
@@ -71,7 +80,7 @@ func prepareRead(c *call, node *inode) error {
 func prepareChange(c *call, nodes ...*inode) error {
 	var awaited *inode
 	for _, node := range nodes {
-		if node != nil && recallLeases(c.session, node, jobfspb.Lease_LEASE_SHARED) {
+		if node != nil && recallLeases(node, func(holder *session, _ heldLease) bool { return holder != c.session }) {
 			awaited = node
 		}
 	}
@@ -95,11 +104,23 @@ func (s *Server) endLease(session *session, node *inode) {
 	lease := sharing.leases[session]
 	delete(sharing.leases, session)
 	delete(session.leasedInodes, node)
+	if lease.hasRanges {
+		sharing.leasedRanges = slices.DeleteFunc(sharing.leasedRanges, func(leased extent) bool { return leased.owner == session.number })
+	}
 	if !lease.isRecalled {
 		return
 	}
 	sharing.contendedUntil = time.Now().Add(contentionPeriod)
 	if sharing.recallCount--; sharing.recallCount == 0 {
+		// Range requests go last, or each call after one would have to recall it again.
+		var rangeRequests []*call
+		sharing.leaseWaiters = slices.DeleteFunc(sharing.leaseWaiters, func(c *call) bool {
+			if c.request.GetLeaseRanges() != nil {
+				rangeRequests = append(rangeRequests, c)
+			}
+			return c.request.GetLeaseRanges() != nil
+		})
+		sharing.leaseWaiters = append(sharing.leaseWaiters, rangeRequests...)
 		s.resumeCalls(&sharing.leaseWaiters)
 	}
 }
@@ -109,17 +130,18 @@ func (s *Server) endLease(session *session, node *inode) {
 //
 // A restoring mount gets no lease, so that the job does not depend on the destination of a
 // migration before it commits.
-func grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
+func (s *Server) grantLease(c *call, node *inode, kind jobfspb.Lease) *jobfspb.InodeState {
 	state := &jobfspb.InodeState{Attributes: node.getAttributes()}
 	sharing := node.getSharing()
 	if c.mount.isRestoring || sharing.recallCount > 0 || time.Now().Before(sharing.contendedUntil) {
 		return state
 	}
-	state.Lease = max(kind, sharing.leases[c.session].kind)
-	sharing.leases[c.session] = heldLease{kind: state.Lease}
-	c.session.leasedInodes[node] = struct{}{}
+	lease := sharing.leases[c.session]
+	lease.kind = max(kind, lease.kind)
+	sharing.leases[c.session], c.session.leasedInodes[node] = lease, struct{}{}
+	state.Lease, state.SoleObject = lease.kind, node.findSoleObject(c.session)
 	var hasMapping bool
-	if hasMapping, state.HasWritableMapping = sharing.findMappings(); hasMapping {
+	if hasMapping, state.HasWritableMapping = sharing.findMappings(); hasMapping || !s.hasExtentCapacity(node) {
 		state.Lease = jobfspb.Lease_LEASE_SHARED
 	}
 	return state
@@ -130,6 +152,6 @@ func (s *Server) describeInode(c *call, node *inode) error {
 	if err := prepareRead(c, node); err != nil {
 		return err
 	}
-	c.response.Inode = grantLease(c, node, jobfspb.Lease_LEASE_SHARED)
+	c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_SHARED)
 	return nil
 }

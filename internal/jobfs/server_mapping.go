@@ -8,7 +8,7 @@ import (
 )
 
 // Memory mappings are the only file contents that a kernel caches. While a rank has a file mapped:
-//   - No client has an exclusive lease, and another rank's change is answered only after the mapping's
+//   - No client has a lease for writing, and another rank's change is answered only after the mapping's
 //     pages have been invalidated.
 //   - If the mapping is writable, another rank's read first makes it write its changes back.
 //
@@ -16,7 +16,7 @@ import (
 // rank closes it.
 
 // noteMapping ends the leases under which a client could overlook the mapping.
-func noteMapping(c *call, mapping *jobfspb.Mapping) error {
+func (s *Server) noteMapping(c *call, mapping *jobfspb.Mapping) error {
 	sharing := c.node.getSharing()
 	open := sharing.opens[c.mount]
 	if open == nil {
@@ -24,14 +24,14 @@ func noteMapping(c *call, mapping *jobfspb.Mapping) error {
 	}
 	_, hadWritableMapping := sharing.findMappings()
 	prepare := prepareRead
-	if mapping.IsWritable && !hadWritableMapping || sharing.leases[c.session].kind == jobfspb.Lease_LEASE_EXCLUSIVE {
+	if mapping.IsWritable && !hadWritableMapping || sharing.leases[c.session].permitsWrites() {
 		prepare = func(c *call, node *inode) error { return prepareChange(c, node) }
 	}
 	if err := prepare(c, c.node); err != nil {
 		return err
 	}
 	open.isMapped, open.isMappedWritable = true, open.isMappedWritable || mapping.IsWritable
-	c.response.Inode = grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
+	c.response.Inode = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
 	return nil
 }
 

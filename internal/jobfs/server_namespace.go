@@ -53,7 +53,7 @@ func (s *Server) lookUpName(c *call, name []byte) error {
 	} else if err := s.describeInode(c, entry.child); err != nil {
 		return err
 	}
-	c.response.Directory = grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
+	c.response.Directory = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
 	return err
 }
 
@@ -83,11 +83,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
 	s.tree.addLink(c.node, string(create.Name), node, now)
 	if isRegular(node.mode) {
-		// The slot may still hold a deleted file in the image.
-		s.markContentsChanged(c, node, now)
-		if err := node.contents.Truncate(s.ctx, &s.backing, 0); err != nil {
-			return err
-		}
+		markContentsChanged(c, node, now)
 		if create.Open != nil {
 			return s.openInode(c, node, &jobfspb.Open{Truncate: true})
 		}
@@ -242,13 +238,16 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 	return nil
 }
 
-func (s *Server) getUsage(c *call) error {
-	totalBytes, freeBytes, err := s.backing.Scratch.GetCapacity()
+// serveUsage answers on its own goroutine, because it asks the file system.
+func (s *Server) serveUsage(c *call) {
+	totalBytes, freeBytes, err := s.storage.scratch.GetCapacity()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	c.response.Usage = &jobfspb.Usage{
 		TotalBytes:  totalBytes,
 		FreeBytes:   freeBytes,
 		TotalInodes: maxMetadataBytes / (inodeCostBytes + linkCostBytes),
 		FreeInodes:  uint64(max(0, maxMetadataBytes-s.tree.metadataBytes)) / (inodeCostBytes + linkCostBytes),
 	}
-	return err
+	s.completeLocked(c, err, nil)
 }

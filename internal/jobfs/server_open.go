@@ -3,7 +3,6 @@ package jobfs
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -136,7 +135,7 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 	if err := s.resizeFile(c, node, 0); err != nil {
 		return err
 	}
-	c.response.Inode = grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
 	return nil
 }
 
@@ -175,15 +174,9 @@ func (s *Server) deleteIfUnused(node *inode) {
 		holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)
 		s.endLease(holder, node)
 	}
-	if !isRegular(node.mode) {
-		return
+	if isRegular(node.mode) {
+		s.setFileSize(node, 0)
 	}
-	delete(s.changedFiles, node)
-	s.deletedSlots[node.slot] = s.backing.Generation
-	if s.snapshot != nil {
-		s.snapshot.deletedLayers = append(s.snapshot.deletedLayers, node.contents.DetachLayers(s.snapshot.generation)...)
-	}
-	s.backing.Scratch.FreeLayers(node.contents.DetachLayers(math.MaxUint64))
 }
 
 // retainReplacedInode keeps node for replacedInodeLifetime.

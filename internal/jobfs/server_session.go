@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	// maxSessionReadCount bounds the read buffers of one connection that are not yet in its send queue.
 	maxSessionReadCount = 8
 )
@@ -37,6 +37,9 @@ type session struct {
 	readSlots *semaphore.Weighted
 
 	// Server.mu guards the remaining fields.
+	number uint64
+	// volumeAddress is where other clients reach the client's volume.
+	volumeAddress  string
 	mounts         map[uint64]*attachment
 	leasedInodes   map[*inode]struct{}
 	lastReceivedID uint64
@@ -70,7 +73,8 @@ func (s *Server) ServeConn(conn net.Conn) {
 	}
 	session.ctx, session.cancel = context.WithCancel(s.ctx)
 	s.mu.Lock()
-	s.sessions[session] = struct{}{}
+	s.lastSessionNumber++
+	s.sessions[session], session.number = struct{}{}, s.lastSessionNumber
 	s.mu.Unlock()
 
 	var workers sync.WaitGroup
@@ -96,6 +100,9 @@ func (s *Server) receiveRequests(session *session, conn net.Conn) error {
 		payload, err := reader.ReadFrame(request)
 		if err != nil || request.GetDisconnect() {
 			return err
+		}
+		if payload != nil {
+			s.storage.waitForCapacity()
 		}
 		s.mu.Lock()
 		session.lastReceivedID = request.Id
@@ -177,6 +184,11 @@ func (s *Server) dispatchCall(c *call) error {
 			s.endLease(c.session, c.node)
 		}
 		return nil
+	case *jobfspb.Request_Announce:
+		s.recordAnnouncement(c.session, operation.Announce)
+		return nil
+	case *jobfspb.Request_RecordWrites:
+		return s.recordWrites(c, operation.RecordWrites)
 	}
 	if c.mount == nil {
 		return guestError(unix.ENOTCONN)
@@ -197,7 +209,8 @@ func (s *Server) dispatchCall(c *call) error {
 	case *jobfspb.Request_AcknowledgeInvalidation:
 		s.acknowledgeInvalidation(c.mount, c.request.Inode)
 	case *jobfspb.Request_GetUsage:
-		return s.getUsage(c)
+		go s.serveUsage(c)
+		return errDeferred
 	default:
 		return s.dispatchInodeCall(c)
 	}
@@ -235,6 +248,8 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		return errDeferred
 	case *jobfspb.Request_Write:
 		return s.writeFile(c, operation.Write)
+	case *jobfspb.Request_LeaseRanges:
+		return s.leaseRanges(c, operation.LeaseRanges)
 	case *jobfspb.Request_Allocate:
 		return s.allocateFile(c, operation.Allocate)
 	case *jobfspb.Request_ReadDirectory:
@@ -248,7 +263,7 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	case *jobfspb.Request_CancelLockWait:
 		s.cancelLockWait(c, operation.CancelLockWait)
 	case *jobfspb.Request_NoteMapping:
-		return noteMapping(c, operation.NoteMapping)
+		return s.noteMapping(c, operation.NoteMapping)
 	default:
 		return fmt.Errorf("request %d of rank %d has an unknown operation", c.request.Id, c.mount.rank)
 	}

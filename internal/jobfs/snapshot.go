@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,20 +12,23 @@ import (
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
-// Snapshot is the state of a job directory at one instant: files, unlinked files that are open, and
-// locks. It must be ended with Accept or Discard; later calls of either do nothing.
+// Snapshot is the server's part of a job directory at one instant: the tree, unlinked files that are
+// open, locks, and the contents that are in no volume. It must be ended with Accept or Discard; later
+// calls of either do nothing.
 type Snapshot struct {
-	server       *Server
+	server *Server
+	tree   *jobfspb.Tree
+	// A task of the storage sets generation and changedFiles, and waitForFiles waits for it.
+	waitForFiles func() error
 	generation   uint64
-	tree         *jobfspb.Tree
 	changedFiles []blockmap.File
-	deletedSlots []uint32
-	// deletedLayers belong to files that were deleted after the snapshot. Server.mu guards it.
-	deletedLayers blockmap.Layers
+	// unusedObjects maps the objects that lost their last extent after the snapshot to their holders.
+	// Server.mu guards it.
+	unusedObjects map[objectKey]*session
 }
 
-// Snapshot captures the directory without copying file contents. It contains a rank's writes up to
-// the rank's last Mount.Flush at least.
+// Snapshot captures the directory without copying file contents. The snapshots of the volumes belong to
+// it if no rank has run since its last Mount.Flush.
 func (s *Server) Snapshot() (*Snapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -38,35 +39,24 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 		return nil, errors.New("snapshot job directory: the previous snapshot is neither accepted nor discarded")
 	}
 	s.expireReplacedInodes(time.Now().Add(replacedInodeLifetime))
-	snapshot := &Snapshot{
-		server:       s,
-		generation:   s.backing.Generation,
-		tree:         s.tree.encode(),
-		deletedSlots: slices.Collect(maps.Keys(s.deletedSlots)),
-	}
+	snapshot, storage := &Snapshot{server: s, tree: s.tree.encode(), unusedObjects: map[objectKey]*session{}}, s.storage
 	snapshot.tree.Locks = s.encodeLocks()
-	for node := range s.changedFiles {
-		snapshot.changedFiles = append(snapshot.changedFiles, node.contents)
-	}
-	s.backing.Generation++
+	snapshot.waitForFiles = storage.queueTask(func() error {
+		for _, file := range storage.changedFiles {
+			snapshot.changedFiles = append(snapshot.changedFiles, *file)
+		}
+		snapshot.generation = storage.backing.Generation
+		storage.backing.Generation++
+		return nil
+	})
 	s.snapshot = snapshot
 	return snapshot, nil
 }
 
 // WriteTo stores the snapshot in writer, whose base is the server's current image.
 func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
-	for _, slot := range s.deletedSlots {
-		if err := writer.Clear(ctx, getSlotExtent(slot)); err != nil {
-			return fmt.Errorf("clear slot %d of job directory: %w", slot, err)
-		}
-	}
-	if len(s.changedFiles) > 0 {
-		buffer := new(blockmap.CopyBuffer)
-		for _, file := range s.changedFiles {
-			if err := file.WriteChanges(ctx, s.server.backing.Scratch, writer, buffer); err != nil {
-				return fmt.Errorf("store file contents of job directory: %w", err)
-			}
-		}
+	if err := s.writeFiles(ctx, writer); err != nil {
+		return fmt.Errorf("store file contents of job directory: %w", err)
 	}
 	if err := writeTree(ctx, writer, s.tree); err != nil {
 		return fmt.Errorf("store tree of job directory: %w", err)
@@ -74,38 +64,62 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 	return nil
 }
 
+func (s *Snapshot) writeFiles(ctx context.Context, writer sparse.Writer) error {
+	if err := s.waitForFiles(); err != nil || len(s.changedFiles) == 0 {
+		return err
+	}
+	buffer := new(blockmap.CopyBuffer)
+	for _, file := range s.changedFiles {
+		if err := file.WriteChanges(ctx, s.server.storage.scratch, writer, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Accept makes newImage, the result of WriteTo, the server's image, and reclaims the scratch space
 // of the snapshot. When it returns, the previous image is no longer used.
 func (s *Snapshot) Accept(newImage sparse.Reader) {
-	server := s.server
+	server, storage := s.server, s.server.storage
 	server.mu.Lock()
 	if server.snapshot != s {
 		server.mu.Unlock()
 		return
 	}
-	unusedLayers := s.deletedLayers
-	for node := range server.changedFiles {
-		unusedLayers = append(unusedLayers, node.contents.DetachLayers(s.generation)...)
-		if len(node.contents.Layers) == 0 {
-			delete(server.changedFiles, node)
+	var unusedLayers blockmap.Layers
+	var previousReaders *sync.WaitGroup
+	wait := storage.queueTask(func() error {
+		for slot, file := range storage.changedFiles {
+			if unusedLayers = append(unusedLayers, file.DetachLayers(s.generation)...); len(file.Layers) == 0 {
+				delete(storage.changedFiles, slot)
+			}
 		}
-	}
-	maps.DeleteFunc(server.deletedSlots, func(_ uint32, generation uint64) bool { return generation <= s.generation })
-	previousReaders := server.imageReaders
-	server.backing.Image, server.imageReaders, server.snapshot = newImage, &sync.WaitGroup{}, nil
+		previousReaders = storage.imageReaders
+		storage.backing.Image, storage.imageReaders = newImage, &sync.WaitGroup{}
+		return nil
+	})
+	s.endLocked()
 	server.mu.Unlock()
-
-	previousReaders.Wait()
-	server.backing.Scratch.FreeLayers(unusedLayers)
+	if wait() == nil {
+		previousReaders.Wait()
+		storage.scratch.FreeLayers(unusedLayers)
+	}
 }
 
 // Discard leaves the snapshot's changes to the next snapshot.
 func (s *Snapshot) Discard() {
-	server := s.server
-	server.mu.Lock()
-	defer server.mu.Unlock()
-	if server.snapshot == s {
-		server.snapshot = nil
-		server.backing.Scratch.FreeLayers(s.deletedLayers)
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	if s.server.snapshot == s {
+		s.endLocked()
+	}
+}
+
+func (s *Snapshot) endLocked() {
+	s.server.snapshot = nil
+	for key, holder := range s.unusedObjects {
+		if node := s.server.tree.inodes[key.inode]; node == nil || node.objects[key.id] == nil {
+			s.server.reportUnusedObject(holder, key)
+		}
 	}
 }

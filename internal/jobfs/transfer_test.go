@@ -57,18 +57,18 @@ func TestOutputKeepsUserData(t *testing.T) {
 	mount := job.mount(0, 0)
 	job.runScript(t, mount, "rm -r old; printf 1 >first; printf 2 >second; printf 3 >third")
 	createFiles(directory, map[string]string{"old/edited": "edited", "old/created": "user", "untouched": "edited"})
-	exportAndApply(job.image, directory)
+	exportAndApply(job.mergeImages(), directory)
 	check(os.Rename(filepath.Join(directory, "first"), filepath.Join(directory, "saved")))
 	createFiles(directory, map[string]string{"second": "edited"})
 	job.runScript(t, mount, "rm first second third")
-	expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 2)
+	expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), 2)
 	expectTree(t, directory, map[string]string{
 		"old": "directory 755", "old/edited": `644 "edited"`, "old/created": `644 "user"`,
 		"untouched": `644 "edited"`, "saved": `644 "1"`, "second": `644 "edited"`,
 	})
 
 	other := createFiles(t.TempDir(), map[string]string{"old/plain": "unrelated"})
-	exportAndApply(job.image, other)
+	exportAndApply(job.mergeImages(), other)
 	expectTree(t, other, map[string]string{"old": "directory 755", "old/plain": `644 "unrelated"`})
 }
 
@@ -80,9 +80,9 @@ func TestOutputKeepsVersionThatChangedDuringJob(t *testing.T) {
 	createFiles(directory, map[string]string{"results": "0 from another job"})
 	// File times come from a coarse clock, which may still precede the submission.
 	check(os.Chtimes(filepath.Join(directory, "results"), time.Time{}, time.Now()))
-	expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 1)
+	expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), 1)
 	job.runScript(t, mount, "printf 2 >>results")
-	expectEqual(t, "warning count", len(exportAndApply(job.image, directory).Warnings), 0)
+	expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), 0)
 	expectTree(t, directory, map[string]string{"results": `644 "012"`, "results.replaced": `644 "0 from another job"`, "log": `644 "01"`})
 }
 
@@ -97,11 +97,11 @@ func TestOutputFollowsOnlyUnchangedInputLinksToDirectories(t *testing.T) {
 	job := startJob(t, directory)
 	mount := job.mount(0, 0)
 	job.runScript(t, mount, "printf 1 >results/temporary; ln -s "+outside+"/private link")
-	exportAndApply(job.image, directory)
+	exportAndApply(job.mergeImages(), directory)
 	job.runScript(t, mount, `printf + >>grid; printf new >alias; printf new | tee results/new >results/restart; ln results/new copy
 		rm -r results/old results/temporary forcing link; mkdir forcing link; printf new | tee forcing/wind >link/key`)
 	for range 2 {
-		exportAndApply(job.image, directory)
+		exportAndApply(job.mergeImages(), directory)
 		expectTree(t, outside, map[string]string{
 			"grid": `644 "grid"`, "forcing": "directory 755", "forcing/wind": `644 "wind"`, "private": "directory 755", "private/key": `644 "key"`,
 			"results": "directory 755", "results/old": `644 "old"`, "results/new": `644 "new"`, "results/restart": `644 "new"`,
@@ -119,7 +119,7 @@ func TestTruncatedOutputKeepsRenamedInput(t *testing.T) {
 	job := startJob(t, directory)
 	job.runScript(t, job.mount(0, 0), "mv old new")
 	var stream bytes.Buffer
-	check(ExportChanges(context.Background(), job.image, &stream))
+	check(ExportChanges(context.Background(), job.mergeImages(), &stream))
 	for length := range stream.Len() {
 		_, err := ApplyChanges(context.Background(), bytes.NewReader(stream.Bytes()[:length]), directory)
 		expectEqual(t, "error is ErrInvalidStream", errors.Is(err, ErrInvalidStream), true)

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -16,6 +15,7 @@ const (
 	maxMetadataBytes = 512 << 20
 	inodeCostBytes   = 512
 	linkCostBytes    = 128
+	extentCostBytes  = 32
 
 	// Cookies 1 and 2 are the offsets after "." and "..".
 	parentCookie = 2
@@ -32,9 +32,12 @@ type inode struct {
 	symlinkTarget                            []byte
 	links                                    []*link
 
-	slot     uint32        // regular files only
-	contents blockmap.File // regular files only
-	children *directory    // directories only
+	// A regular file's contents are in the objects that extents names, and otherwise in its slot.
+	slot    uint32
+	extents extentMap
+	objects map[uint64]*objectUse
+	// children is nil unless the inode is a directory.
+	children *directory
 
 	// record caches the immutable encoding of the fields above. Every change resets it to nil.
 	record *jobfspb.Inode
@@ -101,10 +104,7 @@ func (t *tree) allocateSlot() uint32 {
 }
 
 func (t *tree) insertInode(node *inode) {
-	switch {
-	case isRegular(node.mode):
-		node.contents.Extent = getSlotExtent(node.slot)
-	case isDirectory(node.mode):
+	if isDirectory(node.mode) {
 		node.size = 4096
 		node.children = &directory{byName: map[string]*link{}, lastCookie: parentCookie}
 	}

@@ -26,7 +26,7 @@ func (t *tree) encode() *jobfspb.Tree {
 }
 
 func (n *inode) encode() *jobfspb.Inode {
-	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot}
+	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot, Extents: n.extents.encode()}
 	for _, entry := range n.links {
 		record.Links = append(record.Links, &jobfspb.Link{
 			Directory: entry.parent.number, Name: []byte(entry.name), Cookie: entry.cookie, IsInput: entry.isInput,
@@ -82,7 +82,12 @@ func (t *tree) decodeInode(record *jobfspb.Inode) error {
 		accessTime: attributes.AccessTime, modificationTime: attributes.ModificationTime, changeTime: attributes.ChangeTime,
 		symlinkTarget: attributes.SymlinkTarget, slot: record.Slot, record: record,
 	}
+	extents, err := decodeExtents(record.Extents, node.size)
+	if err != nil {
+		return fmt.Errorf("inode %d: %w", number, err)
+	}
 	t.insertInode(node)
+	t.assignExtents(node, extents)
 	if node.children != nil {
 		node.children.lastCookie = max(parentCookie, record.LastCookie)
 	}

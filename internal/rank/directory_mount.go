@@ -17,7 +17,7 @@ func (g *group) UseDirectory(ctx context.Context, use func(mountPath string) err
 	defer os.Remove(mountPath)
 	job := g.config.Job
 	// No rank has this index, so the mount takes over no rank's locks or unlinked files.
-	mount, err := g.files.Mount(ctx, jobfs.MountConfig{Rank: len(job.Ranks), Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid()})
+	mount, err := g.files.Mount(ctx, jobfs.MountConfig{Rank: len(job.Ranks), Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), RunsDuringCuts: true})
 	if err != nil {
 		return err
 	}

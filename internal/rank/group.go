@@ -75,6 +75,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	}
 	g.pmi = pmi.NewServer(pmi.ServerConfig{JobID: job.Id, RankCount: job.Spec.CountRanks(), RanksPerNode: job.Spec.GetVMSize(), Backend: g.shared, Logger: g.logger})
 	g.files = jobfs.NewClient(jobfs.ClientConfig{
+		Volume: config.Volume, DialVolume: g.shared.dialVolume, Address: job.Addresses[h.Name].GetControl(),
 		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
 		Logger: g.logger, OnFailure: g.reportBroken,
 	})

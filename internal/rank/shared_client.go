@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
 	"github.com/gang-cluster/gang/internal/retry"
+	"github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -60,11 +62,23 @@ func (c *sharedClient) readStdin(ctx context.Context, offset uint64) (data []byt
 }
 
 func (c *sharedClient) dialDirectory(ctx context.Context) (net.Conn, error) {
-	conn, err := c.host.DialDirectory(ctx, c.address)
+	return c.dial(ctx, c.address, worker.DirectoryServer)
+}
+
+func (c *sharedClient) dialVolume(ctx context.Context, address string) (net.Conn, error) {
+	return c.dial(ctx, address, worker.DirectoryVolume)
+}
+
+func (c *sharedClient) dial(ctx context.Context, address string, service worker.DirectoryService) (net.Conn, error) {
+	var header bytes.Buffer
+	if _, err := protodelim.MarshalTo(&header, c.job); err != nil {
+		return nil, err
+	}
+	conn, err := c.host.DialDirectory(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := protodelim.MarshalTo(conn, c.job); err != nil {
+	if _, err := conn.Write(append(header.Bytes(), byte(service))); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil

@@ -17,6 +17,9 @@ func (j *job) runStep(command *workerpb.Command, result *workerpb.Result) error 
 	step, answered := &sequencer.Step{Command: command, Result: result}, make(chan struct{})
 	j.apply(func(now time.Time) sequencer.Effects {
 		j.answers[step] = answered
+		if j.volume != nil {
+			j.volume.recordSavedOperation(command.SavedOperation)
+		}
 		return j.sequencer.Submit(now, step)
 	})
 	<-answered
@@ -156,7 +159,9 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 		j.waitForExits(current.ctx, command.GetStop().GracePeriod.AsDuration())
 		return nil
 	case sequencer.KillRanks:
-		return j.killRanks(current, command.GetStop())
+		err := j.killRanks(current, command.GetStop())
+		result.HasDirectoryVolume = j.volume != nil && !j.volume.IsEmpty()
+		return err
 	default:
 		return fmt.Errorf("%v has no implementation", action)
 	}

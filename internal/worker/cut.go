@@ -49,6 +49,11 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 			return err
 		}
 	}
+	if current.isCut() {
+		if err := j.captureVolume(current); err != nil {
+			return err
+		}
+	}
 	if j.stopped {
 		return nil
 	}
@@ -68,6 +73,9 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 		}
 		return exportFinalImage(ctx, current, series, result)
 	})
+	if err == nil && !current.isCut() {
+		err = j.exportVolume(current, true, result)
+	}
 	if err == nil && current.isCut() && isAlone {
 		j.retainHostFiles(current)
 	}
@@ -84,6 +92,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 			result.Images = append(result.Images, series.describeImage(image))
 		})
 	}
+	saver.startVolume()
 	if j.shared != nil {
 		replica := step.Plan.DirectoryReplica
 		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
@@ -116,18 +125,34 @@ func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaT
 
 // start saves the pending snapshot of images in the background, and then calls record.
 func (s *saver) start(name string, images *chain, replica string, record func(*gangpb.SavedImage)) {
-	s.tasks.Go(func() error {
+	s.startImage(name, replica, func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error) {
 		if images.snapshot == nil {
-			return fmt.Errorf("%s was not captured in operation %d", name, s.current.number)
+			return nil, 0, fmt.Errorf("it was not captured in operation %d", s.current.number)
 		}
+		storedBytes, err := images.writeSnapshot(ctx, replicaAddress)
+		if err != nil {
+			return nil, 0, err
+		}
+		image, err := images.base.Reopen()
+		return image, storedBytes, err
+	}, record)
+}
+
+// writeImageFunc returns a handle of a new image, and the bytes that it added.
+type writeImageFunc func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error)
+
+// startImage writes and pins an image in the background, and then calls record.
+func (s *saver) startImage(name, replica string, write writeImageFunc, record func(*gangpb.SavedImage)) {
+	s.tasks.Go(func() error {
 		address := s.plan.Addresses[replica].GetControl()
 		ctx, stopWatching := s.job.config.watchPeer(s.ctx, replica, address, s.replicaTimeout)
 		defer stopWatching()
-		storedBytes, err := images.writeSnapshot(ctx, address)
+		image, storedBytes, err := write(ctx, address)
 		var saved *gangpb.SavedImage
 		if err == nil {
+			defer image.Close()
 			generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
-			saved, err = s.job.config.pinOnTwoHosts(ctx, images.base, generation, replica, address)
+			saved, err = s.job.config.pinOnTwoHosts(ctx, image, generation, replica, address)
 		}
 		if err != nil {
 			return fmt.Errorf("save %s: %w", name, classifyStoreError(getCause(ctx, err)))

@@ -71,7 +71,8 @@ type job struct {
 	answers    map[*sequencer.Step]chan struct{}
 	operations map[uint64]*operation
 	group      Group
-	// spec is set with group.
+	// spec and volume are set with group.
+	volume  *volume
 	spec    *gangpb.JobSpec
 	shared  *sharedState
 	members map[int]*member
@@ -103,6 +104,7 @@ func (j *job) run() {
 	closeMembers(j.listMembers())
 	if j.group != nil {
 		j.group.Close()
+		j.volume.Close()
 	}
 	if j.shared != nil {
 		j.shared.close()
@@ -148,8 +150,10 @@ func (j *job) openGroup(description *gangpb.Job) error {
 	if j.group != nil {
 		return nil
 	}
+	files := j.newVolume(description)
 	group, err := j.config.OpenGroup(GroupConfig{
-		Job: description, Directory: filepath.Join(j.directory, "ranks"), HostFiles: &j.hostFiles,
+		Volume: files.Volume,
+		Job:    description, Directory: filepath.Join(j.directory, "ranks"), HostFiles: &j.hostFiles,
 		OnFailure: func(failure *workerpb.Failure) { j.recordFailure(failure) },
 		OnExit:    func() { wake(j.reportDue) },
 	})
@@ -158,7 +162,7 @@ func (j *job) openGroup(description *gangpb.Job) error {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.group, j.spec = group, description.Spec
+	j.group, j.spec, j.volume = group, description.Spec, files
 	return nil
 }
 

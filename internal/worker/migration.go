@@ -63,7 +63,10 @@ func (j *job) copyMemory(current *operation, result *workerpb.Result) error {
 	for index, series := range current.series {
 		tasks.Go(func() error { return j.wrapRankError(index, exportImage(ctx, current, series, result)) })
 	}
-	return tasks.Wait()
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	return j.exportVolume(current, false, result)
 }
 
 // deferCollection keeps the sweep of a pre-copy round's garbage out of the blackout.
@@ -115,6 +118,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	if !step.Final {
 		tasks.Go(func() error { return j.config.probePeers(ctx, step) })
 	}
+	tasks.Go(func() error { return j.receiveVolume(ctx, current, step.Images, sourceAddress) })
 	for _, image := range step.Images {
 		tasks.Go(func() error {
 			return j.wrapRankError(int(image.Rank), j.receiveRank(ctx, current, image, sourceAddress, step.Final))
@@ -175,6 +179,7 @@ func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 			return fmt.Errorf("rank %d is placed on this host but is not loaded", index)
 		}
 	}
+	j.placeVolume(current)
 	j.group.SetPlacement(current.number, description)
 	return nil
 }

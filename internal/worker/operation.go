@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -25,6 +26,11 @@ type operation struct {
 	series map[int]*rankSeries
 	// probeReference names the image that a migration's source serves for Probe.
 	probeReference []byte
+	// volumeSnapshot is nil unless a cut has captured files on this host, which then had volumeRanks.
+	volumeSnapshot *jobfs.VolumeSnapshot
+	volumeRanks    []int
+	// arrivingVolume is the source's volume, if the migration brings it here.
+	arrivingVolume *loadedVolume
 	// departing are ranks that the new placement has moved away.
 	departing []*member
 
@@ -91,5 +97,7 @@ func (o *operation) release() {
 		cleanUp()
 	}
 	o.releaseSeries()
+	o.volumeSnapshot.Discard()
+	o.arrivingVolume.close()
 	closeMembers(slices.AppendSeq(o.departing, maps.Values(o.arriving)))
 }

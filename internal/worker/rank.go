@@ -6,6 +6,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/hostfile"
+	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
@@ -17,6 +18,8 @@ type GroupConfig struct {
 	Job *gangpb.Job
 	// Directory is private to the group, and is removed after Close.
 	Directory string
+	// Volume receives what the ranks write to the job directory.
+	Volume *jobfs.Volume
 	// HostFiles holds the read-only files that the ranks have mapped or open.
 	HostFiles *hostfile.Set
 	// OnFailure reports that the incarnation cannot continue. OnExit reports that a rank has exited.

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -13,7 +12,6 @@ import (
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // The PMI state follows the log's regions in the logs image.
@@ -63,13 +61,8 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		ScratchDirectory: filepath.Join(j.directory, "files"),
 		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
 		Logger:           j.logger,
-		OnFailure: func(err error) {
-			if errors.Is(err, store.ErrLost) {
-				err = DescribeRestoreError(description, gangpb.ImageDirectory, err)
-			}
-			j.recordFailure(err)
-		},
-		OnFatal: func(err error) { j.recordFailure(workerpb.NewFailure(workerpb.Fatal, err)) },
+		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
+		OnFatal:          j.recordFatalFailure,
 	})
 	return err
 }

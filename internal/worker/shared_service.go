@@ -21,8 +21,17 @@ import (
 )
 
 // DirectoryProtocol is the transport protocol of job directories. A connection starts with a
-// size-delimited gangpb.JobIncarnation.
-const DirectoryProtocol = "gang-directory/1"
+// size-delimited gangpb.JobIncarnation and one byte, a DirectoryService.
+const DirectoryProtocol = "gang-directory/2"
+
+// DirectoryService is the part of a job directory that a connection is for.
+type DirectoryService byte
+
+// The server is on the coordinator's host, and every host with ranks has a volume.
+const (
+	DirectoryServer DirectoryService = iota
+	DirectoryVolume
+)
 
 const (
 	maxDirectoryHeaderSize = 1024
@@ -119,16 +128,32 @@ func (h *Host) serveDirectory(conn net.Conn) error {
 	err := errors.Join(
 		conn.SetReadDeadline(time.Now().Add(directoryHeaderTimeout)),
 		protodelim.UnmarshalOptions{MaxSize: maxDirectoryHeaderSize}.UnmarshalFrom(reader, target),
-		conn.SetReadDeadline(time.Time{}),
 	)
 	if err != nil {
 		return err
+	}
+	service, err := reader.ReadByte()
+	if err := errors.Join(err, conn.SetReadDeadline(time.Time{})); err != nil {
+		return err
+	}
+	conn = &bufferedConn{Conn: conn, reader: reader}
+	if DirectoryService(service) == DirectoryVolume {
+		return h.serveVolume(conn, target)
 	}
 	_, shared, err := h.getShared(target)
 	if err != nil {
 		return err
 	}
-	shared.files.ServeConn(&bufferedConn{Conn: conn, reader: reader})
+	shared.files.ServeConn(conn)
+	return nil
+}
+
+func (h *Host) serveVolume(conn net.Conn, target *gangpb.JobIncarnation) error {
+	j, _ := h.findShared(target.GetJobId())
+	if j == nil || j.incarnation != target.GetIncarnation() || j.getVolume() == nil {
+		return fmt.Errorf("host %s has no ranks of incarnation %d of job %s", h.config.Name, target.GetIncarnation(), target.GetJobId())
+	}
+	j.getVolume().ServeConn(conn)
 	return nil
 }
 

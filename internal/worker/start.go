@@ -24,6 +24,9 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 	if err := j.openGroup(description); err != nil {
 		return err
 	}
+	if err := j.restoreVolumes(current.ctx, description); err != nil {
+		return err
+	}
 	j.hostFiles.SetSource(j.newCheckpointSource(description))
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, placement := range description.Ranks {

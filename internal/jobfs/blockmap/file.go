@@ -251,5 +251,29 @@ func (f *File) WriteChanges(ctx context.Context, scratch *Scratch, writer sparse
 	return nil
 }
 
-// CopyBuffer is the working memory of WriteChanges.
+// CopyImagePages stores the pages of image that no layer hides, for a copy of the file at targetOffset.
+func (f *File) CopyImagePages(ctx context.Context, image sparse.Reader, writer sparse.Writer, targetOffset uint64, buffer *CopyBuffer) error {
+	extents, err := image.ListExtents(ctx, f.Extent)
+	if err != nil {
+		return err
+	}
+	for _, extent := range extents {
+		for offset, end := extent.Offset-f.Extent.Offset, extent.End()-f.Extent.Offset; offset < end; offset += chunkSize {
+			for segment := range f.iterateSegments(offset, min(offset+chunkSize, end)) {
+				if segment.source != sourceImage {
+					continue
+				}
+				if err := image.ReadAt(ctx, buffer[:segment.Length], segment.sourceOffset); err != nil {
+					return err
+				}
+				if err := writer.WriteAt(ctx, buffer[:segment.Length], targetOffset+segment.Offset); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// CopyBuffer is the working memory of WriteChanges and CopyImagePages.
 type CopyBuffer [chunkSize]byte

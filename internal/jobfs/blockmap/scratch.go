@@ -93,8 +93,8 @@ func (s *Scratch) GetCapacity() (totalBytes, freeBytes uint64, err error) {
 	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
 }
 
-// measureDiskUse returns the bytes that the scratch file occupies, or 0 if it is closed.
-func (s *Scratch) measureDiskUse() uint64 {
+// MeasureDiskUse returns the bytes that the scratch file occupies, or 0 if it is closed.
+func (s *Scratch) MeasureDiskUse() uint64 {
 	var status unix.Stat_t
 	_ = s.control(func(descriptor int) error { return unix.Fstat(descriptor, &status) })
 	return uint64(status.Blocks) * 512
@@ -159,7 +159,7 @@ func (s *Scratch) readAt(buffer []byte, offset uint64) error {
 
 func (s *Scratch) writeAt(data []byte, offset uint64) error {
 	if s.AdmitWrite != nil {
-		if err := s.AdmitWrite(len(data), s.measureDiskUse); err != nil {
+		if err := s.AdmitWrite(len(data), s.MeasureDiskUse); err != nil {
 			return err
 		}
 	}

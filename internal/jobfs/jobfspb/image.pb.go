@@ -67,7 +67,7 @@ func (x Lock_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Type.Descriptor instead.
 func (Lock_Type) EnumDescriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Attributes is the metadata of an inode.
@@ -262,7 +262,9 @@ type Inode struct {
 	// Directories only: the highest cookie ever assigned.
 	LastCookie uint64 `protobuf:"fixed64,4,opt,name=last_cookie,json=lastCookie,proto3" json:"last_cookie,omitempty"`
 	// Inodes without links only: the ranks that have the inode open.
-	OpenRanks     []uint32 `protobuf:"varint,5,rep,packed,name=open_ranks,json=openRanks,proto3" json:"open_ranks,omitempty"`
+	OpenRanks []uint32 `protobuf:"varint,5,rep,packed,name=open_ranks,json=openRanks,proto3" json:"open_ranks,omitempty"`
+	// The ranges of a regular file that are in objects of volumes. The rest is in its slot.
+	Extents       *ExtentList `protobuf:"bytes,6,opt,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,167 @@ func (x *Inode) GetOpenRanks() []uint32 {
 	return nil
 }
 
+func (x *Inode) GetExtents() *ExtentList {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+// ExtentList assigns sorted, disjoint ranges of a file to objects.
+type ExtentList struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Objects []uint64               `protobuf:"fixed64,1,rep,packed,name=objects,proto3" json:"objects,omitempty"`
+	// For each range: its distance from the end of the previous one, its length, and an index into objects.
+	Values        []uint64 `protobuf:"varint,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentList) Reset() {
+	*x = ExtentList{}
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentList) ProtoMessage() {}
+
+func (x *ExtentList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentList.ProtoReflect.Descriptor instead.
+func (*ExtentList) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExtentList) GetObjects() []uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *ExtentList) GetValues() []uint64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+// ObjectKey names an object: what one host wrote to one file, at the file's offsets.
+type ObjectKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// Random, and not 0.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectKey) Reset() {
+	*x = ObjectKey{}
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectKey) ProtoMessage() {}
+
+func (x *ObjectKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectKey.ProtoReflect.Descriptor instead.
+func (*ObjectKey) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ObjectKey) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *ObjectKey) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// VolumeIndex lists the objects in the image of a volume.
+type VolumeIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by slot.
+	Objects       []*VolumeIndex_Object `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeIndex) Reset() {
+	*x = VolumeIndex{}
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeIndex) ProtoMessage() {}
+
+func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeIndex.ProtoReflect.Descriptor instead.
+func (*VolumeIndex) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VolumeIndex) GetObjects() []*VolumeIndex_Object {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 // Lock is an fcntl or flock lock on the inclusive byte range [start, end].
 type Lock struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +510,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +522,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +535,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{3}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetType() Lock_Type {
@@ -423,7 +586,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +598,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +611,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{4}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeldLock) GetInode() uint64 {
@@ -492,7 +655,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +667,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +680,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tree) GetInodes() []*Inode {
@@ -569,7 +732,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +744,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +757,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -691,7 +854,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +866,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +879,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InputManifest) GetId() string {
@@ -747,6 +910,67 @@ func (x *InputManifest) GetInheritedRemovals() []*Entry {
 	return nil
 }
 
+type VolumeIndex_Object struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *ObjectKey             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Slot  uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The end of the highest range that was written.
+	End           uint64 `protobuf:"fixed64,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeIndex_Object) Reset() {
+	*x = VolumeIndex_Object{}
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeIndex_Object) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeIndex_Object) ProtoMessage() {}
+
+func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_image_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeIndex_Object.ProtoReflect.Descriptor instead.
+func (*VolumeIndex_Object) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *VolumeIndex_Object) GetKey() *ObjectKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *VolumeIndex_Object) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *VolumeIndex_Object) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_internal_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
 
 const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
@@ -771,7 +995,7 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
 	"\x06cookie\x18\x03 \x01(\x04R\x06cookie\x12\x19\n" +
-	"\bis_input\x18\x04 \x01(\bR\aisInput\"\xbb\x01\n" +
+	"\bis_input\x18\x04 \x01(\bR\aisInput\"\xed\x01\n" +
 	"\x05Inode\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gang.jobfs.AttributesR\n" +
@@ -781,7 +1005,21 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vlast_cookie\x18\x04 \x01(\x06R\n" +
 	"lastCookie\x12\x1d\n" +
 	"\n" +
-	"open_ranks\x18\x05 \x03(\rR\topenRanks\"\xd1\x01\n" +
+	"open_ranks\x18\x05 \x03(\rR\topenRanks\x120\n" +
+	"\aextents\x18\x06 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\">\n" +
+	"\n" +
+	"ExtentList\x12\x18\n" +
+	"\aobjects\x18\x01 \x03(\x06R\aobjects\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\x04R\x06values\"1\n" +
+	"\tObjectKey\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xa0\x01\n" +
+	"\vVolumeIndex\x128\n" +
+	"\aobjects\x18\x01 \x03(\v2\x1e.gang.jobfs.VolumeIndex.ObjectR\aobjects\x1aW\n" +
+	"\x06Object\x12'\n" +
+	"\x03key\x18\x01 \x01(\v2\x15.gang.jobfs.ObjectKeyR\x03key\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x06R\x03end\"\xd1\x01\n" +
 	"\x04Lock\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.gang.jobfs.Lock.TypeR\x04type\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -835,33 +1073,40 @@ func file_internal_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_jobfs_jobfspb_image_proto_goTypes = []any{
-	(Lock_Type)(0),        // 0: gang.jobfs.Lock.Type
-	(*Attributes)(nil),    // 1: gang.jobfs.Attributes
-	(*Link)(nil),          // 2: gang.jobfs.Link
-	(*Inode)(nil),         // 3: gang.jobfs.Inode
-	(*Lock)(nil),          // 4: gang.jobfs.Lock
-	(*HeldLock)(nil),      // 5: gang.jobfs.HeldLock
-	(*Tree)(nil),          // 6: gang.jobfs.Tree
-	(*Entry)(nil),         // 7: gang.jobfs.Entry
-	(*InputManifest)(nil), // 8: gang.jobfs.InputManifest
+	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
+	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
+	(*Link)(nil),               // 2: gang.jobfs.Link
+	(*Inode)(nil),              // 3: gang.jobfs.Inode
+	(*ExtentList)(nil),         // 4: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),          // 5: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),        // 6: gang.jobfs.VolumeIndex
+	(*Lock)(nil),               // 7: gang.jobfs.Lock
+	(*HeldLock)(nil),           // 8: gang.jobfs.HeldLock
+	(*Tree)(nil),               // 9: gang.jobfs.Tree
+	(*Entry)(nil),              // 10: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 11: gang.jobfs.InputManifest
+	(*VolumeIndex_Object)(nil), // 12: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_jobfs_jobfspb_image_proto_depIdxs = []int32{
-	1, // 0: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	2, // 1: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	0, // 2: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	4, // 3: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	3, // 4: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	5, // 5: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	7, // 6: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	7, // 7: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	7, // 8: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
+	2,  // 1: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	4,  // 2: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	12, // 3: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 4: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	7,  // 5: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	3,  // 6: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	8,  // 7: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	10, // 8: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	10, // 9: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	10, // 10: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	5,  // 11: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_jobfs_jobfspb_image_proto_init() }
@@ -875,7 +1120,7 @@ func file_internal_jobfs_jobfspb_image_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ const (
 	Lease_LEASE_NONE Lease = 0
 	// The client may cache the attributes, and the contents or directory entries.
 	Lease_LEASE_SHARED Lease = 1
-	// The client may also complete writes before the server has applied them.
+	// The client may also write to its volume, and report that later.
 	Lease_LEASE_EXCLUSIVE Lease = 2
 )
 
@@ -111,6 +111,9 @@ type Request struct {
 	//	*Request_CancelLockWait
 	//	*Request_NoteMapping
 	//	*Request_AcknowledgeInvalidation
+	//	*Request_LeaseRanges
+	//	*Request_RecordWrites
+	//	*Request_Announce
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -424,6 +427,33 @@ func (x *Request) GetAcknowledgeInvalidation() bool {
 	return false
 }
 
+func (x *Request) GetLeaseRanges() *RangeRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_LeaseRanges); ok {
+			return x.LeaseRanges
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRecordWrites() *WriteRecord {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_RecordWrites); ok {
+			return x.RecordWrites
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAnnounce() *Announcement {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -548,6 +578,20 @@ type Request_AcknowledgeInvalidation struct {
 	AcknowledgeInvalidation bool `protobuf:"varint,32,opt,name=acknowledge_invalidation,json=acknowledgeInvalidation,proto3,oneof"`
 }
 
+type Request_LeaseRanges struct {
+	// Asks for a lease under which the client can write to its volume.
+	LeaseRanges *RangeRequest `protobuf:"bytes,33,opt,name=lease_ranges,json=leaseRanges,proto3,oneof"`
+}
+
+type Request_RecordWrites struct {
+	// Reports such writes.
+	RecordWrites *WriteRecord `protobuf:"bytes,34,opt,name=record_writes,json=recordWrites,proto3,oneof"`
+}
+
+type Request_Announce struct {
+	Announce *Announcement `protobuf:"bytes,35,opt,name=announce,proto3,oneof"`
+}
+
 func (*Request_Attach) isRequest_Operation() {}
 
 func (*Request_Detach) isRequest_Operation() {}
@@ -602,6 +646,295 @@ func (*Request_NoteMapping) isRequest_Operation() {}
 
 func (*Request_AcknowledgeInvalidation) isRequest_Operation() {}
 
+func (*Request_LeaseRanges) isRequest_Operation() {}
+
+func (*Request_RecordWrites) isRequest_Operation() {}
+
+func (*Request_Announce) isRequest_Operation() {}
+
+// RangeRequest names a write that waits for a lease, and the writes that the client predicts.
+type RangeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// The predicted writes have predicted_length, and begin at offset and at each multiple of stride after it.
+	PredictedLength uint64 `protobuf:"varint,3,opt,name=predicted_length,json=predictedLength,proto3" json:"predicted_length,omitempty"`
+	Stride          uint64 `protobuf:"varint,4,opt,name=stride,proto3" json:"stride,omitempty"`
+	PredictedCount  uint32 `protobuf:"varint,5,opt,name=predicted_count,json=predictedCount,proto3" json:"predicted_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RangeRequest) Reset() {
+	*x = RangeRequest{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeRequest) ProtoMessage() {}
+
+func (x *RangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
+func (*RangeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RangeRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetPredictedLength() uint64 {
+	if x != nil {
+		return x.PredictedLength
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetStride() uint64 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetPredictedCount() uint32 {
+	if x != nil {
+		return x.PredictedCount
+	}
+	return 0
+}
+
+type WriteRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Extents       *ExtentList            `protobuf:"bytes,1,opt,name=extents,proto3" json:"extents,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteRecord) Reset() {
+	*x = WriteRecord{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteRecord) ProtoMessage() {}
+
+func (x *WriteRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteRecord.ProtoReflect.Descriptor instead.
+func (*WriteRecord) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WriteRecord) GetExtents() *ExtentList {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *WriteRecord) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// Announcement lists objects that the client's volume has taken over from an image.
+type Announcement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where other clients reach the volume.
+	Address       string       `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Objects       []*ObjectKey `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Announcement) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Announcement) GetObjects() []*ObjectKey {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+// ObjectRead is a frame from a client to another host's volume. The extents name one object.
+type ObjectRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Extents       *ExtentList            `protobuf:"bytes,2,opt,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectRead) Reset() {
+	*x = ObjectRead{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectRead) ProtoMessage() {}
+
+func (x *ObjectRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectRead.ProtoReflect.Descriptor instead.
+func (*ObjectRead) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ObjectRead) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *ObjectRead) GetExtents() *ExtentList {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+// ObjectData answers an ObjectRead. The payload holds the extents one after the other.
+type ObjectData struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The object was deleted or has moved, and the reader must ask the server again.
+	IsMissing     bool `protobuf:"varint,1,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectData) Reset() {
+	*x = ObjectData{}
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectData) ProtoMessage() {}
+
+func (x *ObjectData) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectData.ProtoReflect.Descriptor instead.
+func (*ObjectData) Descriptor() ([]byte, []int) {
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ObjectData) GetIsMissing() bool {
+	if x != nil {
+		return x.IsMissing
+	}
+	return false
+}
+
 type Mapping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file is open for writing, so the mapping may change it.
@@ -612,7 +945,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +957,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[1]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +970,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{1}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mapping) GetIsWritable() bool {
@@ -660,7 +993,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +1005,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[2]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +1018,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attach) GetProtocolVersion() uint32 {
@@ -726,7 +1059,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1071,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[3]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1084,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Detach) GetKeepState() bool {
@@ -775,7 +1108,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +1120,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1133,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -848,7 +1181,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1193,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[5]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1206,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Open) GetRequiredAccess() uint32 {
@@ -904,7 +1237,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1249,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[6]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1262,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Create) GetName() []byte {
@@ -977,7 +1310,7 @@ type CreateLink struct {
 
 func (x *CreateLink) Reset() {
 	*x = CreateLink{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1322,7 @@ func (x *CreateLink) String() string {
 func (*CreateLink) ProtoMessage() {}
 
 func (x *CreateLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[7]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1335,7 @@ func (x *CreateLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLink.ProtoReflect.Descriptor instead.
 func (*CreateLink) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateLink) GetName() []byte {
@@ -1029,7 +1362,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1374,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[8]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1387,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Remove) GetName() []byte {
@@ -1084,7 +1417,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1429,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1442,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rename) GetName() []byte {
@@ -1159,7 +1492,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1504,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[10]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1517,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetOffset() uint64 {
@@ -1208,7 +1541,7 @@ func (x *Range) GetIsForMapping() bool {
 	return false
 }
 
-// Write stores the frame's payload.
+// Write stores the frame's payload on the server.
 type Write struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1223,7 +1556,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1568,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[11]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1581,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Write) GetOffset() uint64 {
@@ -1294,7 +1627,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1639,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[12]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1652,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockRequest) GetLock() *Lock {
@@ -1363,13 +1696,15 @@ type InodeState struct {
 	Lease      Lease                  `protobuf:"varint,2,opt,name=lease,proto3,enum=gang.jobfs.Lease" json:"lease,omitempty"`
 	// Only the server can tell the contents, because a mapping may hold changes.
 	HasWritableMapping bool `protobuf:"varint,3,opt,name=has_writable_mapping,json=hasWritableMapping,proto3" json:"has_writable_mapping,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The object in the client's volume that holds the whole file, or 0.
+	SoleObject    uint64 `protobuf:"fixed64,4,opt,name=sole_object,json=soleObject,proto3" json:"sole_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1716,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[13]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1729,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -1418,6 +1753,13 @@ func (x *InodeState) GetHasWritableMapping() bool {
 	return false
 }
 
+func (x *InodeState) GetSoleObject() uint64 {
+	if x != nil {
+		return x.SoleObject
+	}
+	return 0
+}
+
 type DirectoryEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1430,7 +1772,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1784,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[14]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1797,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DirectoryEntry) GetName() []byte {
@@ -1498,7 +1840,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1852,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[15]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1865,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Usage) GetTotalBytes() uint64 {
@@ -1565,7 +1907,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1919,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[16]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1932,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetInode() uint64 {
@@ -1618,7 +1960,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1972,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[17]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1985,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Invalidation) GetMount() uint64 {
@@ -1660,7 +2002,7 @@ func (x *Invalidation) GetInode() uint64 {
 	return 0
 }
 
-// Response is a frame from the server to a client: a recall, a probe, an invalidation or the result of a request.
+// Response is a frame from the server to a client: a notification, or the result of a request.
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Recall *Recall                `protobuf:"bytes,1,opt,name=recall,proto3" json:"recall,omitempty"`
@@ -1683,13 +2025,20 @@ type Response struct {
 	Invalidation *Invalidation `protobuf:"bytes,13,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
 	// For activate: the mapped inodes that changed during the restore.
 	OutdatedInodes []uint64 `protobuf:"varint,14,rep,packed,name=outdated_inodes,json=outdatedInodes,proto3" json:"outdated_inodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For read: the ranges that are in volumes. The payload holds the others, one after the other.
+	// For lease_ranges: the ranges that the client may now write.
+	Extents *ExtentList `protobuf:"bytes,15,opt,name=extents,proto3" json:"extents,omitempty"`
+	// For read: the address of the volume of each object, if it is known.
+	VolumeAddresses map[uint64]string `protobuf:"bytes,16,rep,name=volume_addresses,json=volumeAddresses,proto3" json:"volume_addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// No file refers to this object, as of last_received_id.
+	UnusedObject  *ObjectKey `protobuf:"bytes,17,opt,name=unused_object,json=unusedObject,proto3" json:"unused_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2050,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[18]
+	mi := &file_internal_jobfs_jobfspb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2063,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetRecall() *Recall {
@@ -1815,13 +2164,33 @@ func (x *Response) GetOutdatedInodes() []uint64 {
 	return nil
 }
 
+func (x *Response) GetExtents() *ExtentList {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *Response) GetVolumeAddresses() map[uint64]string {
+	if x != nil {
+		return x.VolumeAddresses
+	}
+	return nil
+}
+
+func (x *Response) GetUnusedObject() *ObjectKey {
+	if x != nil {
+		return x.UnusedObject
+	}
+	return nil
+}
+
 var File_internal_jobfs_jobfspb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"%internal/jobfs/jobfspb/protocol.proto\x12\n" +
-	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xba\n" +
-	"\n" +
+	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xf1\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aone_way\x18\x02 \x01(\bR\x06oneWay\x12\x14\n" +
@@ -1857,8 +2226,31 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x15release_process_locks\x18\x1c \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\x13releaseProcessLocks\x12*\n" +
 	"\x10cancel_lock_wait\x18\x1d \x01(\x04H\x00R\x0ecancelLockWait\x128\n" +
 	"\fnote_mapping\x18\x1f \x01(\v2\x13.gang.jobfs.MappingH\x00R\vnoteMapping\x12;\n" +
-	"\x18acknowledge_invalidation\x18  \x01(\bH\x00R\x17acknowledgeInvalidationB\v\n" +
-	"\toperation\"*\n" +
+	"\x18acknowledge_invalidation\x18  \x01(\bH\x00R\x17acknowledgeInvalidation\x12=\n" +
+	"\flease_ranges\x18! \x01(\v2\x18.gang.jobfs.RangeRequestH\x00R\vleaseRanges\x12>\n" +
+	"\rrecord_writes\x18\" \x01(\v2\x17.gang.jobfs.WriteRecordH\x00R\frecordWrites\x126\n" +
+	"\bannounce\x18# \x01(\v2\x18.gang.jobfs.AnnouncementH\x00R\bannounceB\v\n" +
+	"\toperation\"\xaa\x01\n" +
+	"\fRangeRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\x12)\n" +
+	"\x10predicted_length\x18\x03 \x01(\x04R\x0fpredictedLength\x12\x16\n" +
+	"\x06stride\x18\x04 \x01(\x04R\x06stride\x12'\n" +
+	"\x0fpredicted_count\x18\x05 \x01(\rR\x0epredictedCount\"S\n" +
+	"\vWriteRecord\x120\n" +
+	"\aextents\x18\x01 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"Y\n" +
+	"\fAnnouncement\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12/\n" +
+	"\aobjects\x18\x02 \x03(\v2\x15.gang.jobfs.ObjectKeyR\aobjects\"T\n" +
+	"\n" +
+	"ObjectRead\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x120\n" +
+	"\aextents\x18\x02 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\"+\n" +
+	"\n" +
+	"ObjectData\x12\x1d\n" +
+	"\n" +
+	"is_missing\x18\x01 \x01(\bR\tisMissing\"*\n" +
 	"\aMapping\x12\x1f\n" +
 	"\vis_writable\x18\x01 \x01(\bR\n" +
 	"isWritable\"\x8d\x01\n" +
@@ -1918,14 +2310,16 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12'\n" +
-	"\x0finherited_owner\x18\x05 \x01(\x04R\x0einheritedOwner\"\x9f\x01\n" +
+	"\x0finherited_owner\x18\x05 \x01(\x04R\x0einheritedOwner\"\xc0\x01\n" +
 	"\n" +
 	"InodeState\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gang.jobfs.AttributesR\n" +
 	"attributes\x12'\n" +
 	"\x05lease\x18\x02 \x01(\x0e2\x11.gang.jobfs.LeaseR\x05lease\x120\n" +
-	"\x14has_writable_mapping\x18\x03 \x01(\bR\x12hasWritableMapping\"f\n" +
+	"\x14has_writable_mapping\x18\x03 \x01(\bR\x12hasWritableMapping\x12\x1f\n" +
+	"\vsole_object\x18\x04 \x01(\x06R\n" +
+	"soleObject\"f\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1944,7 +2338,7 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\":\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x04R\x05mount\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xcd\x04\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xd5\x06\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x1f\n" +
 	"\vprobe_mount\x18\x02 \x01(\x04R\n" +
@@ -1961,7 +2355,13 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\rlocked_inodes\x18\v \x03(\x04R\flockedInodes\x12\x18\n" +
 	"\afailure\x18\f \x01(\tR\afailure\x12<\n" +
 	"\finvalidation\x18\r \x01(\v2\x18.gang.jobfs.InvalidationR\finvalidation\x12'\n" +
-	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes*>\n" +
+	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes\x120\n" +
+	"\aextents\x18\x0f \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12T\n" +
+	"\x10volume_addresses\x18\x10 \x03(\v2).gang.jobfs.Response.VolumeAddressesEntryR\x0fvolumeAddresses\x12:\n" +
+	"\runused_object\x18\x11 \x01(\v2\x15.gang.jobfs.ObjectKeyR\funusedObject\x1aB\n" +
+	"\x14VolumeAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*>\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\n" +
 	"LEASE_NONE\x10\x00\x12\x10\n" +
@@ -1981,63 +2381,80 @@ func file_internal_jobfs_jobfspb_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_jobfs_jobfspb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_jobfs_jobfspb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_jobfs_jobfspb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_jobfs_jobfspb_protocol_proto_goTypes = []any{
 	(Lease)(0),             // 0: gang.jobfs.Lease
 	(*Request)(nil),        // 1: gang.jobfs.Request
-	(*Mapping)(nil),        // 2: gang.jobfs.Mapping
-	(*Attach)(nil),         // 3: gang.jobfs.Attach
-	(*Detach)(nil),         // 4: gang.jobfs.Detach
-	(*SetAttributes)(nil),  // 5: gang.jobfs.SetAttributes
-	(*Open)(nil),           // 6: gang.jobfs.Open
-	(*Create)(nil),         // 7: gang.jobfs.Create
-	(*CreateLink)(nil),     // 8: gang.jobfs.CreateLink
-	(*Remove)(nil),         // 9: gang.jobfs.Remove
-	(*Rename)(nil),         // 10: gang.jobfs.Rename
-	(*Range)(nil),          // 11: gang.jobfs.Range
-	(*Write)(nil),          // 12: gang.jobfs.Write
-	(*LockRequest)(nil),    // 13: gang.jobfs.LockRequest
-	(*InodeState)(nil),     // 14: gang.jobfs.InodeState
-	(*DirectoryEntry)(nil), // 15: gang.jobfs.DirectoryEntry
-	(*Usage)(nil),          // 16: gang.jobfs.Usage
-	(*Recall)(nil),         // 17: gang.jobfs.Recall
-	(*Invalidation)(nil),   // 18: gang.jobfs.Invalidation
-	(*Response)(nil),       // 19: gang.jobfs.Response
-	(*Lock)(nil),           // 20: gang.jobfs.Lock
-	(*Attributes)(nil),     // 21: gang.jobfs.Attributes
+	(*RangeRequest)(nil),   // 2: gang.jobfs.RangeRequest
+	(*WriteRecord)(nil),    // 3: gang.jobfs.WriteRecord
+	(*Announcement)(nil),   // 4: gang.jobfs.Announcement
+	(*ObjectRead)(nil),     // 5: gang.jobfs.ObjectRead
+	(*ObjectData)(nil),     // 6: gang.jobfs.ObjectData
+	(*Mapping)(nil),        // 7: gang.jobfs.Mapping
+	(*Attach)(nil),         // 8: gang.jobfs.Attach
+	(*Detach)(nil),         // 9: gang.jobfs.Detach
+	(*SetAttributes)(nil),  // 10: gang.jobfs.SetAttributes
+	(*Open)(nil),           // 11: gang.jobfs.Open
+	(*Create)(nil),         // 12: gang.jobfs.Create
+	(*CreateLink)(nil),     // 13: gang.jobfs.CreateLink
+	(*Remove)(nil),         // 14: gang.jobfs.Remove
+	(*Rename)(nil),         // 15: gang.jobfs.Rename
+	(*Range)(nil),          // 16: gang.jobfs.Range
+	(*Write)(nil),          // 17: gang.jobfs.Write
+	(*LockRequest)(nil),    // 18: gang.jobfs.LockRequest
+	(*InodeState)(nil),     // 19: gang.jobfs.InodeState
+	(*DirectoryEntry)(nil), // 20: gang.jobfs.DirectoryEntry
+	(*Usage)(nil),          // 21: gang.jobfs.Usage
+	(*Recall)(nil),         // 22: gang.jobfs.Recall
+	(*Invalidation)(nil),   // 23: gang.jobfs.Invalidation
+	(*Response)(nil),       // 24: gang.jobfs.Response
+	nil,                    // 25: gang.jobfs.Response.VolumeAddressesEntry
+	(*ExtentList)(nil),     // 26: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),      // 27: gang.jobfs.ObjectKey
+	(*Lock)(nil),           // 28: gang.jobfs.Lock
+	(*Attributes)(nil),     // 29: gang.jobfs.Attributes
 }
 var file_internal_jobfs_jobfspb_protocol_proto_depIdxs = []int32{
-	3,  // 0: gang.jobfs.Request.attach:type_name -> gang.jobfs.Attach
-	4,  // 1: gang.jobfs.Request.detach:type_name -> gang.jobfs.Detach
-	5,  // 2: gang.jobfs.Request.set_attributes:type_name -> gang.jobfs.SetAttributes
-	7,  // 3: gang.jobfs.Request.create:type_name -> gang.jobfs.Create
-	8,  // 4: gang.jobfs.Request.create_link:type_name -> gang.jobfs.CreateLink
-	9,  // 5: gang.jobfs.Request.remove:type_name -> gang.jobfs.Remove
-	10, // 6: gang.jobfs.Request.rename:type_name -> gang.jobfs.Rename
-	6,  // 7: gang.jobfs.Request.open:type_name -> gang.jobfs.Open
-	11, // 8: gang.jobfs.Request.read:type_name -> gang.jobfs.Range
-	12, // 9: gang.jobfs.Request.write:type_name -> gang.jobfs.Write
-	11, // 10: gang.jobfs.Request.read_directory:type_name -> gang.jobfs.Range
-	13, // 11: gang.jobfs.Request.set_lock:type_name -> gang.jobfs.LockRequest
-	13, // 12: gang.jobfs.Request.get_lock:type_name -> gang.jobfs.LockRequest
-	13, // 13: gang.jobfs.Request.release_process_locks:type_name -> gang.jobfs.LockRequest
-	2,  // 14: gang.jobfs.Request.note_mapping:type_name -> gang.jobfs.Mapping
-	6,  // 15: gang.jobfs.Create.open:type_name -> gang.jobfs.Open
-	20, // 16: gang.jobfs.LockRequest.lock:type_name -> gang.jobfs.Lock
-	21, // 17: gang.jobfs.InodeState.attributes:type_name -> gang.jobfs.Attributes
-	0,  // 18: gang.jobfs.InodeState.lease:type_name -> gang.jobfs.Lease
-	17, // 19: gang.jobfs.Response.recall:type_name -> gang.jobfs.Recall
-	14, // 20: gang.jobfs.Response.inode:type_name -> gang.jobfs.InodeState
-	14, // 21: gang.jobfs.Response.directory:type_name -> gang.jobfs.InodeState
-	15, // 22: gang.jobfs.Response.entries:type_name -> gang.jobfs.DirectoryEntry
-	20, // 23: gang.jobfs.Response.conflicting_lock:type_name -> gang.jobfs.Lock
-	16, // 24: gang.jobfs.Response.usage:type_name -> gang.jobfs.Usage
-	18, // 25: gang.jobfs.Response.invalidation:type_name -> gang.jobfs.Invalidation
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 0: gang.jobfs.Request.attach:type_name -> gang.jobfs.Attach
+	9,  // 1: gang.jobfs.Request.detach:type_name -> gang.jobfs.Detach
+	10, // 2: gang.jobfs.Request.set_attributes:type_name -> gang.jobfs.SetAttributes
+	12, // 3: gang.jobfs.Request.create:type_name -> gang.jobfs.Create
+	13, // 4: gang.jobfs.Request.create_link:type_name -> gang.jobfs.CreateLink
+	14, // 5: gang.jobfs.Request.remove:type_name -> gang.jobfs.Remove
+	15, // 6: gang.jobfs.Request.rename:type_name -> gang.jobfs.Rename
+	11, // 7: gang.jobfs.Request.open:type_name -> gang.jobfs.Open
+	16, // 8: gang.jobfs.Request.read:type_name -> gang.jobfs.Range
+	17, // 9: gang.jobfs.Request.write:type_name -> gang.jobfs.Write
+	16, // 10: gang.jobfs.Request.read_directory:type_name -> gang.jobfs.Range
+	18, // 11: gang.jobfs.Request.set_lock:type_name -> gang.jobfs.LockRequest
+	18, // 12: gang.jobfs.Request.get_lock:type_name -> gang.jobfs.LockRequest
+	18, // 13: gang.jobfs.Request.release_process_locks:type_name -> gang.jobfs.LockRequest
+	7,  // 14: gang.jobfs.Request.note_mapping:type_name -> gang.jobfs.Mapping
+	2,  // 15: gang.jobfs.Request.lease_ranges:type_name -> gang.jobfs.RangeRequest
+	3,  // 16: gang.jobfs.Request.record_writes:type_name -> gang.jobfs.WriteRecord
+	4,  // 17: gang.jobfs.Request.announce:type_name -> gang.jobfs.Announcement
+	26, // 18: gang.jobfs.WriteRecord.extents:type_name -> gang.jobfs.ExtentList
+	27, // 19: gang.jobfs.Announcement.objects:type_name -> gang.jobfs.ObjectKey
+	26, // 20: gang.jobfs.ObjectRead.extents:type_name -> gang.jobfs.ExtentList
+	11, // 21: gang.jobfs.Create.open:type_name -> gang.jobfs.Open
+	28, // 22: gang.jobfs.LockRequest.lock:type_name -> gang.jobfs.Lock
+	29, // 23: gang.jobfs.InodeState.attributes:type_name -> gang.jobfs.Attributes
+	0,  // 24: gang.jobfs.InodeState.lease:type_name -> gang.jobfs.Lease
+	22, // 25: gang.jobfs.Response.recall:type_name -> gang.jobfs.Recall
+	19, // 26: gang.jobfs.Response.inode:type_name -> gang.jobfs.InodeState
+	19, // 27: gang.jobfs.Response.directory:type_name -> gang.jobfs.InodeState
+	20, // 28: gang.jobfs.Response.entries:type_name -> gang.jobfs.DirectoryEntry
+	28, // 29: gang.jobfs.Response.conflicting_lock:type_name -> gang.jobfs.Lock
+	21, // 30: gang.jobfs.Response.usage:type_name -> gang.jobfs.Usage
+	23, // 31: gang.jobfs.Response.invalidation:type_name -> gang.jobfs.Invalidation
+	26, // 32: gang.jobfs.Response.extents:type_name -> gang.jobfs.ExtentList
+	25, // 33: gang.jobfs.Response.volume_addresses:type_name -> gang.jobfs.Response.VolumeAddressesEntry
+	27, // 34: gang.jobfs.Response.unused_object:type_name -> gang.jobfs.ObjectKey
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_jobfs_jobfspb_protocol_proto_init() }
@@ -2074,15 +2491,18 @@ func file_internal_jobfs_jobfspb_protocol_proto_init() {
 		(*Request_CancelLockWait)(nil),
 		(*Request_NoteMapping)(nil),
 		(*Request_AcknowledgeInvalidation)(nil),
+		(*Request_LeaseRanges)(nil),
+		(*Request_RecordWrites)(nil),
+		(*Request_Announce)(nil),
 	}
-	file_internal_jobfs_jobfspb_protocol_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_jobfs_jobfspb_protocol_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_jobfs_jobfspb_protocol_proto_rawDesc), len(file_internal_jobfs_jobfspb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,3 +53,6 @@ func (b *Buffer) Release() {
 		bufferPools[bits.Len(uint(cap(b.data)-1))].Put(b)
 	}
 }
+
+// Truncate keeps the first length bytes of a buffer that is not empty.
+func (b *Buffer) Truncate(length int) { b.data = b.data[:length] }

@@ -35,6 +35,9 @@ func (c *Core) explainRestarts(h *host, reason string) {
 
 // buildLossCause returns the cause for the loss of the image of checkpoint that has this name.
 func buildLossCause(checkpoint *gangpb.Checkpoint, name imageName) *gangpb.Cause {
+	if name <= firstVolumeImage {
+		name = directoryImage
+	}
 	image, isShared := map[imageName]string{directoryImage: gangpb.ImageDirectory, logsImage: gangpb.ImageLogs, hostFilesImage: gangpb.ImageHostFiles}[name]
 	if !isShared {
 		image = gangpb.FormatRankImage(int(name))

@@ -48,9 +48,9 @@ func (c *Core) deliverOutput(j *job) {
 	directory := j.GetCheckpoint().GetDirectory()
 	switch {
 	case !c.isTaskIdle(&j.task) || !c.hasReached(j.task.retryAt):
-	case len(directory.GetHolders()) == 0:
+	case j.GetCheckpoint().IsDirectoryLost():
 		c.abandonDelivery(j, "no copy of it remains")
-	case len(c.listLiveHolders(directory)) > 0:
+	case c.findUnreachableDirectoryImage(j) == nil:
 		if target := c.selectTaskHost(&j.task, directory); target == nil {
 			j.task.failedHosts = nil
 		} else if target.hasTaskCapacity() {

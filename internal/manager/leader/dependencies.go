@@ -90,7 +90,7 @@ func (c *Core) explainFailedDependency(j *job) string {
 			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
 		case earlier.isStoppedByDependency():
 			return earlier.GetReason()
-		case earlier.GetState() == stateSucceeded && len(earlier.GetCheckpoint().GetDirectory().GetHolders()) == 0:
+		case earlier.GetState() == stateSucceeded && earlier.GetCheckpoint().IsDirectoryLost():
 			return fmt.Sprintf("it runs after %s, of whose output no copy remains", earlier.formatReference())
 		case earlier.GetState() == stateFailed || earlier.GetState() == stateCanceled:
 			reason := fmt.Sprintf("it runs after %s, which ended as %s", earlier.formatReference(), earlier.GetState().FormatName())
@@ -132,7 +132,7 @@ func (c *Core) prepareInput(j *job) string {
 		if earlier.GetState() != stateSucceeded {
 			return "waiting for " + earlier.formatReference()
 		}
-		if directory := earlier.GetCheckpoint().GetDirectory(); len(c.listLiveHolders(directory)) == 0 {
+		if directory := c.findUnreachableDirectoryImage(earlier); directory != nil {
 			return fmt.Sprintf("waiting for a host that holds the output of %s: %s", earlier.formatReference(), strings.Join(listHolderHosts(directory), ", "))
 		}
 	}

@@ -12,16 +12,20 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// imageName is a rank, or one of the negative constants.
+// imageName is a rank, one of the negative constants, or firstVolumeImage minus the index of a volume.
 type imageName int
 
 const (
-	directoryImage imageName = -1
-	logsImage      imageName = -2
-	hostFilesImage imageName = -3
+	directoryImage   imageName = -1
+	logsImage        imageName = -2
+	hostFilesImage   imageName = -3
+	firstVolumeImage imageName = -4
 )
 
 func (n imageName) String() string {
+	if n <= firstVolumeImage {
+		return fmt.Sprintf("volume %d of the job directory", int(firstVolumeImage-n))
+	}
 	switch n {
 	case directoryImage:
 		return "the job directory"
@@ -39,6 +43,11 @@ func iterateImages(checkpoint *gangpb.Checkpoint) iter.Seq2[imageName, *gangpb.S
 	return func(yield func(imageName, *gangpb.SavedImage) bool) {
 		for _, name := range []imageName{directoryImage, logsImage, hostFilesImage} {
 			if image := findImage(checkpoint, name); image != nil && !yield(name, image) {
+				return
+			}
+		}
+		for index, image := range checkpoint.GetDirectoryVolumes() {
+			if !yield(firstVolumeImage-imageName(index), image) {
 				return
 			}
 		}
@@ -103,7 +112,9 @@ func findImage(checkpoint *gangpb.Checkpoint, name imageName) *gangpb.SavedImage
 		return checkpoint.GetLogs()
 	case name == hostFilesImage:
 		return checkpoint.GetHostFiles()
-	case int(name) < len(checkpoint.GetRanks()):
+	case name <= firstVolumeImage && int(firstVolumeImage-name) < len(checkpoint.GetDirectoryVolumes()):
+		return checkpoint.GetDirectoryVolumes()[firstVolumeImage-name]
+	case name >= 0 && int(name) < len(checkpoint.GetRanks()):
 		return checkpoint.GetRanks()[name]
 	default:
 		return nil
@@ -116,6 +127,16 @@ func listHolderHosts(image *gangpb.SavedImage) []string {
 		hosts[index] = holder.GetHost()
 	}
 	return hosts
+}
+
+// findUnreachableDirectoryImage returns an image of the job's directory that no live host holds, or nil.
+func (c *Core) findUnreachableDirectoryImage(j *job) *gangpb.SavedImage {
+	for _, image := range j.GetCheckpoint().ListDirectoryImages() {
+		if len(c.listLiveHolders(image)) == 0 {
+			return image
+		}
+	}
+	return nil
 }
 
 // removeHolder drops the host from the holders of the job's images that matches selects.

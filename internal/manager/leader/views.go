@@ -35,6 +35,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
 			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil
+			view.Checkpoint.DirectoryVolumes = nil
 		}
 		views = append(views, view)
 	}
@@ -93,7 +94,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
 	}
 	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
-	if directory := view.GetCheckpoint().GetDirectory(); view.GetState().IsFinal() && directory != nil && len(directory.GetHolders()) == 0 {
+	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && checkpoint.IsDirectoryLost() {
 		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")
 	}
 	return view

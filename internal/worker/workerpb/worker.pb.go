@@ -1568,10 +1568,14 @@ type Result struct {
 	// From Save, Precopy and a migration's Capture.
 	Images []*RankImage `protobuf:"bytes,4,rep,name=images,proto3" json:"images,omitempty"`
 	// From Save on the coordinator's host.
-	Directory   *gangpb.SavedImage `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	Logs        *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs,proto3" json:"logs,omitempty"`
-	HostFiles   *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
-	StoredBytes uint64             `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Directory *gangpb.SavedImage `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Logs      *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs,proto3" json:"logs,omitempty"`
+	HostFiles *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	// From Save: the host's part of the job directory, if it has one.
+	DirectoryVolume *gangpb.SavedImage `protobuf:"bytes,70,opt,name=directory_volume,json=directoryVolume,proto3" json:"directory_volume,omitempty"`
+	// From Stop: the host has such a part, so it must take part in saving the output.
+	HasDirectoryVolume bool   `protobuf:"varint,71,opt,name=has_directory_volume,json=hasDirectoryVolume,proto3" json:"has_directory_volume,omitempty"`
+	StoredBytes        uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// From Throttle: the neighbor had a process.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
 	// From Repin: the ranks for which a quieter CPU existed.
@@ -1666,6 +1670,20 @@ func (x *Result) GetHostFiles() *gangpb.SavedImage {
 	return nil
 }
 
+func (x *Result) GetDirectoryVolume() *gangpb.SavedImage {
+	if x != nil {
+		return x.DirectoryVolume
+	}
+	return nil
+}
+
+func (x *Result) GetHasDirectoryVolume() bool {
+	if x != nil {
+		return x.HasDirectoryVolume
+	}
+	return false
+}
+
 func (x *Result) GetStoredBytes() uint64 {
 	if x != nil {
 		return x.StoredBytes
@@ -1716,9 +1734,11 @@ func (x *Result) GetBytesPerSecond() float64 {
 }
 
 type RankImage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	Image         *gangpb.SavedImage     `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Image *gangpb.SavedImage     `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	// In a migration of all of a host's ranks, one of them takes the host's part of the job directory along.
+	Volume        *MovingVolume `protobuf:"bytes,70,opt,name=volume,proto3" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1767,6 +1787,119 @@ func (x *RankImage) GetImage() *gangpb.SavedImage {
 	return nil
 }
 
+func (x *RankImage) GetVolume() *MovingVolume {
+	if x != nil {
+		return x.Volume
+	}
+	return nil
+}
+
+type MovingVolume struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// An ancestor of the image that is in the job's checkpoint, if there is one.
+	Committed     *VolumeCopies `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovingVolume) Reset() {
+	*x = MovingVolume{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovingVolume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovingVolume) ProtoMessage() {}
+
+func (x *MovingVolume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovingVolume.ProtoReflect.Descriptor instead.
+func (*MovingVolume) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MovingVolume) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *MovingVolume) GetCommitted() *VolumeCopies {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+type VolumeCopies struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The stores that have it pinned, besides the volume's host.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeCopies) Reset() {
+	*x = VolumeCopies{}
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeCopies) ProtoMessage() {}
+
+func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeCopies.ProtoReflect.Descriptor instead.
+func (*VolumeCopies) Descriptor() ([]byte, []int) {
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *VolumeCopies) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *VolumeCopies) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    FailureKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.worker.v1.FailureKind" json:"kind,omitempty"`
@@ -1787,7 +1920,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1932,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1945,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -1887,7 +2020,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2032,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2045,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -1997,7 +2130,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2142,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2155,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2083,7 +2216,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2228,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2241,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2128,7 +2261,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2273,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2286,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{28}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2180,7 +2313,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2325,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2338,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{29}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2233,7 +2366,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2378,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2391,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{30}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2292,7 +2425,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2437,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2450,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{31}
+	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2430,7 +2563,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xf4\x05\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xe6\x06\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2439,7 +2572,9 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\tdirectory\x18\x05 \x01(\v2\x13.gang.v1.SavedImageR\tdirectory\x12'\n" +
 	"\x04logs\x18\x06 \x01(\v2\x13.gang.v1.SavedImageR\x04logs\x122\n" +
 	"\n" +
-	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12!\n" +
+	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12>\n" +
+	"\x10directory_volume\x18F \x01(\v2\x13.gang.v1.SavedImageR\x0fdirectoryVolume\x120\n" +
+	"\x14has_directory_volume\x18G \x01(\bR\x12hasDirectoryVolume\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
 	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x128\n" +
 	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
@@ -2450,10 +2585,17 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x80\x01\n" +
 	"\tRankImage\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
-	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"\xea\x01\n" +
+	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\x124\n" +
+	"\x06volume\x18F \x01(\v2\x1c.gang.worker.v1.MovingVolumeR\x06volume\"h\n" +
+	"\fMovingVolume\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\fR\treference\x12:\n" +
+	"\tcommitted\x18\x02 \x01(\v2\x1c.gang.worker.v1.VolumeCopiesR\tcommitted\"J\n" +
+	"\fVolumeCopies\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\fR\treference\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xea\x01\n" +
 	"\aFailure\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.gang.worker.v1.FailureKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -2524,7 +2666,7 @@ func file_internal_worker_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_worker_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_worker_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -2551,36 +2693,38 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*RepinnedRank)(nil),            // 22: gang.worker.v1.RepinnedRank
 	(*Result)(nil),                  // 23: gang.worker.v1.Result
 	(*RankImage)(nil),               // 24: gang.worker.v1.RankImage
-	(*Failure)(nil),                 // 25: gang.worker.v1.Failure
-	(*Report)(nil),                  // 26: gang.worker.v1.Report
-	(*RankExit)(nil),                // 27: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 28: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 29: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 30: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 31: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 32: gang.worker.v1.ReadStdinRequest
-	nil,                             // 33: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 34: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 35: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 36: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 37: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
-	(*gangpb.JobSignal)(nil),        // 39: gang.v1.JobSignal
-	(*stragglerpb.Restraint)(nil),   // 40: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 41: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 42: gang.v1.SavedImage
-	(*gangpb.Cause)(nil),            // 43: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 44: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 45: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 46: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 47: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 48: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 49: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 50: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 51: google.protobuf.Empty
+	(*MovingVolume)(nil),            // 25: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 26: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 27: gang.worker.v1.Failure
+	(*Report)(nil),                  // 28: gang.worker.v1.Report
+	(*RankExit)(nil),                // 29: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 30: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 31: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 32: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 33: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 34: gang.worker.v1.ReadStdinRequest
+	nil,                             // 35: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 36: gang.worker.v1.Result.PidsEntry
+	(*gangpb.JobIncarnation)(nil),   // 37: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 38: gang.v1.Job
+	(*gangpb.CheckpointPlan)(nil),   // 39: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 40: google.protobuf.Duration
+	(*gangpb.JobSignal)(nil),        // 41: gang.v1.JobSignal
+	(*stragglerpb.Restraint)(nil),   // 42: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 43: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 44: gang.v1.SavedImage
+	(*gangpb.Cause)(nil),            // 45: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 46: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 47: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 48: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 49: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 50: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 51: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 52: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 53: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
-	35, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	37, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -2599,68 +2743,71 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	14, // 16: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
 	12, // 17: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
 	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	36, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	36, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	37, // 21: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	38, // 22: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	33, // 23: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	37, // 24: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	38, // 25: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	38, // 26: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	36, // 27: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	38, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	38, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	39, // 21: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	40, // 22: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	35, // 23: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	39, // 24: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	40, // 25: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	40, // 26: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	38, // 27: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
 	24, // 28: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
 	16, // 29: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	38, // 30: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	38, // 31: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	36, // 32: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	38, // 33: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	39, // 34: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	38, // 35: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	40, // 36: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	25, // 37: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	34, // 38: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	41, // 39: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	40, // 30: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	40, // 31: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	38, // 32: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	40, // 33: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	41, // 34: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	40, // 35: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	42, // 36: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	27, // 37: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	36, // 38: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	43, // 39: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
 	24, // 40: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	42, // 41: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	42, // 42: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	42, // 43: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	22, // 44: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	16, // 45: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	13, // 46: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	42, // 47: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	0,  // 48: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	43, // 49: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	44, // 50: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	45, // 51: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	27, // 52: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	38, // 53: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	25, // 54: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	46, // 55: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	35, // 56: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	35, // 57: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 58: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	35, // 59: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	48, // 60: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	35, // 61: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 62: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	35, // 63: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	35, // 64: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	29, // 65: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	30, // 66: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	31, // 67: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	32, // 68: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	23, // 69: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	26, // 70: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	28, // 71: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	49, // 72: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	50, // 73: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	51, // 74: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	49, // 75: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	69, // [69:76] is the sub-list for method output_type
-	62, // [62:69] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	44, // 41: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	44, // 42: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	44, // 43: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	44, // 44: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	22, // 45: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	16, // 46: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	13, // 47: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	44, // 48: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	25, // 49: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	26, // 50: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 51: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	45, // 52: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	46, // 53: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	47, // 54: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	29, // 55: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	40, // 56: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	27, // 57: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	48, // 58: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	37, // 59: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	37, // 60: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 61: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	37, // 62: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 63: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	37, // 64: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 65: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	37, // 66: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	37, // 67: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	31, // 68: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	32, // 69: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	33, // 70: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	34, // 71: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	23, // 72: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	28, // 73: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	30, // 74: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	51, // 75: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	52, // 76: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	53, // 77: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	51, // 78: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	72, // [72:79] is the sub-list for method output_type
+	65, // [65:72] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
@@ -2694,7 +2841,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_worker_workerpb_worker_proto_rawDesc), len(file_internal_worker_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,43 @@
+package jobfs
+
+const (
+	// A sequential writer asks for sequentialLeaseFactor times what it has written in its current run.
+	sequentialLeaseFactor   = 8
+	maxSequentialLeaseBytes = 256 << 20
+)
+
+// writePrediction is count writes of length bytes, one at each multiple of stride from the current write.
+type writePrediction struct {
+	length, stride uint64
+	count          uint32
+}
+
+// writePattern predicts the writes of one file handle, so that one range lease covers many. It knows
+// sequential runs, and runs that begin at a constant distance, as the records of one rank in a
+// direct-access file or an MPI-IO view do.
+type writePattern struct {
+	// The current run of sequential writes is [runStart, runEnd).
+	runStart, runEnd  uint64
+	previousRunLength uint64
+	// stride is the distance from the previous run, and isStrideRepeated says that the one before was equal.
+	stride           uint64
+	isStrideRepeated bool
+}
+
+// trackWrite records a write and predicts the following ones.
+func (p *writePattern) trackWrite(offset, length uint64) writePrediction {
+	if offset != p.runEnd {
+		stride := offset - p.runStart // A step backward is too large to be leased.
+		p.isStrideRepeated = stride == p.stride
+		p.previousRunLength, p.stride, p.runStart = p.runEnd-p.runStart, stride, offset
+	}
+	p.runEnd = offset + length
+	switch runLength := p.runEnd - p.runStart; {
+	case offset == p.runStart && p.isStrideRepeated:
+		return writePrediction{length: max(length, p.previousRunLength), stride: p.stride, count: maxPredictedCount}
+	case runLength <= p.previousRunLength:
+		return writePrediction{length: p.runStart + p.previousRunLength - offset, count: 1}
+	default:
+		return writePrediction{length: length + min(sequentialLeaseFactor*(offset-p.runStart), maxSequentialLeaseBytes), count: 1}
+	}
+}
