@@ -10,7 +10,7 @@ FFLAGS ?= -O2 -Wall
 # In the order of their module dependencies.
 MODEL_SOURCES := $(addprefix shallow_water/,posix.f90 options.f90 domain.f90 dynamics.f90 physics.f90 output.f90 main.f90)
 
-all: $(OUTPUT_DIRECTORY)/shallow_water $(OUTPUT_DIRECTORY)/message_check
+all: $(OUTPUT_DIRECTORY)/shallow_water $(OUTPUT_DIRECTORY)/message_check $(OUTPUT_DIRECTORY)/file_speed
 
 $(OUTPUT_DIRECTORY)/shallow_water: $(MODEL_SOURCES)
 	mkdir -p $@.modules
@@ -21,7 +21,11 @@ $(OUTPUT_DIRECTORY)/message_check: message_check/message_check.c
 	mkdir -p $(@D)
 	$(MPICC) $(CFLAGS) -pthread $(LDFLAGS) -o $@ $^
 
+$(OUTPUT_DIRECTORY)/file_speed: file_speed/file_speed.c
+	mkdir -p $(@D)
+	$(MPICC) $(CFLAGS) $(LDFLAGS) -o $@ $^
+
 clean:
-	rm -f $(OUTPUT_DIRECTORY)/shallow_water $(OUTPUT_DIRECTORY)/message_check
+	rm -f $(OUTPUT_DIRECTORY)/shallow_water $(OUTPUT_DIRECTORY)/message_check $(OUTPUT_DIRECTORY)/file_speed
 
 .PHONY: all clean

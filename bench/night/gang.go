@@ -25,6 +25,9 @@ func (n *node) runUnderGang(ctx context.Context, run runSpec) (result runResult,
 	if err := g.startCluster(ctx); err != nil {
 		return result, err
 	}
+	if run.measuresFiles {
+		return result, errors.Join(g.runFileJob(ctx), n.peers.waitForAll())
+	}
 	result = runResult{runSpec: run}
 	err = g.runJobs(ctx, &result)
 	if n.isControl() {

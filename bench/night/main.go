@@ -30,6 +30,7 @@ type options struct {
 	seed                   uint64
 	// referenceDuration is the length of a run in the mode "quiet".
 	referenceDuration    time.Duration
+	fileSizes            string
 	failsDuringSave      bool
 	agentFlags, runFlags []string
 
@@ -77,6 +78,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the noise and the failure")
 	flags.DurationVar(&o.referenceDuration, "reference-duration", 20*time.Second, "length of each run in the mode quiet")
 	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
+	flags.StringVar(&o.fileSizes, "file-mib", "8,256", "in the mode files: comma-separated `list` of the MiB that each rank writes")
 	agentFlags := flags.String("agent-flags", "", "further `flags` of gang agent")
 	runFlags := flags.String("run-flags", "", "further `flags` of gang run")
 	flags.StringVar(&o.controlAddress, "control", "", "on separate machines: the name or `address` of node 0")

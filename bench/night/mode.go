@@ -18,7 +18,8 @@ const runsUsage = "comma-separated `list`" + ` of MODE or MODE@BINARY, after a f
   failure   gang under a host failure
   idle      gang with only its checkpoints
   zones     gang under noise, with neither remedies nor periodic checkpoints
-  episodes  gang under each kind of noise in turn, from outside and from a batch job`
+  episodes  gang under each kind of noise in turn, from outside and from a batch job
+  files     gang running file_speed, from the model's directory, in place of the model`
 
 type noisePattern int
 
@@ -33,6 +34,7 @@ type mode struct {
 	isPlainMPI, isTruncated  bool
 	noise                    noisePattern
 	hasFailure, hasOnlyZones bool
+	measuresFiles            bool
 }
 
 var modes = map[string]mode{
@@ -44,6 +46,7 @@ var modes = map[string]mode{
 	"failure":  {hasFailure: true},
 	"idle":     {},
 	"zones":    {noise: nightNoise, hasOnlyZones: true},
+	"files":    {measuresFiles: true},
 	"episodes": {noise: episodeSeries},
 }
 

@@ -66,7 +66,7 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 			execute = n.runUnderMPI
 		}
 		result, err := execute(ctx, run)
-		if err == nil && n.isControl() {
+		if err == nil && n.isControl() && !run.measuresFiles {
 			err = s.addRun(result)
 		}
 		if err == nil && n.stepCount == 0 {

@@ -20,6 +20,7 @@ var (
 	seedFlag              = flag.Uint64("seed", 1, "seed of the campaign's first round; each further round adds 1")
 	roundCountFlag        = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
 	limitedRoundCountFlag = flag.Int("limited-rounds", 0, "further rounds, in which the hosts' links have -link-rate")
+	fileRoundCountFlag    = flag.Int("file-rounds", 1, "further rounds, whose jobs write large and shared files")
 	linkRateFlag          = flag.Int("link-rate", 200, "rate of a limited link, in `Mbit/s`")
 	roundFaultsFlag       = flag.Int("faults", 8, "faults in each round")
 	reportFlag            = flag.String("report", "", "`file` that receives the campaign's report as JSON")
@@ -45,11 +46,14 @@ func TestCampaign(t *testing.T) {
 			requireSuccess(t, errors.Join(err, os.WriteFile(*reportFlag, contents, 0o644)))
 		}
 	})
-	for round := range *roundCountFlag + *limitedRoundCountFlag {
-		seed := *seedFlag + uint64(round)
+	for round := range *roundCountFlag + *limitedRoundCountFlag + *fileRoundCountFlag {
+		seed, shapes, hasLimitedLinks := *seedFlag+uint64(round), CampaignShapes, round >= *roundCountFlag
+		if round >= *roundCountFlag+*limitedRoundCountFlag {
+			shapes, hasLimitedLinks = FileShapes, false
+		}
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			report := runRound(t, gangPath, seed, round >= *roundCountFlag)
+			report := runRound(t, gangPath, seed, shapes, hasLimitedLinks)
 			requireNoViolations(t, report)
 			t.Logf("\n%v", report)
 			mu.Lock()
@@ -74,8 +78,8 @@ func listRoundKinds(random *rand.Rand) (kinds []faultKind) {
 	return kinds
 }
 
-func runRound(t *testing.T, gangPath string, seed uint64, hasLimitedLinks bool) *Report {
-	c := startCluster(t, gangPath, seed, CampaignShapes)
+func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLimitedLinks bool) *Report {
+	c := startCluster(t, gangPath, seed, shapes)
 	if hasLimitedLinks {
 		c.limitLinks()
 	}

@@ -22,8 +22,9 @@ func TestExport(t *testing.T) {
 	if *exportFlag == "" {
 		t.Skip("select with -export")
 	}
-	stepperPath, shapes := prepareShapes(t, append([]Shape{scenarioShape}, CampaignShapes...))
-	requireSuccess(t, errors.Join(WriteShapes(*exportFlag, shapes[1:]), WriteShapes(filepath.Join(*exportFlag, scenarioDirectoryName), shapes[:1])))
+	stepperPath, shapes := prepareShapes(t, CampaignShapes)
+	_, otherShapes := prepareShapes(t, append([]Shape{scenarioShape}, FileShapes...))
+	requireSuccess(t, errors.Join(WriteShapes(*exportFlag, shapes), WriteShapes(filepath.Join(*exportFlag, scenarioDirectoryName), otherShapes)))
 	testPath, err := os.Executable()
 	requireSuccess(t, err)
 	for name, path := range map[string]string{StepperName: stepperPath, gangName: getGangPath(t), "fault.test": testPath} {

@@ -127,7 +127,7 @@ func prepareShapes(t *testing.T, shapes []Shape) (stepperPath string, prepared [
 }
 
 func (s Shape) hasSameOutput(other Shape) bool {
-	return s.RankCount == other.RankCount && s.Seed == other.Seed && s.StepCount == other.StepCount
+	return s.RankCount == other.RankCount && s.Seed == other.Seed && s.StepCount == other.StepCount && s.HasLargeFiles == other.HasLargeFiles
 }
 
 func openReferences(t *testing.T) (stepperPath string, shapes []Shape) {

@@ -34,6 +34,8 @@ type Shape struct {
 	Interval     time.Duration `json:"interval"`
 	// IsComputing makes StepDuration CPU time instead of a sleep, and turns mitigation on.
 	IsComputing bool `json:"is_computing,omitempty"`
+	// HasLargeFiles adds large and shared files, which the ranks read from each other.
+	HasLargeFiles bool `json:"has_large_files,omitempty"`
 	// Expected is the output under mpirun.
 	Expected Output `json:"expected,omitempty"`
 }
@@ -48,10 +50,20 @@ var CampaignShapes = []Shape{
 	{RankCount: 4, RanksPerVM: 2, Seed: 6, StepCount: 240, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second},
 }
 
+// FileShapes are the jobs of the campaign's file-heavy rounds. They leave slots for migrations, so a
+// host often loses its last rank.
+var FileShapes = []Shape{
+	{RankCount: 3, Seed: 11, StepCount: 400, StepDuration: 25 * time.Millisecond, Interval: 2 * time.Second, HasLargeFiles: true},
+	{RankCount: 4, Seed: 12, StepCount: 250, StepDuration: 40 * time.Millisecond, Interval: 3 * time.Second, HasLargeFiles: true},
+}
+
 func (s Shape) formatArguments(jobNumber int) []string {
 	arguments := strings.Fields(fmt.Sprint(jobNumber, s.Seed, s.StepCount, s.StepDuration.Milliseconds()))
 	if s.IsComputing {
 		return append(arguments, "compute")
+	}
+	if s.HasLargeFiles {
+		return append(arguments, "files")
 	}
 	return arguments
 }

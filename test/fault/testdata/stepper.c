@@ -1,9 +1,10 @@
-// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS [compute]
+// stepper is the MPI program of the fault tests: stepper JOB_NUMBER SEED STEP_COUNT STEP_MILLISECONDS [compute|files]
 //
 // Its output depends only on SEED, STEP_COUNT and the rank count. Every message, memory page and
 // file that a step reads feeds a digest, so state that is lost or applied twice changes the output.
 // Messages are in flight during each step's sleep, where most cuts fall. With "compute", that time is
-// CPU time instead, so that noise slows the rank.
+// CPU time instead, so that noise slows the rank. With "files", the ranks also write large and shared
+// files, and read what the others wrote.
 //
 // Up to MAX_PEERS ranks exchange messages in all pairs. A larger gang is a torus, and writes files
 // and standard output rarely, as a model does.
@@ -17,6 +18,7 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
@@ -29,6 +31,9 @@ enum {
   PAGE_COUNT = 1024,
   SMALL_MESSAGE_WORDS = 31,
   LARGE_MESSAGE_WORDS = 16384,
+  RECORD_WORDS = 375,
+  RECORD_COUNT = 96,
+  LARGE_FILE_INTERVAL = 5,
 };
 
 static uint64_t memory[PAGE_COUNT * PAGE_WORDS];
@@ -113,6 +118,48 @@ static void create_history_file(void) {
   require(close(descriptor) == 0 && rename("history.tmp", name) == 0, "rename of history.tmp");
 }
 
+static void digest_file_range(int descriptor, off_t offset, size_t word_count) {
+  static uint64_t words[1 << 18];
+  ssize_t length = pread(descriptor, words, word_count * sizeof *words, offset);
+  require(length >= 0, "pread");
+  digest = mix(digest, length);
+  for (size_t index = 0; index < length / sizeof *words; index++) digest = mix(digest, words[index]);
+}
+
+static int open_rank_file(const char *prefix, int owner, int flags) {
+  char name[32];
+  snprintf(name, sizeof name, "%s-%d.dat", prefix, owner);
+  int descriptor = open(name, flags, 0644);
+  require(descriptor >= 0, name);
+  return descriptor;
+}
+
+// Each rank replaces or patches its restart file, extends its series, and changes records of one shared
+// file. Records are not aligned to pages, and pass from rank to rank.
+static void write_large_files(int record_descriptor) {
+  int round = step / LARGE_FILE_INTERVAL, is_replaced = round % 8 == 1;
+  int restart = open_rank_file("restart", rank, O_WRONLY | O_CREAT | (is_replaced ? O_TRUNC : 0));
+  ssize_t length = is_replaced ? 1500000 : 70000;
+  require(pwrite(restart, &memory[digest % 100000], length, is_replaced ? 0 : digest % 1400000) == length && close(restart) == 0, "write of the restart file");
+  int series = open_rank_file("series", rank, O_WRONLY | O_CREAT | O_APPEND);
+  require(write(series, &memory[digest % 100000], 20000) == 20000 && close(series) == 0, "append to the series");
+  for (int index = round % 3 * RECORD_COUNT / 3; index < (round % 3 + 1) * RECORD_COUNT / 3; index++) {
+    off_t offset = (index * rank_count + (rank + round / 4) % rank_count) * RECORD_WORDS * sizeof *memory;
+    if (index % 8 == 0 && round > 3) digest_file_range(record_descriptor, offset, RECORD_WORDS);
+    digest = mix(digest, index);
+    require(pwrite(record_descriptor, &memory[digest % 100000], RECORD_WORDS * sizeof *memory, offset) == RECORD_WORDS * sizeof *memory, "pwrite of a record");
+  }
+}
+
+static void read_large_files(int record_descriptor) {
+  int owner = (rank + step / LARGE_FILE_INTERVAL) % rank_count;
+  int restart = open_rank_file("restart", owner, O_RDONLY), series = open_rank_file("series", owner, O_RDONLY);
+  digest_file_range(restart, 0, 1 << 18);
+  digest_file_range(series, digest % (step / LARGE_FILE_INTERVAL * 20000), 1 << 13);
+  digest_file_range(record_descriptor, digest % 500000, 1 << 15);
+  require(close(restart) == 0 && close(series) == 0, "close");
+}
+
 static void sleep_milliseconds(int milliseconds) {
   struct timespec remaining = {milliseconds / 1000, milliseconds % 1000 * 1000000L};
   while (nanosleep(&remaining, &remaining) != 0 && errno == EINTR) {
@@ -141,6 +188,7 @@ int main(int argc, char **argv) {
   require((argc == 5 || argc == 6) && rank_count <= MAX_RANKS, "check of the arguments");
   int job_number = atoi(argv[1]), step_count = atoi(argv[3]), step_milliseconds = atoi(argv[4]);
   int file_interval = rank_count <= MAX_PEERS ? 4 : 200, print_interval = rank_count <= MAX_PEERS ? 1 : 50;
+  int is_computing = argc == 6 && strcmp(argv[5], "compute") == 0, has_large_files = argc == 6 && strcmp(argv[5], "files") == 0;
   select_peers();
   seed = strtoull(argv[2], NULL, 10);
   digest = mix(seed, rank);
@@ -150,7 +198,8 @@ int main(int argc, char **argv) {
   snprintf(name, sizeof name, "rank-%d.log", rank);
   int log_descriptor = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644);
   int shared_descriptor = open("shared.dat", O_RDWR | O_CREAT, 0644);
-  require(log_descriptor >= 0 && shared_descriptor >= 0, "open");
+  int record_descriptor = has_large_files ? open("records.dat", O_RDWR | O_CREAT, 0644) : 0;
+  require(log_descriptor >= 0 && shared_descriptor >= 0 && record_descriptor >= 0, "open");
   setvbuf(stdout, NULL, _IOLBF, 0);
   publish_step(job_number);
 
@@ -158,12 +207,15 @@ int main(int argc, char **argv) {
     MPI_Request requests[MAX_PEERS];
     MPI_Status statuses[MAX_PEERS];
     send_messages(requests);
-    (argc == 6 ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
+    (is_computing ? compute_milliseconds : sleep_milliseconds)(step_milliseconds);
     receive_messages();
     MPI_Waitall(peer_count, requests, statuses);
     update_memory();
     if (step % file_interval == 0) update_files(log_descriptor, shared_descriptor);
     if (step % 100 == 0 && rank == 0) create_history_file();
+    // The Allreduce of each step separates the writes from the reads.
+    if (has_large_files && step % LARGE_FILE_INTERVAL == 0) write_large_files(record_descriptor);
+    if (has_large_files && step % LARGE_FILE_INTERVAL == 2 && step > LARGE_FILE_INTERVAL) read_large_files(record_descriptor);
     uint64_t combined;
     MPI_Allreduce(&digest, &combined, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
     digest = mix(digest, combined);
