@@ -13,7 +13,8 @@ import (
 
 const (
 	// pauseTimeout bounds a step during which ranks stand still, and transferTimeout one that moves
-	// images. Both are backstops: a silent host is noticed after the failure timeout.
+	// images. Both are backstops, and count from the last transfer: a silent host is noticed
+	// after the failure timeout.
 	pauseTimeout    = 5 * time.Minute
 	transferTimeout = time.Hour
 	// retryDelay is the wait before an idempotent request is repeated.
@@ -63,9 +64,10 @@ type step struct {
 	results  results
 	timeout  time.Duration
 	deadline time.Time
-	// In a save, transferredBytes holds each host's highest report, and replicas the hosts that it sends to.
+	// transferredBytes holds each host's highest report. A step does not time out while data moves.
 	transferredBytes map[string]uint64
-	replicas         map[string][]string
+	// replicas holds, in a save, the hosts that each host sends to.
+	replicas map[string][]string
 }
 
 func (s *step) isSave() bool { return s.replicas != nil }
@@ -90,7 +92,7 @@ func (c *Coordinator) runStep(owner protocol, hosts []string, timeout time.Durat
 func (c *Coordinator) runCommands(owner protocol, hosts []string, timeout time.Duration, commands []*workerpb.Command) {
 	current := owner.getOperation()
 	current.involveHosts(hosts)
-	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout)}
+	current.step = &step{hosts: hosts, timeout: timeout, deadline: c.now.Add(timeout), transferredBytes: map[string]uint64{}}
 	current.step.results = c.sendCommands(hosts, current.number, commands, func(answers results, failure *workerpb.Failure) {
 		switch {
 		case !c.isOpen(owner):
@@ -132,7 +134,7 @@ func (c *Coordinator) observeParticipant(current *operation, host string, report
 	if _, isRequired := current.reportUptimes[host]; isRequired {
 		current.reportUptimes[host] = c.detector.uptime
 	}
-	if current.step != nil && current.step.isSave() {
+	if current.step != nil {
 		c.observeTransfers(current.step, host, report.TransferredBytes)
 	}
 }
