@@ -24,7 +24,7 @@ type defect struct {
 
 var defects = []defect{
 	{"commit with one replica", []mutation.Substitution{
-		{File: "internal/worker/cut.go", Old: "images.writeSnapshot(ctx, address)", New: `images.writeSnapshot(ctx, "")`},
+		{File: "internal/worker/cut.go", Old: "write(ctx, address)", New: `write(ctx, "")`},
 		{File: "internal/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
 		{File: "internal/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
 		{File: "internal/manager/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
