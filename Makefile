@@ -13,7 +13,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 RACE_PACKAGES := ./api/... ./internal/...
 # It names the tests that were skipped unexpectedly. With STRICT=1, they fail the target.
 CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
-QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-zones
+QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-zones test-qemu-topology
 
 .PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
 .PHONY: deb demo examples setup-go setup-examples night build test test-race lint generate setup clean
@@ -48,6 +48,9 @@ test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in 
 test-qemu-zones: build-qemu
 	test/qemu/run test/qemu/check-zones
 
+test-qemu-topology: build-qemu
+	TOPOLOGY=numa test/qemu/run test/qemu/check-topology
+
 test-qemu-delegated test-qemu-unprivileged: test-qemu-%: build-qemu
 	test/qemu/run test/qemu/check-cluster $*
 
@@ -56,6 +59,7 @@ test-qemu-systemd: build-qemu
 
 build-qemu: setup-qemu deb examples
 	go test -c -o build/zone.test ./internal/zone
+	go test -c -tags numa -o build/zone_numa.test ./internal/zone
 
 test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
