@@ -1782,11 +1782,11 @@ func (x *JobProgress) GetTimeAccount() *TimeAccount {
 type TimeAccount struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	ProductiveSeconds float64                `protobuf:"fixed64,1,opt,name=productive_seconds,json=productiveSeconds,proto3" json:"productive_seconds,omitempty"`
-	// The ranks stood still for a cut.
+	// The pauses of cuts, and the slowdown during their saves.
 	CheckpointSeconds float64 `protobuf:"fixed64,2,opt,name=checkpoint_seconds,json=checkpointSeconds,proto3" json:"checkpoint_seconds,omitempty"`
-	// The ranks stood still for a migration.
+	// The blackouts of migrations, and the slowdown during their pre-copies.
 	MigrationSeconds float64 `protobuf:"fixed64,3,opt,name=migration_seconds,json=migrationSeconds,proto3" json:"migration_seconds,omitempty"`
-	// The detector's estimate of the time lost to slow ranks.
+	// The slowdown by noise.
 	StragglerSeconds float64 `protobuf:"fixed64,4,opt,name=straggler_seconds,json=stragglerSeconds,proto3" json:"straggler_seconds,omitempty"`
 	// The ranks waited for an overdue checkpoint.
 	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
@@ -1794,6 +1794,11 @@ type TimeAccount struct {
 	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds,proto3" json:"rollback_seconds,omitempty"`
 	// From then until the ranks ran again.
 	RecoverySeconds float64 `protobuf:"fixed64,7,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	// The ranks waited for the job directory.
+	DirectorySeconds float64 `protobuf:"fixed64,8,opt,name=directory_seconds,json=directorySeconds,proto3" json:"directory_seconds,omitempty"`
+	// Not a part of the total: an estimate of productive_seconds that never decreases. That field can,
+	// when a loss is measured again.
+	ProgressSeconds float64 `protobuf:"fixed64,9,opt,name=progress_seconds,json=progressSeconds,proto3" json:"progress_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1873,6 +1878,20 @@ func (x *TimeAccount) GetRollbackSeconds() float64 {
 func (x *TimeAccount) GetRecoverySeconds() float64 {
 	if x != nil {
 		return x.RecoverySeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetDirectorySeconds() float64 {
+	if x != nil {
+		return x.DirectorySeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetProgressSeconds() float64 {
+	if x != nil {
+		return x.ProgressSeconds
 	}
 	return 0
 }
@@ -2159,7 +2178,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"mitigation\x12\x1b\n" +
 	"\tis_ending\x18\n" +
 	" \x01(\bR\bisEnding\x127\n" +
-	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\xbe\x02\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\x96\x03\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
 	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
@@ -2167,7 +2186,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x11straggler_seconds\x18\x04 \x01(\x01R\x10stragglerSeconds\x12!\n" +
 	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12)\n" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
-	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\"\xd1\x03\n" +
+	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\x12+\n" +
+	"\x11directory_seconds\x18\b \x01(\x01R\x10directorySeconds\x12)\n" +
+	"\x10progress_seconds\x18\t \x01(\x01R\x0fprogressSeconds\"\xd1\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +

@@ -13,7 +13,7 @@ func GetLastSequence(signals []*JobSignal) uint64 {
 	return signals[len(signals)-1].GetSequence()
 }
 
-// GetRunTime returns the productive time, which is the clock of JobSignal.RunTime.
+// GetRunTime returns the progress time, which is the clock of JobSignal.RunTime.
 func (x *TimeAccount) GetRunTime() time.Duration {
-	return time.Duration(x.GetProductiveSeconds() * float64(time.Second))
+	return time.Duration(x.GetProgressSeconds() * float64(time.Second))
 }

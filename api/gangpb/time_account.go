@@ -2,7 +2,7 @@ package gangpb
 
 // Loss is the time that a job lost to one cause.
 type Loss struct {
-	// Cause is checkpoint, migration, straggler, hold, rollback or recovery.
+	// Cause is checkpoint, migration, straggler, directory, hold, rollback or recovery.
 	Cause   string  `json:"cause"`
 	Seconds float64 `json:"seconds"`
 }
@@ -14,6 +14,8 @@ func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
 		CheckpointSeconds: x.GetCheckpointSeconds() + other.GetCheckpointSeconds(),
 		MigrationSeconds:  x.GetMigrationSeconds() + other.GetMigrationSeconds(),
 		StragglerSeconds:  x.GetStragglerSeconds() + other.GetStragglerSeconds(),
+		DirectorySeconds:  x.GetDirectorySeconds() + other.GetDirectorySeconds(),
+		ProgressSeconds:   x.GetProgressSeconds() + other.GetProgressSeconds(),
 		HoldSeconds:       x.GetHoldSeconds() + other.GetHoldSeconds(),
 		RollbackSeconds:   x.GetRollbackSeconds() + other.GetRollbackSeconds(),
 		RecoverySeconds:   x.GetRecoverySeconds() + other.GetRecoverySeconds(),
@@ -26,6 +28,7 @@ func (x *TimeAccount) ListLosses() []Loss {
 		{"checkpoint", x.GetCheckpointSeconds()},
 		{"migration", x.GetMigrationSeconds()},
 		{"straggler", x.GetStragglerSeconds()},
+		{"directory", x.GetDirectorySeconds()},
 		{"hold", x.GetHoldSeconds()},
 		{"rollback", x.GetRollbackSeconds()},
 		{"recovery", x.GetRecoverySeconds()},

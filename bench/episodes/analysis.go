@@ -25,7 +25,7 @@ const (
 	minUninjectedSlowdown = 0.08
 )
 
-var remedyTypes = []string{gangpb.EventZoneThrottled, gangpb.EventMigrationCompleted}
+var remedyTypes = []string{gangpb.EventRankRepinned, gangpb.EventZoneThrottled, gangpb.EventMigrationCompleted}
 
 // outcome is what became of one episode. A time that was never reached is +Inf.
 type outcome struct {

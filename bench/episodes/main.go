@@ -67,7 +67,7 @@ func runCommand(ctx context.Context) error {
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the episodes")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of each run")
 	flag.DurationVar(&o.episodeDuration, "episode-duration", 4*time.Second, "length of the noise")
-	flag.DurationVar(&o.gap, "gap", 2500*time.Millisecond, "least time between episodes; a throttle ends 7 s after it began")
+	flag.DurationVar(&o.gap, "gap", 2500*time.Millisecond, "least time between episodes")
 	flag.DurationVar(&o.interval, "checkpoint-interval", time.Minute, "checkpoint interval of the job")
 	flag.StringVar(&o.detector, "detector", "", fmt.Sprintf("report what this `name` of %v detects in the traces of the runs", slices.Sorted(maps.Keys(detectors))))
 	flag.StringVar(&o.host, "host", "", "use the cluster in $GANG_CONFIG, and generate only the noise of the host with this `name`")
@@ -78,8 +78,12 @@ func runCommand(ctx context.Context) error {
 	names := flag.String("scenarios", strings.Join(slices.Sorted(maps.Keys(scenarios)), ","),
 		"comma-separated `list`, in which the suffix "+commoditySuffix+" makes the noise a batch job; empty only prints the report")
 	mitigations := flag.String("mitigation", "auto,off", "comma-separated `list` of the settings with which each scenario runs")
+	tracePath := flag.String("trace", "", "only print the remedies that the product would start on the trace at this `path`")
 	flag.Parse()
 
+	if *tracePath != "" {
+		return printDecisions(*tracePath)
+	}
 	if err := harness.EnterDirectory(&o.directory, &o.gang, &o.workload); err != nil {
 		return err
 	}

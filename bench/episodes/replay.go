@@ -67,8 +67,8 @@ func readTrace(path string) (trace []*stragglerpb.TraceRecord, err error) {
 	}
 }
 
-func detectAsProduct(trace []*stragglerpb.TraceRecord) (events []harness.Event) {
-	mitigator := straggler.NewMitigator(straggler.Config{RankCount: len(trace[0].Placement)})
+// replayTrace passes trace to mitigator, and each of its decisions to handle.
+func replayTrace(trace []*stragglerpb.TraceRecord, mitigator *straggler.Mitigator, handle func(time.Time, []straggler.Action, []*gangpb.Event)) {
 	var tickTime time.Time
 	for _, record := range trace {
 		if record.Placement != nil {
@@ -80,18 +80,69 @@ func detectAsProduct(trace []*stragglerpb.TraceRecord) (events []harness.Event) 
 			tickTime = now
 		}
 		for ; tickTime.Before(now); tickTime = tickTime.Add(coordinator.TickInterval) {
-			_, decided := mitigator.Decide(tickTime, 0)
-			for _, event := range decided {
-				events = append(events, harness.Event{Time: tickTime, Type: event.Type, Rank: int(event.GetRank()), Host: event.Host, Message: event.Message})
-			}
+			actions, events := mitigator.Decide(tickTime, 0)
+			handle(tickTime, actions, events)
 		}
 		if record.Host == "" {
-			mitigator.NotePause(now.Add(-time.Duration(record.PauseNanoseconds)), now)
+			mitigator.RecordPause(now.Add(-time.Duration(record.PauseNanoseconds)), now)
 		} else {
+			mitigator.SetTransferring(record.IsTransferring)
 			mitigator.Observe(now, record.Host, record.Samples, record.Signals)
 		}
 	}
+}
+
+func detectAsProduct(trace []*stragglerpb.TraceRecord) (events []harness.Event) {
+	mitigator := straggler.NewMitigator(straggler.Config{RankCount: len(trace[0].Placement)})
+	replayTrace(trace, mitigator, func(now time.Time, _ []straggler.Action, decided []*gangpb.Event) {
+		for _, event := range decided {
+			events = append(events, harness.Event{Time: now, Type: event.Type, Rank: int(event.GetRank()), Host: event.Host, Message: event.Message})
+		}
+	})
 	return events
+}
+
+// decision is the first request for one kind of remedy in an episode.
+type decision struct {
+	offset time.Duration
+	straggler.Action
+}
+
+// listDecisions returns the remedies that the product would start on trace, if a move were as cheap as
+// possible. A trace cannot react, so each is refused.
+func listDecisions(trace []*stragglerpb.TraceRecord) (decisions []decision) {
+	mitigator := straggler.NewMitigator(straggler.Config{RankCount: len(trace[0].Placement), Enabled: true})
+	kindsByHost := map[string][]straggler.ActionKind{}
+	var start time.Time
+	replayTrace(trace, mitigator, func(now time.Time, actions []straggler.Action, events []*gangpb.Event) {
+		if start.IsZero() {
+			start = now
+		}
+		for _, event := range events {
+			if event.Type == gangpb.EventStragglerEnded {
+				delete(kindsByHost, event.Host)
+			}
+		}
+		for _, action := range actions {
+			mitigator.ReportOutcome(now, action, straggler.Outcome{Err: straggler.ErrNoDestination})
+			if !slices.Contains(kindsByHost[action.Host], action.Kind) {
+				kindsByHost[action.Host] = append(kindsByHost[action.Host], action.Kind)
+				decisions = append(decisions, decision{now.Sub(start), action})
+			}
+		}
+	})
+	return decisions
+}
+
+func printDecisions(tracePath string) error {
+	trace, err := readTrace(tracePath)
+	if err != nil {
+		return err
+	}
+	for _, d := range listDecisions(trace) {
+		fmt.Printf("%.1f s: %s: %s\n", d.offset.Seconds(), d.Kind, d.Reason)
+	}
+	return nil
 }
 
 // detectByTiming uses no evidence from hosts. It names a rank whose time outside MPI, in its last

@@ -17,7 +17,7 @@ const (
 	// maxWeakSlowdown bounds the measured slowdown of the episodes that are also reported apart.
 	maxWeakSlowdown = 0.3
 	// The targets for restoring the step time, without the time for a migration's bytes.
-	throttleLimitSeconds  = 2
+	localLimitSeconds     = 2
 	migrationLimitSeconds = 3
 )
 
@@ -73,7 +73,7 @@ func writeOutcomes(output io.Writer, recordings []recording) {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SLOWDOWN\tCOUNT\tMEDIAN\tIN TIME\tIN 1 S\tNAMED\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
+	fmt.Fprintln(table, "SLOWDOWN\tCOUNT\tMEDIAN\tIN TIME\tIN 1 S\tNAMED\tRESTORED BY RE-PIN\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
 	fmt.Fprintf(table, "any\t%s\nbelow %.0f%%\t%s\nno straggler\t%s\n", formatOutcomes(fresh), 100*maxWeakSlowdown, formatOutcomes(weak), formatOutcomes(minor))
 	table.Flush()
 }
@@ -97,8 +97,9 @@ func formatOutcomes(outcomes []outcome) string {
 		}
 		recoveries[o.remedy] = append(recoveries[o.remedy], o.recoverySeconds)
 	}
-	return fmt.Sprintf("%d\t%.0f%%\t%d\t%d\t%s\t%s\t%s", len(outcomes), 100*harness.GetQuantile(slowdowns, 0.5), timelyCount, promptCount,
-		formatSeconds(detections), formatRecoveries(recoveries[gangpb.EventZoneThrottled], throttleLimitSeconds),
+	return fmt.Sprintf("%d\t%.0f%%\t%d\t%d\t%s\t%s\t%s\t%s", len(outcomes), 100*harness.GetQuantile(slowdowns, 0.5), timelyCount, promptCount,
+		formatSeconds(detections), formatRecoveries(recoveries[gangpb.EventRankRepinned], localLimitSeconds),
+		formatRecoveries(recoveries[gangpb.EventZoneThrottled], localLimitSeconds),
 		formatRecoveries(recoveries[gangpb.EventMigrationCompleted], migrationLimitSeconds))
 }
 

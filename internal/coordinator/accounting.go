@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/goodput"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
@@ -18,27 +19,38 @@ const (
 
 // accountTime attributes the time since the previous event to what the ranks did meanwhile.
 func (c *Coordinator) accountTime(elapsed time.Duration) {
-	pause, seconds := c.getPause(), elapsed.Seconds()
-	switch {
-	case !c.isRunning():
-	case c.isHeld():
-		c.account.HoldSeconds += seconds
-	case pause == checkpointPause || c.ending.phase == endStopped:
-		c.account.CheckpointSeconds += seconds
-	case pause == migrationPause:
-		c.account.MigrationSeconds += seconds
-	default:
-		stallSeconds := seconds * c.mitigator.GetStallShare()
-		c.account.StragglerSeconds += stallSeconds
-		c.account.ProductiveSeconds += seconds - stallSeconds
+	if !c.isRunning() {
+		return
 	}
+	if c.isHeld() {
+		c.ledger.AddHold(elapsed)
+		return
+	}
+	interval := goodput.Interval{Duration: elapsed, StallShare: c.mitigator.GetStallShare()}
+	switch pause := c.getPause(); {
+	case pause == checkpointPause || c.ending.phase == endStopped:
+		interval.Activity, interval.IsPaused = goodput.Checkpoint, true
+	case pause == migrationPause:
+		interval.Activity, interval.IsPaused = goodput.Migration, true
+	case interval.StallShare > 0 && !c.isSaving():
+		interval.Activity = goodput.Noise
+	case c.isPrecopying():
+		interval.Activity = goodput.Migration
+	case c.isSaving():
+		interval.Activity = goodput.Checkpoint
+	case c.mitigator.IsDisturbed():
+		interval.Activity = goodput.Noise
+	}
+	c.ledger.Add(interval)
 }
 
 // recordSamples skips ranks that host no longer runs, which the source of a migration may report.
 func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSample) {
+	isStopped := c.isHeld() || c.getPause() != noPause
 	for _, sample := range samples {
-		if c.job.FindRankHost(sample.Rank) == host {
-			c.timeline.Observe(c.now, sample)
+		if int(sample.Rank) < len(c.job.Ranks) && c.job.Ranks[sample.Rank].Host == host {
+			c.timeline.Observe(c.now, sample, isStopped)
+			c.ledger.Observe(sample)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/goodput"
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/straggler"
 	"github.com/gang-cluster/gang/internal/timeline"
@@ -84,8 +85,8 @@ type Coordinator struct {
 	ending    ending
 	mitigator *straggler.Mitigator
 	timeline  *timeline.Recorder
-	// account continues that of the checkpoint from which the incarnation started.
-	account *gangpb.TimeAccount
+	// ledger continues the account of the checkpoint from which the incarnation started.
+	ledger *goodput.Ledger
 }
 
 // New returns a coordinator for the incarnation in job. Its first effects start the ranks.
@@ -100,7 +101,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		hosts:              map[string]*hostState{},
 		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},
 		timeline:           timeline.NewRecorder(len(job.ListRankPlacements())),
-		account:            job.Checkpoint.GetTimeAccount().Add(nil),
+		ledger:             goodput.NewLedger(len(job.Ranks), job.Checkpoint.GetTimeAccount()),
 		mitigator: straggler.NewMitigator(straggler.Config{
 			RankCount:          len(job.ListRankPlacements()),
 			Enabled:            !job.Spec.MitigationDisabled,
@@ -153,7 +154,7 @@ func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress := c.mitigator.GetProgress()
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
 	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
-	progress.TimeAccount = proto.CloneOf(c.account)
+	progress.TimeAccount = c.ledger.ComputeAccount()
 	return progress
 }
 

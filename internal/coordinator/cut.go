@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -168,8 +167,8 @@ func (t *cut) completeStep(c *Coordinator, answers results) {
 		t.phase = cutCapturing
 		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())
 	case cutCapturing:
-		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, proto.CloneOf(c.account)
-		c.mitigator.NotePause(t.freezeTime, t.resumeTime)
+		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, c.ledger.ComputeAccount()
+		c.mitigator.RecordPause(t.freezeTime, t.resumeTime)
 		if t.keepsRanksFrozen() {
 			t.save(c)
 			return
@@ -267,7 +266,7 @@ func (t *cut) end(c *Coordinator, cause error) {
 	for rank, image := range checkpoint.Ranks {
 		sizes[rank] = image.SizeBytes
 	}
-	c.mitigator.NoteCheckpoint(sizes, checkpoint.StoredBytes, duration, checkpoint.Pause.AsDuration())
+	c.mitigator.RecordCheckpoint(sizes, checkpoint.StoredBytes, duration)
 	c.recordCommittedCut(duration)
 	savedTime := t.resumeTime
 	if t.wasHeld {
@@ -280,7 +279,7 @@ func (t *cut) end(c *Coordinator, cause error) {
 
 func (t *cut) abort(c *Coordinator, cause error) {
 	if t.phase == cutFreezing || t.phase == cutCapturing {
-		c.mitigator.NotePause(t.freezeTime, c.now)
+		c.mitigator.RecordPause(t.freezeTime, c.now)
 	}
 	if t.phase >= cutPresaving {
 		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause)))

@@ -63,7 +63,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		})
 	}
 	if report.Held {
-		c.mitigator.NotePause(c.now.Add(-holdReportDelay), c.now)
+		c.mitigator.RecordPause(c.now.Add(-holdReportDelay), c.now)
 	}
 	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
 	c.recordSamples(host, report.Samples)

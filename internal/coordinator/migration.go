@@ -189,7 +189,7 @@ func (m *migration) completeStep(c *Coordinator, answers results) {
 		c.runStep(m, c.listHosts(), pauseTimeout, newStartCommand())
 	case migrationStarting:
 		m.phase, m.resumeTime = migrationConfirming, c.now
-		c.mitigator.NotePause(m.freezeTime, m.resumeTime)
+		c.mitigator.RecordPause(m.freezeTime, m.resumeTime)
 		if m.isRecorded {
 			c.endOperation(m, nil)
 		}
@@ -249,7 +249,7 @@ func (m *migration) end(c *Coordinator, cause error) {
 	c.migration = nil
 	if m.pausesRanks() {
 		m.resumeTime = c.now
-		c.mitigator.NotePause(m.freezeTime, m.resumeTime)
+		c.mitigator.RecordPause(m.freezeTime, m.resumeTime)
 	}
 	blackout := m.resumeTime.Sub(m.freezeTime)
 	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": c.now.Sub(m.startTime).Seconds()}

@@ -94,9 +94,6 @@ func (m *migration) beginPrecopy(c *Coordinator, reservation *gangpb.ReserveMigr
 	m.destinations = reservation.Migration.ListDestinations()
 	maps.Copy(c.job.Addresses, reservation.Addresses)
 	c.requireHosts(&m.operation, m.destinations...)
-	if m.task.remedy != nil {
-		c.mitigator.NoteCopyStart(c.now)
-	}
 	m.emitForEachRank(c, gangpb.EventMigrationStarted, "is moving", "", map[string]float64{})
 	m.beginScan(c)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -100,7 +99,7 @@ func (c *Coordinator) assembleCheckpoint(operation uint64, saved results, rankCo
 		Generation:  &gangpb.Generation{Incarnation: c.job.Incarnation, Operation: operation},
 		Ranks:       make([]*gangpb.SavedImage, rankCount),
 		CutTime:     timestamppb.New(c.now),
-		TimeAccount: proto.CloneOf(c.account),
+		TimeAccount: c.ledger.ComputeAccount(),
 	}
 	for _, answer := range saved {
 		checkpoint.StoredBytes += answer.StoredBytes

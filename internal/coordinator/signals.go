@@ -35,7 +35,7 @@ func (c *Coordinator) isSignalDue(signal *gangpb.JobSignal) bool {
 	if !c.isRestored {
 		runTime += launchReplayMargin
 	}
-	return c.account.GetRunTime() >= runTime
+	return c.ledger.GetRunTime() >= runTime
 }
 
 // listDueSignals returns the signals up to the newest that is due.

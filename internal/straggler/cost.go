@@ -7,76 +7,58 @@ const (
 	defaultBytesPerSecond = 1e9
 	// A checkpoint that stores less than this on each host measures latency, not bandwidth.
 	minMeasuredBytes = 64 << 20
-	// Before the first checkpoint, this share of a rank's memory is taken to be changing.
+	// Before the first checkpoint, this share of a VM's memory is taken to be changing.
 	defaultChangingShare = 0.25
-	minFixedCost         = 50 * time.Millisecond
-	// A longer checkpoint pause is due to the copy of all ranks' memory, or to an accident.
-	maxFixedCost = 500 * time.Millisecond
-	// A job on 256 hosts takes 6 to 9 s to restart.
-	restartCostPerHost = 20 * time.Millisecond
-	fixedRestartCost   = 3 * time.Second
-	// A noisy source also slows the copy, but is never assumed to slow it more than this.
-	maxSourceSlowdown = 20
-	// One migration counts as at most this many times its prediction. A far higher cost, as when the
-	// managers stall, would prevent the later migrations that could correct it.
-	maxCostRatio = 4
+	// fixedMigrationCost stops and resumes the job. fixedRestartCost starts its VMs and connects them.
+	fixedMigrationCost = 100 * time.Millisecond
+	fixedRestartCost   = 5 * time.Second
 )
 
-// costModel predicts the job time that a remedy loses.
+// costModel estimates the job time that a move loses. For a migration, that only decides whether a
+// pre-copy starts, which measures the cost before the job stops.
 type costModel struct {
 	bytesPerSecond float64 // of one host
-	// changingBytes is what one rank rewrites between checkpoints. Pre-copy cannot get ahead of
-	// it, so it is an upper bound on the bytes that move while the job is stopped.
+	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
-	imageBytes    float64 // of the average rank; 0 before the first checkpoint
-	// fixedCost is the time to stop and resume the whole job, which grows with its hosts.
-	fixedCost time.Duration
-	// correction is the ratio of actual to modeled cost in the job's recent migrations.
-	correction float64
+	imageBytes    float64 // of the average VM; 0 before the first checkpoint
+	// measuredCost is the blackout for each VM that a pre-copy has predicted since the last checkpoint, or 0.
+	measuredCost time.Duration
 }
 
-func newCostModel(memoryBytesPerRank uint64) costModel {
-	return costModel{bytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerRank), fixedCost: minFixedCost, correction: 1}
+func newCostModel(memoryBytesPerVM uint64) costModel {
+	return costModel{bytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerVM)}
 }
 
-func (c *costModel) noteCheckpoint(sizeBytesByRank []uint64, storedBytes uint64, duration, pause time.Duration, hostCount int) {
-	if len(sizeBytesByRank) == 0 {
+func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64, duration time.Duration, hostCount int) {
+	if len(sizeBytesByVM) == 0 {
 		return
 	}
-	c.fixedCost = max(minFixedCost, min(pause, maxFixedCost))
-	rankCount := float64(len(sizeBytesByRank))
-	c.imageBytes = 0
-	for _, size := range sizeBytesByRank {
-		c.imageBytes += float64(size) / rankCount
+	vmCount := float64(len(sizeBytesByVM))
+	c.imageBytes, c.measuredCost = 0, 0
+	for _, size := range sizeBytesByVM {
+		c.imageBytes += float64(size) / vmCount
 	}
 	// storedBytes includes the job directory, which does not move.
-	c.changingBytes = min(float64(storedBytes)/rankCount, c.imageBytes)
+	c.changingBytes = min(float64(storedBytes)/vmCount, c.imageBytes)
 	if hostBytes := float64(storedBytes) / float64(max(hostCount, 1)); hostBytes >= minMeasuredBytes && duration > 0 {
-		// One checkpoint can be slow for reasons that a migration does not share, such as a busy disk.
-		c.bytesPerSecond = max(hostBytes/duration.Seconds(), c.bytesPerSecond/2)
+		c.bytesPerSecond = hostBytes / duration.Seconds()
 	}
 }
 
-func (c *costModel) noteMigration(predicted, actual time.Duration) {
-	if predicted > 0 && actual > 0 {
-		// Halfway, because one migration is a noisy measurement.
-		c.correction *= (1 + min(actual.Seconds()/predicted.Seconds(), maxCostRatio)) / 2
+func (c *costModel) predictMigration(vmCount int) time.Duration {
+	if c.measuredCost > 0 {
+		return time.Duration(vmCount) * c.measuredCost
 	}
+	return fixedMigrationCost + toDuration(float64(vmCount)*c.changingBytes/c.bytesPerSecond)
 }
 
-// predictMigration returns the cost of moving rankCount ranks from a host that leaves a rank only
-// 1-lostShare of its time.
-func (c *costModel) predictMigration(rankCount int, lostShare float64) time.Duration {
-	copySeconds := float64(rankCount) * c.changingBytes / c.bytesPerSecond / max(1-lostShare, 1.0/maxSourceSlowdown)
-	return toDuration(c.correction * (c.fixedCost.Seconds() + copySeconds))
+// predictRestart returns the cost of a restart that fetches the images of vmCount VMs.
+func (c *costModel) predictRestart(vmCount int, lostWork time.Duration) time.Duration {
+	return fixedRestartCost + lostWork + toDuration(float64(vmCount)*c.imageBytes/c.bytesPerSecond)
 }
 
-// predictBlackout returns the time for the changing bytes, at the rate of a pre-copy of whole images.
-func (c *costModel) predictBlackout(precopyTime time.Duration) time.Duration {
-	return toDuration(precopyTime.Seconds() * c.changingBytes / c.imageBytes)
-}
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
-// predictRestart returns the cost of a restart on hostCount hosts that fetches the images of rankCount ranks.
-func (c *costModel) predictRestart(rankCount, hostCount int, workAtRisk time.Duration) time.Duration {
-	return fixedRestartCost + time.Duration(hostCount)*restartCostPerHost + workAtRisk + toDuration(float64(rankCount)*c.imageBytes/c.bytesPerSecond)
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return toDuration(factor * duration.Seconds())
 }

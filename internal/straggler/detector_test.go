@@ -205,7 +205,7 @@ func TestHostSlowFromTheStartIsFound(t *testing.T) {
 			s := newSimulation(4, 4, 1, false)
 			s.disturbHost("host-2", 0, noise)
 			if s.run(time.Second); noise.memory > 0 {
-				s.run(minPeerComparisonSeconds * time.Second)
+				s.run(5 * time.Second)
 			}
 			if detections := s.listDetections(); len(detections) != 1 || detections[0].rank != 2 {
 				t.Errorf("detections are %v, expected rank 2", detections)

@@ -3,6 +3,7 @@ package straggler
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/straggler/detection"
 )
 
 // Values of the label "result" of a mitigation_assessed event.
@@ -21,27 +23,6 @@ const (
 	resultStarted     = "started"
 	resultSkipped     = "skipped"
 )
-
-// getSlowdown returns the increase in step time, where 0.2 is 20% longer.
-func (f finding) getSlowdown() float64 { return f.stallShare / max(1-f.stallShare, 0.001) }
-
-func (f finding) describe() string {
-	return fmt.Sprintf("rank %d on %s slows the job by %.0f%%: %s", f.rank, f.host, 100*f.getSlowdown(), f.cause.describe())
-}
-
-func (f finding) getEvidence() map[string]float64 {
-	return map[string]float64{
-		"slowdown_ratio":     1 + f.getSlowdown(),
-		"lost_time_ratio":    f.lostShare,
-		"mpi_time_ratio":     f.rates[insideMPI],
-		"run_delay_ratio":    f.rates[runDelay],
-		"steal_ratio":        f.rates[steal],
-		"disk_queue_length":  f.rates[diskQueue],
-		"commodity_cpus":     f.rates[commodityCPU],
-		"neighbor_cpus":      max(0, f.rates[neighborCPU]),
-		"memory_probe_ratio": f.probeRatio,
-	}
-}
 
 func formatRanks(ranks []int) string {
 	numbers := make([]string, len(ranks))
@@ -60,10 +41,10 @@ func (m *Mitigator) emit(now time.Time, rank int, event *gangpb.Event) {
 	m.events, m.summary = append(m.events, event), event.Message
 }
 
-func (m *Mitigator) reportStraggler(now time.Time, f finding) {
-	m.emit(now, f.rank, &gangpb.Event{
-		Type: gangpb.EventStragglerDetected, Host: f.host, Message: f.describe(),
-		Numbers: f.getEvidence(), Labels: map[string]string{"cause": string(f.cause)},
+func (m *Mitigator) reportStraggler(now time.Time, f detection.Finding) {
+	m.emit(now, f.Rank, &gangpb.Event{
+		Type: gangpb.EventStragglerDetected, Host: f.Host, Message: f.String(),
+		Numbers: f.GetEvidence(), Labels: map[string]string{"cause": string(f.Cause)},
 	})
 }
 
@@ -73,45 +54,50 @@ func (m *Mitigator) reportEnd(now time.Time, host *hostState) {
 		m.emit(now, rank, &gangpb.Event{
 			Type: gangpb.EventStragglerEnded, Host: host.name,
 			Message: fmt.Sprintf("rank %d on %s no longer slows the job; the noise cost %.2f s", rank, host.name, e.stall.Seconds()),
-			Numbers: map[string]float64{"stall_seconds": e.stall.Seconds(), "duration_seconds": host.stragglerTime.Sub(e.start).Seconds()},
+			Numbers: map[string]float64{"stall_seconds": e.stall.Seconds(), "duration_seconds": e.lossTime.Sub(e.start).Seconds()},
 		})
 	}
 }
 
-func (m *Mitigator) reportThrottle(now time.Time, action Action, f finding) {
-	numbers := f.getEvidence()
+func (m *Mitigator) reportThrottle(now time.Time, action Action, f detection.Finding) {
+	numbers := f.GetEvidence()
 	numbers["duration_seconds"] = action.Duration.Seconds()
 	numbers["predicted_cost_seconds"] = action.PredictedCost.Seconds()
-	m.emit(now, f.rank, &gangpb.Event{
-		Type: gangpb.EventZoneThrottled, Host: f.host, Message: action.Reason,
-		Numbers: numbers, Labels: map[string]string{"cause": string(f.cause)},
+	m.emit(now, f.Rank, &gangpb.Event{
+		Type: gangpb.EventZoneThrottled, Host: f.Host, Message: action.Reason,
+		Numbers: numbers, Labels: map[string]string{"cause": string(f.Cause), "neighbor": action.Restraint.Neighbor},
 	})
 }
 
-// reportAssessment reports the result of action. attempt is nil for a throttle.
-func (m *Mitigator) reportAssessment(now time.Time, action Action, result, message string, attempt *move) {
-	numbers := map[string]float64{
-		"predicted_cost_seconds": action.PredictedCost.Seconds(),
-		"actual_cost_seconds":    0,
+func (m *Mitigator) reportAssessment(now time.Time, a *attempt, result, message string) {
+	numbers := a.worst.GetEvidence()
+	maps.Copy(numbers, map[string]float64{
+		"predicted_cost_seconds": a.action.PredictedCost.Seconds(),
+		"actual_cost_seconds":    a.actualCost.Seconds(),
+		"stall_seconds":          a.stall.Seconds(),
+		"stall_ratio_before":     a.worst.StallShare,
 		"stall_ratio_after":      m.stallShare,
-	}
-	if attempt != nil {
-		numbers["actual_cost_seconds"] = attempt.actualCost.Seconds()
-		numbers["stall_seconds"] = attempt.stall.Seconds()
-		numbers["stall_ratio_before"] = attempt.worst.stallShare
-		maps.Copy(numbers, attempt.worst.getEvidence())
-	}
-	m.emit(now, action.Ranks[0], &gangpb.Event{
-		Type: gangpb.EventMitigationAssessed, Host: action.Host, Message: message,
-		Numbers: numbers, Labels: map[string]string{"action": action.Kind.String(), "result": result},
 	})
+	m.emit(now, a.action.Ranks[0], &gangpb.Event{
+		Type: gangpb.EventMitigationAssessed, Host: a.action.Host, Message: message,
+		Numbers: numbers, Labels: map[string]string{"action": a.action.Kind.String(), "result": result},
+	})
+}
+
+// reportEffect reports the assessment of a remedy, in a sentence from subject to suffix.
+func (m *Mitigator) reportEffect(now time.Time, a *attempt, isEffective bool, subject, suffix string) {
+	if isEffective {
+		m.reportAssessment(now, a, resultEffective, subject+" restored the step time"+suffix)
+	} else {
+		m.reportAssessment(now, a, resultIneffective, subject+" did not make the job faster"+suffix)
+	}
 }
 
 // reportRefusal reports why the named ranks of an episode stay, once for each reason.
-func (m *Mitigator) reportRefusal(now time.Time, e *episode, action Action, reason string) {
-	if e.refusal != reason && len(e.namedRanks) > 0 {
-		e.refusal = reason
-		m.reportAssessment(now, action, resultSkipped, describeRefusal(action, reason), &move{stall: e.stall, worst: e.worst})
+func (m *Mitigator) reportRefusal(now time.Time, e *episode, a *attempt, reason string) {
+	if !slices.Contains(e.refusals, reason) && len(e.namedRanks) > 0 {
+		e.refusals = append(e.refusals, reason)
+		m.reportAssessment(now, a, resultSkipped, describeRefusal(a.action, reason))
 	}
 }
 

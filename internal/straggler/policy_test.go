@@ -23,22 +23,178 @@ func checkResults(t *testing.T, s *simulation, expected ...string) {
 	}
 }
 
-func TestCommodityNoiseIsThrottledAndThenLeft(t *testing.T) {
-	s := newSimulation(1, 4, 2, true)
-	s.disturbHost("host-1", onset, disturbance{memory: 0.2, commodityCPUs: 2, isFromCommodity: true})
-	s.run(onset + 3*time.Second)
-	if len(s.actions) != 1 || s.actions[0].Kind != Throttle || s.actions[0].Host != "host-1" || s.actions[0].time > onset+time.Second {
-		t.Fatalf("actions are %v, expected one throttle of host-1 within 1 s", s.actions)
-	}
-	checkResults(t, s, "throttle effective")
+// quietStepTime is that of the simulated job without noise.
+const quietStepTime = 54 * time.Millisecond
 
-	// The noise returns with the commodity zone's capacity, so the ranks leave the host to it.
-	s.run(time.Minute)
-	if moves := s.listActions(Migrate); len(moves) != 1 || !slices.Equal(moves[0].Ranks, []int{2, 3}) {
-		t.Errorf("migrations are %v, expected one of ranks 2 and 3", moves)
+func checkStepTime(t *testing.T, s *simulation, duration time.Duration, maxRatio float64) {
+	t.Helper()
+	if actual := s.measureStepTime(duration); actual > scaleDuration(quietStepTime, maxRatio) {
+		t.Errorf("step time is %s, expected at most %v times %s", actual, maxRatio, quietStepTime)
 	}
-	if throttles := s.listActions(Throttle); len(throttles) != minCuredThrottles+1 {
-		t.Errorf("throttles are %v, expected %d", throttles, minCuredThrottles+1)
+}
+
+func TestNoiseOnOneCoreIsEndedByARepin(t *testing.T) {
+	for _, isSaving := range []bool{false, true} {
+		s := newSimulation(1, 4, 2, true)
+		s.hasSpareCores = true
+		s.setSaving(isSaving)
+		s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+			if rank != 3 || now < onset {
+				return disturbance{}
+			}
+			return disturbance{cpu: 0.5}
+		}
+		s.run(time.Minute)
+		if len(s.actions) != 1 || s.actions[0].Kind != Repin || !slices.Equal(s.actions[0].Ranks, []int{3}) || s.actions[0].time > onset+time.Second {
+			t.Fatalf("saving %v: actions are %v, expected one re-pin of rank 3 within 1 s", isSaving, s.actions)
+		}
+		checkResults(t, s, "repin effective")
+	}
+}
+
+func TestUselessRepinEscalatesToMigration(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.hasSpareCores = true
+	s.disturbHost("host-1", onset, disturbance{steal: 0.5})
+	s.run(onset + 3*time.Second)
+	if len(s.listActions(Migrate)) != 1 {
+		t.Errorf("actions are %v, expected a migration within 3 s", s.actions)
+	}
+	s.run(time.Minute)
+	checkResults(t, s, "repin ineffective", "migrate effective")
+}
+
+func TestOnlyTheHarmfulBatchJobIsThrottledAndOnlyAsFarAsNeeded(t *testing.T) {
+	for name, noise := range map[string]disturbance{"memory": {memory: 0.2}, "network": {network: 0.2}, "disk": {io: 0.2}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(1, 4, 2, true)
+			s.harmlessCPUs, noise.commodityCPUs, noise.isFromCommodity = 1, 2, true
+			s.disturbHost("host-1", onset, noise)
+			s.run(onset + 2*time.Second)
+			checkStepTime(t, s, time.Second, 1.05)
+			s.run(5 * time.Second)
+			before := s.signals["host-1"].Neighbors[0].CpuNanoseconds
+			checkStepTime(t, s, 15*time.Second, 1.05)
+			// A fifth of its demand costs the job 4%.
+			if share := float64(s.signals["host-1"].Neighbors[0].CpuNanoseconds-before) / 2 / 15e9; share < 0.15 {
+				t.Errorf("the batch job got %.2f of its demand, expected at least 0.15", share)
+			}
+			for _, action := range s.actions {
+				if action.Kind != Throttle || action.Host != "host-1" || action.Restraint.Neighbor != batchJob {
+					t.Fatalf("action is %v, expected only throttles of %s on host-1", action, batchJob)
+				}
+			}
+			checkResults(t, s, "throttle effective")
+		})
+	}
+}
+
+func TestHarmfulBatchJobIsFoundBesideABusierHarmlessOne(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.harmlessCPUs = 3
+	s.disturbHost("host-1", onset, disturbance{memory: 0.5, commodityCPUs: 2, isFromCommodity: true})
+	s.run(onset + 10*time.Second)
+	checkResults(t, s, "throttle ineffective", "throttle effective")
+	if share := s.computeShare("host-1", harmlessJob, s.harmlessCPUs); share != 1 {
+		t.Errorf("the harmless job has a share of %v, expected 1", share)
+	}
+}
+
+func TestThrottleIsLiftedWhenTheBatchJobBecomesHarmless(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.disturbHost("host-1", onset, disturbance{memory: 0.3, commodityCPUs: 2, isFromCommodity: true})
+	s.run(2 * onset)
+	s.disturbHost("host-1", onset, disturbance{commodityCPUs: 2})
+	s.run(20 * time.Second)
+	if last := s.actions[len(s.actions)-1]; last.Kind != Throttle || last.Restraint.Cpus != 0 {
+		t.Errorf("the last action is %v, expected one that lifts the throttle", last)
+	}
+}
+
+func TestRanksLeaveABatchJobThatStaysThrottled(t *testing.T) {
+	s := newSimulation(1, 4, 2, true)
+	s.disturbHost("host-1", onset, disturbance{memory: 0.5, commodityCPUs: 2, isFromCommodity: true})
+	s.run(2 * time.Minute)
+	if moves := s.listActions(Migrate); len(moves) != 1 || !slices.Equal(moves[0].Ranks, []int{2, 3}) || moves[0].time < moveHorizon {
+		t.Errorf("migrations are %v, expected one of ranks 2 and 3 after %s", moves, moveHorizon)
+	}
+	checkResults(t, s, "throttle effective", "migrate effective")
+}
+
+func TestOutsideLoadThatSlowsOnlyTheNetworkMovesTheHostsRanks(t *testing.T) {
+	s := newSimulation(1, 4, 2, true)
+	s.disturbHost("host-1", onset, disturbance{network: 0.3, outsideCPUs: 2})
+	s.run(time.Minute)
+	if len(s.actions) != 1 || !slices.Equal(s.actions[0].Ranks, []int{2, 3}) || s.actions[0].time > onset+3*time.Second {
+		t.Errorf("actions are %v, expected one migration of ranks 2 and 3 within 3 s", s.actions)
+	}
+	checkResults(t, s, "migrate effective")
+}
+
+func TestSavesAreNotNoise(t *testing.T) {
+	s := newSimulation(1, 4, 2, true)
+	for round := range 20 {
+		// A harmless batch job starts before, with or during the save.
+		s.disturbHost("host-1", s.now+time.Duration(8+round%5)*time.Second, disturbance{commodityCPUs: 2})
+		s.run(10 * time.Second)
+		s.setSaving(true)
+		s.run(10 * time.Second)
+		s.setSaving(false)
+		s.disturbHost("host-1", 0, disturbance{})
+		s.run(20 * time.Second)
+	}
+	if len(s.events) > 0 {
+		t.Errorf("%d events, expected none; the first is %v", len(s.events), s.events[0])
+	}
+}
+
+func TestHostThatIsSlowerByNatureIsLeft(t *testing.T) {
+	for hasEvidence, expectedCount := range map[bool]int{true: 1, false: 0} {
+		s := newSimulation(1, 4, 1, true)
+		s.getWork = func(rank, _ int) float64 {
+			if s.ranks[rank].host == "host-2" {
+				return 0.065
+			}
+			return 0.05
+		}
+		for name, signals := range s.signals {
+			if signals.ComputeSpeed = 1e9; name == "host-2" && hasEvidence {
+				signals.ComputeSpeed /= 1.3
+			}
+		}
+		s.run(2 * time.Minute)
+		if len(s.actions) != expectedCount {
+			t.Errorf("slower probes %v: actions are %v, expected %d", hasEvidence, s.actions, expectedCount)
+		}
+	}
+}
+
+// Other tenants of a server slow its memory for seconds at a time.
+func TestHourOfAMemoryBoundJobMakesAtMostOneMove(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	levels := make([]float64, len(s.ranks))
+	s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
+		if s.random.IntN(40) == 0 {
+			levels[rank] = 0.6 * max(0, s.random.Float64()-0.4)
+		}
+		return disturbance{memory: levels[rank]}
+	}
+	if s.run(time.Hour); len(s.actions) > 1 {
+		t.Errorf("actions are %v, expected at most 1", s.actions)
+	}
+}
+
+func TestWholeVMsMove(t *testing.T) {
+	s := newSimulation(1, 4, 4, true)
+	s.mitigator.config.RanksPerVM = 2
+	s.getDisturbance = func(_ time.Duration, rank int, host string) disturbance {
+		if rank == 7 && host == "host-1" {
+			return disturbance{cpu: 0.5}
+		}
+		return disturbance{}
+	}
+	if s.run(onset); len(s.actions) != 1 || !slices.Equal(s.actions[0].Ranks, []int{6, 7}) {
+		t.Errorf("actions are %v, expected a migration of ranks 6 and 7", s.actions)
 	}
 }
 
@@ -109,28 +265,29 @@ func TestHourOfImbalanceAndRandomBatchJobsMovesNothing(t *testing.T) {
 	}
 }
 
-func TestCostlyMigrationWaitsUntilStallAndCreditEqualIt(t *testing.T) {
+func TestCostlyMigrationWaitsUntilTheNoiseHasCostAsMuch(t *testing.T) {
 	s := newSimulation(6, 4, 1, true)
-	// Each host stored 2 GB in 2 s.
-	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e9}, 4), 8e9, 2*time.Second, 0)
+	// Each host stored 4 GB in 4 s.
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{8e9}, 4), 16e9, 4*time.Second)
 	s.disturbHost("host-1", onset, disturbance{cpu: 0.2})
+	s.run(onset)
+	lossShare := 1 - quietStepTime.Seconds()/s.measureStepTime(10*time.Second).Seconds()
 	s.run(time.Minute)
 	if len(s.actions) != 1 {
 		t.Fatalf("actions are %v, expected 1", s.actions)
 	}
 	checkResults(t, s, "migrate skipped", "migrate effective")
 	action := s.actions[0]
-	stall := (action.time-onset)/6 + initialCredit
-	if action.PredictedCost < 2*time.Second || (stall-action.PredictedCost).Abs() > action.PredictedCost/5 {
-		t.Errorf("moved after a stall and credit of %s at a predicted cost of %s, expected equal values above 2 s", stall, action.PredictedCost)
+	if stall := scaleDuration(action.time-onset, lossShare); action.PredictedCost < 4*time.Second || (stall-action.PredictedCost).Abs() > action.PredictedCost/5 {
+		t.Errorf("moved after a stall of %s at a predicted cost of %s, expected equal values above 4 s", stall, action.PredictedCost)
 	}
 }
 
-func TestCreditMovesEarlyButBoundsTheLoss(t *testing.T) {
+func TestEarlyMovesThatNeverPayCostLittle(t *testing.T) {
 	const duration = 20 * time.Minute
 	s := newSimulation(12, 4, 1, true)
 	s.moveCost = time.Second
-	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e8}, 4), 32e8, 800*time.Millisecond, 0)
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{8e8}, 4), 32e8, 800*time.Millisecond)
 	// No move pays: each burst ends soon after the earliest move.
 	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
 		if rank == 1 && now%(10*time.Second) >= 8*time.Second {
@@ -156,25 +313,23 @@ func TestDestinationMustBeQuieterThanTheSource(t *testing.T) {
 	}
 }
 
-func TestSpareHostThatOnlySeemsNoisyGetsATrial(t *testing.T) {
+func TestNoRankMovesToANoisyHost(t *testing.T) {
 	s := newSimulation(14, 4, 1, true)
 	s.spareNoise = 1
 	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
-	s.run(3 * onset)
-	checkResults(t, s, "migrate skipped", "migrate effective")
+	s.run(2 * time.Minute)
+	checkResults(t, s, "migrate skipped")
 }
 
-func TestUselessTrialIsNotRepeatedSoon(t *testing.T) {
-	s := newSimulation(15, 4, 1, true)
-	s.spareNoise = 1
-	s.getDisturbance = func(_ time.Duration, rank int, _ string) disturbance {
-		if rank == 1 {
-			return disturbance{cpu: 0.5}
-		}
-		return disturbance{}
+func TestHostThatWasJustLeftIsAvoided(t *testing.T) {
+	s := newSimulation(14, 4, 1, true)
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	s.run(2 * onset)
+	s.disturbHost("host-2", s.now, disturbance{cpu: 0.5})
+	s.run(onset)
+	if len(s.actions) != 2 || !slices.Equal(s.actions[1].AvoidHosts, []string{"host-1", "host-2"}) {
+		t.Errorf("actions are %v, expected a second migration that avoids both hosts", s.actions)
 	}
-	s.run(uselessTrialDelay)
-	checkResults(t, s, "migrate skipped", "migrate ineffective", "migrate skipped")
 }
 
 func TestOneSecondBurstsMoveNothing(t *testing.T) {
@@ -201,11 +356,11 @@ func TestNoiseThatFollowsTheRankBacksOff(t *testing.T) {
 	}
 	s.run(5 * time.Minute)
 	moves := s.listActions(Migrate)
-	if len(moves) != 4 {
-		t.Fatalf("migrations are %v, expected 4", moves)
+	if len(moves) != 3 {
+		t.Fatalf("migrations are %v, expected 3", moves)
 	}
 	for index := 1; index < len(moves); index++ {
-		if gap, expected := moves[index].time-moves[index-1].time, uselessMoveDelay<<(index-1); gap < expected {
+		if gap, expected := moves[index].time-moves[index-1].time, ineffectiveDelay<<(index-1); gap < expected {
 			t.Errorf("migration %d came after %s, expected at least %s", index, gap, expected)
 		}
 	}
@@ -223,12 +378,12 @@ func TestNoiseOnMostHostsMovesNothing(t *testing.T) {
 func TestNoSpareSlotIsReportedOnceAndRetried(t *testing.T) {
 	for _, err := range []error{ErrNoDestination, fmt.Errorf("reserve: %w", status.Error(codes.ResourceExhausted, "full"))} {
 		s := newSimulation(10, 4, 1, true)
-		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second, 0)
+		s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second)
 		s.moveErr = err
 		s.disturbHost("host-1", 0, disturbance{cpu: 1})
 		s.run(time.Minute)
-		if count := len(s.actions); count > int(time.Minute/noDestinationDelay) {
-			t.Errorf("%d actions in a minute, expected at most one in %s", count, noDestinationDelay)
+		if count := len(s.actions); count > int(time.Minute/retryDelay) {
+			t.Errorf("%d actions in a minute, expected at most one in %s", count, retryDelay)
 		}
 		s.moveErr = nil
 		s.run(10 * time.Second)
@@ -238,7 +393,7 @@ func TestNoSpareSlotIsReportedOnceAndRetried(t *testing.T) {
 
 func TestFailingMigrationsEscalateToRestart(t *testing.T) {
 	s := newSimulation(11, 4, 1, true)
-	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second, 0)
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e7, time.Second)
 	s.moveErr = errors.New("pre-copy timed out")
 	s.disturbHost("host-1", 0, disturbance{cpu: 1})
 	s.run(time.Minute)
@@ -251,13 +406,25 @@ func TestFailingMigrationsEscalateToRestart(t *testing.T) {
 	}
 }
 
-func TestMeasuredCostCorrectsThePrediction(t *testing.T) {
-	costs := newCostModel(1 << 30)
-	for range 8 {
-		costs.noteMigration(costs.predictMigration(1, 0), 2*time.Second)
+func TestMeasuredCostAbortsAMoveUntilItPays(t *testing.T) {
+	s := newSimulation(21, 4, 1, true)
+	s.isMoveSlow = true
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	s.run(2 * onset)
+	measured := MoveMeasurement{PredictedBlackout: 9 * time.Second, IsFinal: true}
+	err := s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[0].Action, measured)
+	if !errors.Is(err, ErrTooCostly) {
+		t.Fatalf("error is %v, expected %v", err, ErrTooCostly)
 	}
-	if predicted := costs.predictMigration(1, 0); (predicted - 2*time.Second).Abs() > 20*time.Millisecond {
-		t.Errorf("predicted cost is %s, expected 2 s", predicted)
+	s.mitigator.ReportOutcome(traceStart.Add(s.now), s.actions[0].Action, Outcome{Err: err})
+	if s.run(15 * time.Second); len(s.actions) != 1 {
+		t.Fatalf("actions are %v, expected no second one before the noise has cost 9 s", s.actions)
+	}
+	if s.run(15 * time.Second); len(s.actions) != 2 || s.actions[1].PredictedCost != measured.PredictedBlackout {
+		t.Fatalf("actions are %v, expected a second one at the measured cost", s.actions)
+	}
+	if err := s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[1].Action, measured); err != nil {
+		t.Errorf("error is %v, expected none", err)
 	}
 }
 
@@ -317,12 +484,12 @@ func TestCrowdedSharedCPUsCauseFewEvents(t *testing.T) {
 	}
 }
 
-// The ski-rental rule alone would move in every burst, and lose a sixth of the job's time.
+// A move in every burst would lose a sixth of the job's time.
 func TestBurstsThatEndRightAfterEachMoveCostLittle(t *testing.T) {
 	const duration = 20 * time.Minute
 	s := newSimulation(20, 4, 1, true)
 	s.moveCost = time.Second
-	s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{8e8}, 4), 16e8, 800*time.Millisecond, 0)
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{8e8}, 4), 16e8, 800*time.Millisecond)
 	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
 		if rank == 1 && now%(6*time.Second) >= 3400*time.Millisecond {
 			return disturbance{cpu: 1}
@@ -339,12 +506,15 @@ func TestMigrationLosesItsReasonWhenTheNoiseEnds(t *testing.T) {
 	s := newSimulation(21, 4, 1, true)
 	s.isMoveSlow = true
 	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
-	if s.run(2 * onset); len(s.actions) != 1 || s.mitigator.HasNoiseEnded() {
+	reviewMove := func() error {
+		return s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[0].Action, MoveMeasurement{})
+	}
+	if s.run(2 * onset); len(s.actions) != 1 || reviewMove() != nil {
 		t.Fatalf("actions are %v, expected one migration that is still needed", s.actions)
 	}
 	s.disturbHost("host-1", onset, disturbance{})
-	if s.run(2 * time.Second); !s.mitigator.HasNoiseEnded() {
-		t.Fatal("HasNoiseEnded is false 2 s after the noise, expected true")
+	if s.run(2 * time.Second); !errors.Is(reviewMove(), ErrNoiseEnded) {
+		t.Fatal("the move is not aborted 2 s after the noise, expected ErrNoiseEnded")
 	}
 	s.mitigator.ReportOutcome(traceStart.Add(s.now), s.actions[0].Action, Outcome{Err: ErrNoiseEnded})
 	s.run(time.Second)
@@ -355,14 +525,9 @@ func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {
 	for slowdown, expectedCount := range map[float64]int{0.2: 0, 9: 1} {
 		s := newSimulation(22, 4, 1, true)
 		s.isMoveSlow = true
-		s.mitigator.NoteCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e6, time.Second, 0)
+		s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{1e7}, 4), 4e6, time.Second)
 		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
-		// The migration waits for a long cut, which must not count against it.
-		if s.run(onset + time.Minute); len(s.actions) != 1 {
-			t.Fatalf("slowdown %v: actions before the pre-copy are %v, expected 1 migration", slowdown, s.actions)
-		}
-		s.mitigator.NoteCopyStart(traceStart.Add(s.now))
-		s.run(15 * time.Second)
+		s.run(onset + 18*time.Second)
 		if restarts := s.listActions(Restart); len(restarts) != expectedCount || len(s.listActions(Migrate)) != 1 {
 			t.Errorf("slowdown %v: actions are %v, expected 1 migration and %d restarts", slowdown, s.actions, expectedCount)
 		}

@@ -16,8 +16,8 @@ type noiseEpisode struct {
 
 var traceStart = time.Unix(1_800_000_000, 0)
 
-// detection is one straggler_detected event.
-type detection struct {
+// naming is one straggler_detected event.
+type naming struct {
 	time time.Duration
 	rank int
 }
@@ -28,18 +28,18 @@ type score struct {
 	// latencies has an entry for each episode whose rank was named, also after the deadline.
 	latencies       []time.Duration
 	timelyCount     int
-	falseDetections []detection
+	falseDetections []naming
 }
 
 // add scores one run. An episode must be named within 1 s or 20 steps, whichever is longer.
-func (s *score) add(noise []noiseEpisode, detections []detection, stepTime time.Duration) {
+func (s *score) add(noise []noiseEpisode, detections []naming, stepTime time.Duration) {
 	deadline := max(time.Second, 20*stepTime)
-	matches := func(episode noiseEpisode, d detection) bool {
+	matches := func(episode noiseEpisode, d naming) bool {
 		return d.rank == episode.Rank && d.time > episode.Start && d.time < episode.End+deadline
 	}
 	for _, episode := range noise {
 		s.episodeCount++
-		if index := slices.IndexFunc(detections, func(d detection) bool { return matches(episode, d) }); index >= 0 {
+		if index := slices.IndexFunc(detections, func(d naming) bool { return matches(episode, d) }); index >= 0 {
 			latency := detections[index].time - episode.Start
 			s.latencies = append(s.latencies, latency)
 			if latency <= deadline {

@@ -18,6 +18,8 @@ const (
 	// spinTime is how long a waiting rank polls before it blocks.
 	spinTime       = 2 * time.Millisecond
 	quietProbeTime = 4 * time.Microsecond
+
+	batchJob, harmlessJob = "batch", "harmless"
 )
 
 // disturbance is what neighbors do to one simulated rank.
@@ -28,8 +30,12 @@ type disturbance struct {
 	probe float64
 	// commodityCPUs is the activity of the host's commodity zone.
 	commodityCPUs float64
-	// isFromCommodity: a throttle ends the slowdown.
+	// isFromCommodity: the slowdown is proportional to the share that a throttle leaves the batch job.
 	isFromCommodity bool
+	// network lengthens the time between two steps by this share of 50 ms, and slows no computation.
+	network float64
+	// outsideCPUs is the activity of other programs on the host's CPUs without ranks.
+	outsideCPUs float64
 }
 
 // getProbeSlowdown leaves out noise of the commodity zone, which evicts the cache unseen by the probe.
@@ -45,7 +51,11 @@ type simulatedRank struct {
 	step     int
 	workLeft float64 // seconds on a quiet CPU
 	waitTime time.Duration
-	sample   *stragglerpb.RankSample
+	// messageTime is the time since the rank could have begun its next step.
+	messageTime time.Duration
+	// hasQuietCore: the rank was re-pinned, which ends CPU noise.
+	hasQuietCore bool
+	sample       *stragglerpb.RankSample
 }
 
 // simulation is a model of a bulk-synchronous job and of the coordinator that applies remedies.
@@ -65,15 +75,22 @@ type simulation struct {
 	isMoveSlow bool
 	// spareNoise is the noise that the spare hosts report.
 	spareNoise float64
+	// hasSpareCores: each host has quiet cores to which ranks can be re-pinned.
+	hasSpareCores bool
+	// harmlessCPUs is the activity of a second batch job on every host, which slows nothing.
+	harmlessCPUs float64
+	// isSaving slows the network of all hosts, as a save can.
+	isSaving bool
 
-	mitigator    *Mitigator
-	random       *rand.Rand
-	now          time.Duration
-	ranks        []*simulatedRank
-	signals      map[string]*stragglerpb.HostSignals
-	throttleEnds map[string]time.Duration
-	actions      []timedAction
-	events       []*gangpb.Event
+	mitigator *Mitigator
+	random    *rand.Rand
+	now       time.Duration
+	ranks     []*simulatedRank
+	signals   map[string]*stragglerpb.HostSignals
+	// throttles holds the newest Throttle action for each host and neighbor.
+	throttles map[[2]string]timedAction
+	actions   []timedAction
+	events    []*gangpb.Event
 }
 
 type timedAction struct {
@@ -89,7 +106,7 @@ func newSimulation(seed uint64, hostCount, ranksPerHost int, isEnabled bool) *si
 		moveCost:       100 * time.Millisecond,
 		mitigator:      NewMitigator(Config{RankCount: hostCount * ranksPerHost, Enabled: isEnabled, MemoryBytesPerRank: 256 << 20}),
 		random:         rand.New(rand.NewPCG(seed, 0)),
-		signals:        map[string]*stragglerpb.HostSignals{}, throttleEnds: map[string]time.Duration{},
+		signals:        map[string]*stragglerpb.HostSignals{}, throttles: map[[2]string]timedAction{},
 	}
 	for rank := range hostCount * ranksPerHost {
 		sample := &stragglerpb.RankSample{Rank: uint32(rank), Epoch: 1, DedicatedCpus: true}
@@ -104,7 +121,7 @@ func (s *simulation) publishPlacement() {
 	for _, rank := range s.ranks {
 		hosts = append(hosts, rank.host)
 		if s.signals[rank.host] == nil {
-			s.signals[rank.host] = &stragglerpb.HostSignals{}
+			s.signals[rank.host] = &stragglerpb.HostSignals{Neighbors: []*stragglerpb.NeighborUsage{{Name: batchJob}, {Name: harmlessJob}}}
 		}
 	}
 	s.mitigator.SetPlacement(hosts)
@@ -141,17 +158,22 @@ func (s *simulation) pause(duration time.Duration) {
 		s.report(disturbances)
 		s.decide()
 	}
-	s.mitigator.NotePause(traceStart.Add(start), traceStart.Add(s.now))
+	s.mitigator.RecordPause(traceStart.Add(start), traceStart.Add(s.now))
 }
 
 func (s *simulation) listDisturbances() []disturbance {
 	disturbances := make([]disturbance, len(s.ranks))
 	for index, rank := range s.ranks {
 		d := s.getDisturbance(s.now, index, rank.host)
-		if s.now < s.throttleEnds[rank.host] {
-			if d.commodityCPUs = 0; d.isFromCommodity {
-				d = disturbance{}
-			}
+		share := s.computeShare(rank.host, batchJob, d.commodityCPUs)
+		if d.commodityCPUs *= share; d.isFromCommodity {
+			d.cpu, d.memory, d.io, d.network = share*d.cpu, share*d.memory, share*d.io, share*d.network
+		}
+		if rank.hasQuietCore {
+			d.cpu = 0
+		}
+		if s.isSaving {
+			d.network, d.outsideCPUs = d.network+0.5, d.outsideCPUs+0.7
 		}
 		// Daemons take 1% of a CPU, and 30% in one sample out of a hundred.
 		d.cpu += 0.01 * s.random.ExpFloat64()
@@ -161,6 +183,26 @@ func (s *simulation) listDisturbances() []disturbance {
 		disturbances[index] = d
 	}
 	return disturbances
+}
+
+// computeShare returns the part of its demand for cpus that a neighbor gets.
+func (s *simulation) computeShare(host, neighbor string, cpus float64) float64 {
+	if t := s.throttles[[2]string{host, neighbor}]; s.now < t.time+t.Duration && t.Restraint.Cpus > 0 {
+		return min(1, t.Restraint.Cpus/cpus)
+	}
+	return 1
+}
+
+func (s *simulation) setSaving(isSaving bool) {
+	s.isSaving = isSaving
+	s.mitigator.SetTransferring(isSaving)
+}
+
+// measureStepTime runs the job, and returns its mean step time in that duration.
+func (s *simulation) measureStepTime(duration time.Duration) time.Duration {
+	start := s.ranks[0].step
+	s.run(duration)
+	return duration / time.Duration(s.ranks[0].step-start)
 }
 
 func (s *simulation) advanceRanks(disturbances []disturbance) {
@@ -186,7 +228,10 @@ func (s *simulation) advanceRanks(disturbances []disturbance) {
 			finished = min(getFinished(workers[(index+1)%len(workers)]), getFinished(workers[(index+len(workers)-1)%len(workers)]))
 		}
 		if rank.workLeft <= 0 && finished >= rank.step {
-			rank.step++
+			rank.messageTime += tick
+		}
+		if rank.messageTime.Seconds() > 0.05*disturbances[index].network {
+			rank.step, rank.messageTime = rank.step+1, 0
 			rank.workLeft, rank.waitTime = s.getWork(index, rank.step)*(1+0.03*s.random.NormFloat64()), 0
 			rank.sample.StepCount++
 			rank.sample.MemoryProbeCount++
@@ -232,15 +277,24 @@ func (s *simulation) report(disturbances []disturbance) {
 		}
 		samples[rank.host] = append(samples[rank.host], proto.CloneOf(rank.sample))
 		d, w := disturbances[index], worst[rank.host]
-		worst[rank.host] = disturbance{memory: max(d.memory, w.memory), io: max(d.io, w.io), steal: max(d.steal, w.steal), commodityCPUs: max(d.commodityCPUs, w.commodityCPUs)}
+		worst[rank.host] = disturbance{
+			memory: max(d.memory, w.memory), io: max(d.io, w.io), steal: max(d.steal, w.steal),
+			commodityCPUs: max(d.commodityCPUs, w.commodityCPUs), outsideCPUs: max(d.outsideCPUs, w.outsideCPUs),
+		}
 	}
 	for _, host := range hosts {
 		d, signals, span := worst[host], s.signals[host], float64(sampleInterval)
 		signals.ElapsedNanoseconds += int64(span)
 		signals.StealNanoseconds += int64(span * d.steal / (1 + d.steal))
-		signals.CommodityNanoseconds += int64(span * d.commodityCPUs)
+		harmlessCPUs := s.harmlessCPUs * s.computeShare(host, harmlessJob, s.harmlessCPUs)
+		signals.Neighbors[0].CpuNanoseconds += int64(span * d.commodityCPUs)
+		signals.Neighbors[1].CpuNanoseconds += int64(span * harmlessCPUs)
+		signals.CommodityNanoseconds += int64(span * (d.commodityCPUs + harmlessCPUs))
+		signals.NeighborNanoseconds += int64(span * (d.commodityCPUs + harmlessCPUs + d.outsideCPUs))
 		signals.DiskRequestNanoseconds += int64(span * 10 * d.io)
-		signals.CommodityThrottled = s.now <= s.throttleEnds[host]
+		if s.hasSpareCores {
+			signals.SpareCoreNoise = []float32{0}
+		}
 		s.mitigator.Observe(traceStart.Add(s.now), host, samples[host], proto.CloneOf(signals))
 	}
 }
@@ -253,7 +307,12 @@ func (s *simulation) decide() {
 		s.actions = append(s.actions, timedAction{s.now, action})
 		switch {
 		case action.Kind == Throttle:
-			s.throttleEnds[action.Host] = s.now + action.Duration
+			s.throttles[[2]string{action.Host, action.Restraint.Neighbor}] = timedAction{s.now, action}
+			s.mitigator.ReportOutcome(now, action, Outcome{})
+		case action.Kind == Repin:
+			for _, rank := range action.Ranks {
+				s.ranks[rank].hasQuietCore = true
+			}
 			s.mitigator.ReportOutcome(now, action, Outcome{})
 		case s.isMoveSlow:
 		case action.Kind == Migrate && s.moveErr != nil:
@@ -275,10 +334,10 @@ func (s *simulation) listActions(kind ActionKind) []timedAction {
 	return slices.DeleteFunc(slices.Clone(s.actions), func(action timedAction) bool { return action.Kind != kind })
 }
 
-func (s *simulation) listDetections() (detections []detection) {
+func (s *simulation) listDetections() (detections []naming) {
 	for _, event := range s.events {
 		if event.Type == gangpb.EventStragglerDetected {
-			detections = append(detections, detection{event.Time.AsTime().Sub(traceStart), int(event.GetRank())})
+			detections = append(detections, naming{event.Time.AsTime().Sub(traceStart), int(event.GetRank())})
 		}
 	}
 	return detections

@@ -53,14 +53,15 @@ func NewRecorder(rankCount int) *Recorder {
 	return r
 }
 
-// Observe records a sample, whose rank must be below the rank count. It keeps the message.
-func (r *Recorder) Observe(now time.Time, sample *stragglerpb.RankSample) {
+// Observe records a sample, whose rank must be below the rank count. It keeps the message. If
+// isStopped, the rank is frozen, and the time since its previous sample stays unknown.
+func (r *Recorder) Observe(now time.Time, sample *stragglerpb.RankSample, isStopped bool) {
 	previous := r.lastSamples[sample.Rank]
 	r.lastSamples[sample.Rank] = sample
 	isComparable := previous.GetEpoch() != 0 && previous.Epoch == sample.Epoch && previous.ElapsedNanoseconds < sample.ElapsedNanoseconds
 	for _, l := range r.levels {
 		l.advance(now)
-		if isComparable {
+		if isComparable && !isStopped {
 			total := &l.ranks[sample.Rank]
 			total.elapsedNanoseconds += sample.ElapsedNanoseconds - previous.ElapsedNanoseconds
 			total.mpiNanoseconds += sample.MpiNanoseconds - previous.MpiNanoseconds

@@ -17,8 +17,8 @@ func recordRun(duration time.Duration) *Recorder {
 	recorder := NewRecorder(3)
 	for elapsed := time.Duration(0); elapsed <= duration; elapsed += 100 * time.Millisecond {
 		total, stepCount := int64(elapsed), int64(elapsed/(50*time.Millisecond))
-		recorder.Observe(origin.Add(elapsed), &stragglerpb.RankSample{Rank: 0, Epoch: 1, ElapsedNanoseconds: total, MpiNanoseconds: total / 10 * 6, StepCount: stepCount})
-		recorder.Observe(origin.Add(elapsed), &stragglerpb.RankSample{Rank: 1, Epoch: 2, ElapsedNanoseconds: total, RunDelayNanoseconds: total / 10 * 3, StepCount: stepCount})
+		recorder.Observe(origin.Add(elapsed), &stragglerpb.RankSample{Rank: 0, Epoch: 1, ElapsedNanoseconds: total, MpiNanoseconds: total / 10 * 6, StepCount: stepCount}, false)
+		recorder.Observe(origin.Add(elapsed), &stragglerpb.RankSample{Rank: 1, Epoch: 2, ElapsedNanoseconds: total, RunDelayNanoseconds: total / 10 * 3, StepCount: stepCount}, false)
 	}
 	return recorder
 }
@@ -53,9 +53,19 @@ func TestNewEpochAndCorruptCountersStayInRange(t *testing.T) {
 		{Rank: 1, Epoch: 1, ElapsedNanoseconds: 1}, {Rank: 1, Epoch: 1, ElapsedNanoseconds: 1000, MpiNanoseconds: 1 << 60, StepCount: -5},
 		{Rank: 0},
 	} {
-		recorder.Observe(origin.Add(time.Duration(index)*250*time.Millisecond), sample)
+		recorder.Observe(origin.Add(time.Duration(index)*250*time.Millisecond), sample, false)
 	}
 	if column := recorder.GetTimeline(0, time.Time{}).Columns[0]; !bytes.Equal(column.ComputePercents, []byte{UnknownPercent, 0}) || column.StepSeconds != 0 {
 		t.Errorf("unexpected column %v", column)
+	}
+}
+
+func TestStoppedRankIsUnknown(t *testing.T) {
+	recorder := NewRecorder(1)
+	for elapsed := time.Duration(0); elapsed <= time.Second; elapsed += 100 * time.Millisecond {
+		recorder.Observe(origin.Add(elapsed), &stragglerpb.RankSample{Epoch: 1, ElapsedNanoseconds: int64(elapsed)}, true)
+	}
+	if column := recorder.GetTimeline(0, time.Time{}).Columns[0]; column.ComputePercents[0] != UnknownPercent {
+		t.Errorf("column is %v, expected an unknown rank", column)
 	}
 }

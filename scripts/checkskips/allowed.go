@@ -37,6 +37,7 @@ var allowedSkips = []allowedSkip{
 	{`^internal/vnet `, "no IPv6", lacksIPv6},
 	// Other work can leave so few CPUs no time for a process with idle priority.
 	{`^test/e2e TestBatchJobThatSlowsARank`, "idle priority", func() bool { return runtime.NumCPU() < 4 }},
+	{`^test/e2e TestNoiseOnOneCore`, "need four CPUs", func() bool { return runtime.NumCPU() < 4 }},
 }
 
 func isAllowed(allowed []allowedSkip, name, output string) bool {

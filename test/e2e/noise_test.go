@@ -2,8 +2,12 @@ package e2e
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -56,5 +60,37 @@ func TestOutsideNoiseMovesRankWithoutRollback(t *testing.T) {
 	}
 	if status := f.waitForState(jobName, "running"); status.Incarnation != 1 {
 		t.Errorf("incarnation is %d, expected 1", status.Incarnation)
+	}
+}
+
+// readAllowedCPUs returns the affinity of a process, as a list such as "2-3".
+func readAllowedCPUs(t *testing.T, pid int) string {
+	t.Helper()
+	status := tc.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))(t)
+	_, rest, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	return strings.Fields(rest)[0]
+}
+
+func TestNoiseOnOneCoreChangesOnlyTheRanksCore(t *testing.T) {
+	layout := tc.Must(tc.SelectNoiseLayout())(t)
+	if len(layout.Options.CPUs) < 4 {
+		t.Skip("two hosts with a spare core need four CPUs")
+	}
+	layout.Options = tc.Options{CPUs: layout.Options.CPUs[:4], HostCount: 2, HostCPUCount: 2, ReservedCPUCount: 1}
+	layout.RankCount = 2
+	f, _, host := startBusyModel(t, layout)
+	pid := f.waitForState(jobName, "running").Ranks[disturbedRank].PID
+	noisyCPU := readAllowedCPUs(t, pid)
+	host.CPUs = []int{tc.Must(strconv.Atoi(noisyCPU))(t)}
+	ctx, stopNoise := context.WithCancel(f.ctx)
+	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "setsid", tc.BuildNoiseCommand(f.Binary, host)...)))(t)
+	defer noise.Wait()
+	defer stopNoise()
+	repin := f.waitForRankEvent(gangpb.EventRankRepinned, 0)
+	if actual := readAllowedCPUs(t, pid); repin.Labels["from_cpus"] != noisyCPU || actual == noisyCPU || actual != repin.Labels["to_cpus"] {
+		t.Errorf("the rank runs on CPU %s after %q, expected its new core and not CPU %s", actual, repin.Message, noisyCPU)
+	}
+	if migrations := f.listEvents(jobName, gangpb.EventMigrationStarted); len(migrations) > 0 {
+		t.Errorf("migrations are %v, expected none", migrations)
 	}
 }

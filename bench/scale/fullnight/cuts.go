@@ -85,7 +85,7 @@ func (j *job) startCut() {
 	j.finishOperation = func() {
 		j.savedWork, j.savedRunTime, j.cutCost = work, runTime, scheduler.CutCost{Pause: pause, Duration: duration}
 		j.cutHistory.Add(duration)
-		j.mitigator.NoteCheckpoint(slices.Repeat([]uint64{uint64(j.rankBytes)}, j.rankCount), uint64(changedBytes)*uint64(j.rankCount), duration, pause)
+		j.mitigator.RecordCheckpoint(slices.Repeat([]uint64{uint64(j.rankBytes)}, j.rankCount), uint64(changedBytes)*uint64(j.rankCount), duration)
 		j.scheduleCut(j.interval-(j.runTime-runTime), writes)
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -8,14 +9,15 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 	"github.com/gang-cluster/gang/bench/internal/nightplan"
 	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/straggler"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
 const (
 	// leadTime is how long before an episode the detector starts to receive the host's samples.
 	leadTime = 15 * time.Second
-	// rampTime stands for the gradual end of a throttle.
-	rampTime = 1500 * time.Millisecond
+	// spareCoreCount cores of the commodity zone can be exchanged for a rank's.
+	spareCoreCount = 1
 	// averageTimeConstant is that of package zone.
 	averageTimeConstant = 10 * time.Minute
 )
@@ -55,9 +57,11 @@ type host struct {
 	stragglers scheduler.StragglerHistory
 	// episodes are those that have not ended, in the order of their start. current is a prefix.
 	episodes, current []episode
-	throttleEnd       time.Duration
-	rebootEnd         time.Duration
-	isSlotTaken       []bool
+	// throttleShare is the share of its demand that the commodity zone gets until throttleEnd.
+	throttleEnd   time.Duration
+	throttleShare float64
+	rebootEnd     time.Duration
+	isSlotTaken   []bool
 	// periodBytes counts the transfers of this checkpoint interval, and peakBytes of the busiest.
 	periodBytes, peakBytes [resourceCount]float64
 	busyUntil              [resourceCount]time.Duration
@@ -108,11 +112,26 @@ func (h *host) hasCommodityWork() bool {
 	return slices.ContainsFunc(h.current, func(e episode) bool { return e.IsCommodity })
 }
 
+// throttle applies an action to the one batch job, whose demand is one CPU.
+func (h *host) throttle(now time.Duration, action straggler.Action) {
+	h.throttleEnd, h.throttleShare = now+action.Duration, cmp.Or(action.Restraint.Cpus, 1)
+}
+
+func (h *host) getCommodityShare(now time.Duration) float64 {
+	if now < h.throttleEnd {
+		return h.throttleShare
+	}
+	return 1
+}
+
 // getSlowdowns assumes that cpusets keep the commodity zone off the reserved CPUs.
 func (h *host) getSlowdowns(now time.Duration, slot int) (result slowdowns) {
 	for _, e := range h.current {
-		isHarmless := e.IsCommodity && (e.kind == noiseCPU || now < h.throttleEnd+rampTime) || e.kind == noiseCPU && e.slot != slot
-		if !isHarmless {
+		switch {
+		case e.kind == noiseCPU && (e.IsCommodity || e.slot != slot):
+		case e.IsCommodity:
+			result[e.kind] = max(result[e.kind], e.Slowdown*h.getCommodityShare(now))
+		default:
 			result[e.kind] = max(result[e.kind], e.Slowdown)
 		}
 	}
@@ -137,10 +156,16 @@ func (h *host) advanceSignals(now time.Duration, previous *stragglerpb.HostSigna
 	signals := &stragglerpb.HostSignals{
 		ElapsedNanoseconds: previous.GetElapsedNanoseconds() + int64(tick), CommodityNanoseconds: previous.GetCommodityNanoseconds(),
 		DiskRequestNanoseconds: previous.GetDiskRequestNanoseconds() + int64(float64(tick)*10*hostWide[noiseIO]),
-		CommodityThrottled:     now < h.throttleEnd+rampTime, CommodityConfined: true,
+		NeighborNanoseconds:    previous.GetNeighborNanoseconds(), CommodityConfined: true, SpareCoreNoise: []float32{0},
 	}
-	if h.hasCommodityWork() && !signals.CommodityThrottled {
-		signals.CommodityNanoseconds += int64(tick)
+	if h.hasCommodityWork() {
+		used := int64(float64(tick) * h.getCommodityShare(now))
+		signals.CommodityNanoseconds += used
+		signals.NeighborNanoseconds += used
+		signals.Neighbors = []*stragglerpb.NeighborUsage{{Name: "analytics", CpuNanoseconds: signals.CommodityNanoseconds}}
+	}
+	if slices.ContainsFunc(h.current, func(e episode) bool { return !e.IsCommodity && e.kind == noiseCache }) {
+		signals.NeighborNanoseconds += int64(tick)
 	}
 	return signals
 }

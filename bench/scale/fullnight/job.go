@@ -89,11 +89,11 @@ func (j *job) advance() error {
 		return nil
 	}
 	if span < tick {
-		j.mitigator.NotePause(j.getTime().Add(-tick), j.getTime())
+		j.mitigator.RecordPause(j.getTime().Add(-tick), j.getTime())
 		return nil
 	}
 	j.reportSamples(stretch)
-	// Without samples, the mitigator only earns credit, for at most a second a call.
+	// Without samples, the mitigator only lets its timers expire.
 	if len(j.sampledHosts) > 0 || j.now%time.Second == 0 {
 		return j.mitigate()
 	}
@@ -169,8 +169,10 @@ func (j *job) mitigate() error {
 	}
 	for _, action := range actions {
 		switch action.Kind {
+		case straggler.Repin:
+			j.repinRanks(action)
 		case straggler.Throttle:
-			j.hostsByName[action.Host].throttleEnd = j.now + action.Duration
+			j.hostsByName[action.Host].throttle(j.now, action)
 			j.mitigator.ReportOutcome(j.getTime(), action, straggler.Outcome{})
 		case straggler.Migrate:
 			j.migration = &action
@@ -179,4 +181,18 @@ func (j *job) mitigate() error {
 		}
 	}
 	return nil
+}
+
+// repinRanks gives each rank the quietest free slot of its host, which may be its own.
+func (j *job) repinRanks(action straggler.Action) {
+	outcome := straggler.Outcome{Err: straggler.ErrNoQuietCore}
+	for _, index := range action.Ranks {
+		r := &j.ranks[index]
+		r.host.isSlotTaken[r.slot] = false
+		if slot := r.host.takeSlot(j.now); slot != r.slot {
+			r.slot, outcome.Err = slot, nil
+			j.repinCount++
+		}
+	}
+	j.mitigator.ReportOutcome(j.getTime(), action, outcome)
 }

@@ -59,7 +59,7 @@ func main() {
 	flags.DurationVar(&s.restartTime, "restart-time", 5*time.Second, "time from a crash to the next step, besides fetching and loading")
 	flags.BoolVar(&s.isSpread, "spread", false, "start each job on as many hosts as possible, instead of as few")
 	flags.BoolVar(&s.isCPUNoiseOnly, "cpu-noise-only", false, "let every episode take a rank's CPU, as those of the night benchmark do")
-	flags.BoolVar(&s.mitigates, "mitigation", true, "throttle and migrate")
+	flags.BoolVar(&s.mitigates, "mitigation", true, "re-pin, throttle and migrate")
 	if command.Execute() != nil {
 		os.Exit(1)
 	}
@@ -85,8 +85,8 @@ func (n *night) printReport() {
 	fmt.Printf("modelled goodput: mean %.4f, worst job %.4f\n", meanGoodput, slices.Min(goodputs))
 	fmt.Printf("lost time: noise %.2f%%, cuts %.2f%%, holds %.2f%%, migrations %.2f%%, restarts %.2f%%\n",
 		losses[lossNoise], losses[lossCut], losses[lossHold], losses[lossMigration], losses[lossRestart])
-	fmt.Printf("%d cuts, %d migrations, %d restarts; the commodity zones ran for %.0f%% of their episodes\n",
-		n.cutCount, n.migrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
+	fmt.Printf("%d cuts, %d re-pins, %d migrations, %d restarts; the batch jobs got %.0f%% of their demand\n",
+		n.cutCount, n.repinCount, n.migrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
 	fmt.Printf("busiest host in one interval: disk %.0f MB/s, link in %.0f MB/s, link out %.0f MB/s\n",
 		peaks[disk]/n.interval.Seconds()/1e6, peaks[linkIn]/n.interval.Seconds()/1e6, peaks[linkOut]/n.interval.Seconds()/1e6)
 }

@@ -28,8 +28,8 @@ type night struct {
 	crashes     []nightplan.Crash
 	failures    scheduler.FailureHistory
 
-	cutCount, migrationCount, restartCount int
-	commodityTime, throttledTime           time.Duration
+	cutCount, repinCount, migrationCount, restartCount int
+	commodityTime, throttledTime                       time.Duration
 }
 
 func newNight(s *settings) (*night, error) {
@@ -40,7 +40,7 @@ func newNight(s *settings) (*night, error) {
 	hosts := make([]scheduler.Host, s.hostCount)
 	for index := range hosts {
 		hosts[index] = scheduler.Host{Name: fmt.Sprint("host-", index), Rack: fmt.Sprint(index / hostsPerRack), Capacity: n.getCapacity()}
-		h := &host{Host: &hosts[index], isSlotTaken: make([]bool, s.slotCount)}
+		h := &host{Host: &hosts[index], isSlotTaken: make([]bool, s.slotCount+spareCoreCount)}
 		n.hosts, n.hostsByName[h.Name] = append(n.hosts, h), h
 	}
 	n.cluster = scheduler.NewCluster(hosts)
@@ -119,9 +119,7 @@ func (n *night) updateHosts() {
 		h.updateNoise(n.now)
 		if h.hasCommodityWork() {
 			n.commodityTime += time.Second
-			if n.now < h.throttleEnd+rampTime {
-				n.throttledTime += time.Second
-			}
+			n.throttledTime += toDuration(1 - h.getCommodityShare(n.now))
 		}
 		if h.rebootEnd > 0 && n.now >= h.rebootEnd {
 			h.rebootEnd, h.Capacity = 0, n.getCapacity()

@@ -357,8 +357,10 @@ type TraceRecord struct {
 	Placement []string `protobuf:"bytes,5,rep,name=placement,proto3" json:"placement,omitempty"`
 	// The length of a pause that ended at unix_nanoseconds.
 	PauseNanoseconds int64 `protobuf:"varint,6,opt,name=pause_nanoseconds,json=pauseNanoseconds,proto3" json:"pause_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A save or a pre-copy ran at the time of the report.
+	IsTransferring bool `protobuf:"varint,7,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TraceRecord) Reset() {
@@ -431,6 +433,13 @@ func (x *TraceRecord) GetPauseNanoseconds() int64 {
 		return x.PauseNanoseconds
 	}
 	return 0
+}
+
+func (x *TraceRecord) GetIsTransferring() bool {
+	if x != nil {
+		return x.IsTransferring
+	}
+	return false
 }
 
 // NeighborUsage holds the cumulative counters of one workload that its host can restrain.
@@ -608,14 +617,15 @@ const file_internal_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\tneighbors\x18\v \x03(\v2 .gang.straggler.v1.NeighborUsageR\tneighbors\x12(\n" +
 	"\x10spare_core_noise\x18\x1e \x03(\x02R\x0espareCoreNoise\x12#\n" +
 	"\rcompute_speed\x18\x1f \x01(\x01R\fcomputeSpeed\x125\n" +
-	"\x17memory_bytes_per_second\x18  \x01(\x01R\x14memoryBytesPerSecondJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8a\x02\n" +
+	"\x17memory_bytes_per_second\x18  \x01(\x01R\x14memoryBytesPerSecondJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xb3\x02\n" +
 	"\vTraceRecord\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x127\n" +
 	"\asamples\x18\x03 \x03(\v2\x1d.gang.straggler.v1.RankSampleR\asamples\x128\n" +
 	"\asignals\x18\x04 \x01(\v2\x1e.gang.straggler.v1.HostSignalsR\asignals\x12\x1c\n" +
 	"\tplacement\x18\x05 \x03(\tR\tplacement\x12+\n" +
-	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanoseconds\"\x95\x01\n" +
+	"\x11pause_nanoseconds\x18\x06 \x01(\x03R\x10pauseNanoseconds\x12'\n" +
+	"\x0fis_transferring\x18\a \x01(\bR\x0eisTransferring\"\x95\x01\n" +
 	"\rNeighborUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x02 \x01(\x03R\x0ecpuNanoseconds\x12\x1d\n" +

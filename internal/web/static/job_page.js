@@ -18,8 +18,8 @@ const fields = [{ label: "Time outside MPI", name: "compute" }, { label: "Waitin
 const eventSelections = [{ label: "Incidents", matches: (event) => event.type !== "checkpoint_committed" }, { label: "All", matches: () => true }];
 
 const causeDescriptions = {
-  productive: "Running, and not rolled back", checkpoint: "Paused for checkpoints", migration: "Paused for moves",
-  straggler: "Waiting for slowed ranks (estimate)", hold: "Held for an overdue checkpoint",
+  productive: "Running, and not rolled back", checkpoint: "Paused or slowed by checkpoints", migration: "Paused or slowed by moves",
+  straggler: "Slowed by noise", directory: "Waiting for the job directory", hold: "Held for an overdue checkpoint",
   rollback: "From the last checkpoint until a failure was noticed", recovery: "From then until the ranks ran again",
 };
 

@@ -1,4 +1,4 @@
-package straggler
+package detection
 
 import (
 	"math"
@@ -15,20 +15,20 @@ const (
 	windowSpanCount = 6
 	// paceSpanCount spans are about those that an alarm rests on.
 	paceSpanCount = 4
-	// quietMemory is the time constant of the quiet history.
-	quietMemory = 10
+	// quietTimeConstant is that of the quiet history.
+	quietTimeConstant = 10
 	// Slower work that nothing explains for this long is the program's own, and becomes the history.
 	maxUnexplainedTime = 10
 	// Work is compared with its history only from this age on. Before it, programs start up.
 	minWorkHistoryAge = 15
-	// progressMemory is the time constant of the step time.
-	progressMemory = 20
+	// progressTimeConstant is that of the step time.
+	progressTimeConstant = 20
 
 	// Contention is unusual for a rank at minDeviations mean deviations above its history. On shared
 	// CPUs, where it always waits for other ranks, the factor stays within limits, so that a few
 	// outliers cannot hide a lasting rise.
 	minDeviations            = 3
-	deviationMemory          = 100
+	deviationTimeConstant    = 100
 	minSharedContentionRatio = 1.3
 	maxSharedContentionRatio = 1.5
 	// On shared CPUs, other jobs come and go. Contention that lasts this long becomes the history.
@@ -37,10 +37,12 @@ const (
 
 // rankHistory is what the detector knows about one rank since it came to its host.
 type rankHistory struct {
-	host       string
+	host       *hostHistory
 	sample     *stragglerpb.RankSample
 	sampleTime time.Time
 	ageSeconds float64
+	// hasCallSincePause: the time since the rank's last call holds no pause.
+	hasCallSincePause bool
 
 	// openSpan is the usage that is not yet tested. spans is the last tested ones, newest first.
 	openSpan  usage
@@ -99,7 +101,7 @@ func (r *rankHistory) closeSpan(nominalSeconds float64, sensitivity *memorySensi
 	r.spans[0][housekeeping] = r.estimateHousekeeping(&r.spans[0])
 	r.spanCount++
 	r.ageSeconds += r.spans[0][elapsed]
-	r.progress = r.progress.accumulate(r.spans[0], progressMemory*nominalSeconds)
+	r.progress = r.progress.accumulate(r.spans[0], progressTimeConstant*nominalSeconds)
 	if r.quiet[elapsed] == 0 {
 		r.quiet = r.spans[0]
 	}
@@ -145,7 +147,7 @@ func (r *rankHistory) testSpan(nominalSeconds float64, b baseline) {
 	r.paceShare = min(newest.getBusy(), newest[onCPU]+newest[runDelay]+newest[steal])
 	r.isOngoing = max(cpuShare, workShare) >= max(driftShare, r.loss.share/2)
 	if r.loss.cause == "" {
-		decay := math.Exp(-weight / deviationMemory)
+		decay := math.Exp(-weight / deviationTimeConstant)
 		r.deviation = decay*r.deviation + math.Abs(rates.getContention()-r.quiet.getRates().getContention())
 		r.deviationWeight = decay*r.deviationWeight + 1
 	}
@@ -178,7 +180,7 @@ func (r *rankHistory) updateQuietHistory(nominalSeconds float64) {
 	switch {
 	case r.contentionTest.sum == 0 && r.workTest.sum == 0:
 		if !s.hadLoss {
-			r.quiet = r.quiet.accumulate(s.total, quietMemory*nominalSeconds)
+			r.quiet = r.quiet.accumulate(s.total, quietTimeConstant*nominalSeconds)
 		}
 		*s = suspicion{}
 	case r.workTest.sum == alarmSum && s.unexplainedSeconds > maxUnexplainedTime*nominalSeconds,

@@ -1,4 +1,4 @@
-package straggler
+package detection
 
 import "math"
 
@@ -10,7 +10,7 @@ const (
 	minCPURiseShare = 0.3
 	minStealRise    = 0.08
 	minQueueRise    = 0.3
-	// minNeighborProbeRatio is the least slowdown of the memory probe that blames a busy neighbor.
+	// minNeighborProbeRatio is the least slowdown of the memory probe that is attributed to a busy neighbor.
 	minNeighborProbeRatio = 1.08
 	// Without a neighbor in sight, the memory probe must slow by these factors more than other hosts'.
 	minProbeRatio     = 1.25 // against the rank's history
@@ -30,8 +30,8 @@ type loss struct {
 // getLostShare returns the share of time that work would save if it were ratio times as fast.
 func getLostShare(work, ratio float64) float64 { return work * (1 - 1/ratio) }
 
-func hasBecomeBusy(rates, quiet usage, cpus counter) bool {
-	return rates[cpus]-quiet[cpus] >= max(minCPURise, minCPURiseShare*rates[cpus])
+func hasBecomeBusy(rates, quiet usage, cpus counter, minRise float64) bool {
+	return rates[cpus]-quiet[cpus] >= max(minRise, minCPURiseShare*rates[cpus])
 }
 
 // explainSlowWork returns the part of the slowdown of a rank's own work, in rates, that a signal of
@@ -47,12 +47,14 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 			work = min(work, rates[onCPU])
 		}
 		// A later cause has weaker evidence, so it counts only if the earlier ones make no straggler.
-		if share := getLostShare(work, ratio); share > result.share && result.share < minStallShare {
+		if share := getLostShare(work, ratio); share > result.share && result.share < MinStallShare {
 			result = loss{share, cause}
 		}
 	}
 	workRatio, probeRatio := rates.getWorkRatio(quiet), rates.getProbeRatio(quiet)
-	if rates[diskQueue]-quiet[diskQueue] >= minQueueRise && rates.getSleep()-quiet.getSleep()/workRatio >= driftShare {
+	// A save lengthens the disk queues too, so it starts no finding that only a migration could end.
+	isDiskForeign := !b.isTransferring || r.loss.cause != "" || len(r.host.neighbors) > 0
+	if isDiskForeign && rates[diskQueue]-quiet[diskQueue] >= minQueueRise && rates.getSleep()-quiet.getSleep()/workRatio >= driftShare {
 		consider(CauseIO, workRatio)
 	}
 	if rise := rates[steal] - quiet[steal]; rise >= minStealRise {
@@ -65,18 +67,17 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 	}
 	consider(r.compareWithFasterHosts(rates, b))
 	switch {
-	case hasBecomeBusy(rates, quiet, commodityCPU) && b.memorySensitivity >= minSensitivity:
+	case hasBecomeBusy(rates, quiet, commodityCPU, minCPURise) && b.memorySensitivity >= minSensitivity:
 		// Hosts can share a memory, so the other hosts may be slow for the same reason.
 		consider(CauseCommodity, workRatio)
-	case hasBecomeBusy(rates, quiet, commodityCPU):
+	case hasBecomeBusy(rates, quiet, commodityCPU, minCPURise):
 		consider(CauseCommodity, workRatio/b.workRatio)
-	case rates[commodityThrottled] > 0 && r.loss.cause != "":
-		// A throttle removes the signals. Whether it also removes the slowdown is the test.
-		consider(CauseCommodity, workRatio/b.workRatio)
-	case hasBecomeBusy(rates, quiet, neighborCPU) && b.isMemoryBound:
+	case b.isTransferring && r.loss.cause == "":
+		// The transfer itself makes other CPUs busy.
+	case hasBecomeBusy(rates, quiet, neighborCPU, minCPURise) && b.isMemoryBound:
 		// The few probes of a window can miss the contention.
 		consider(CauseMemory, workRatio)
-	case hasBecomeBusy(rates, quiet, neighborCPU) && probeRatio >= minNeighborProbeRatio:
+	case hasBecomeBusy(rates, quiet, neighborCPU, minCPURise) && probeRatio >= minNeighborProbeRatio:
 		consider(CauseMemory, b.limitToProbe(workRatio, probeRatio))
 	}
 	return result
@@ -89,6 +90,8 @@ func (r *rankHistory) compareWithFasterHosts(rates usage, b baseline) (cause Cau
 	case b.work <= 0:
 	case r.recent[steal]-b.steal >= minStealRise:
 		return CauseCPU, limitToSteal(rates.getWork()/b.work, r.recent[steal]-b.steal)
+	case r.host.computeSlowness(b) >= minHostSlowness && r.ageSeconds >= minPeerComparisonSeconds:
+		return CauseSlowHost, max(1, min(rates.getWork()/b.work, r.host.computeSlowness(b)))
 	case b.probeSeconds > 0 && r.measures.probeSeconds >= minPeerProbeRatio*b.probeSeconds && r.ageSeconds >= minPeerComparisonSeconds:
 		return CauseMemory, b.limitToProbe(rates.getWork()/b.work, r.measures.probeSeconds/b.probeSeconds)
 	}

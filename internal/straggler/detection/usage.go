@@ -1,4 +1,4 @@
-package straggler
+package detection
 
 import (
 	"math"
@@ -34,7 +34,6 @@ const (
 	commodityCPU
 	neighborCPU
 	diskQueue
-	commodityThrottled
 	counterCount
 )
 
@@ -50,9 +49,14 @@ func (u usage) addScaled(other usage, factor float64) usage {
 }
 
 // accumulate returns the sum u after next is added to it, and older usage has decayed with the time
-// constant memorySeconds.
-func (u usage) accumulate(next usage, memorySeconds float64) usage {
-	return next.addScaled(u, math.Exp(-next[elapsed]/memorySeconds))
+// constant timeConstantSeconds.
+func (u usage) accumulate(next usage, timeConstantSeconds float64) usage {
+	return next.addScaled(u, math.Exp(-next[elapsed]/timeConstantSeconds))
+}
+
+// moveToward returns the weighted mean of u and other, in which other has weight.
+func (u usage) moveToward(other usage, weight float64) usage {
+	return u.addScaled(other, weight).addScaled(u, -weight)
 }
 
 // getRates returns the usage of one second.
@@ -83,9 +87,9 @@ func subtractSamples(before, after *stragglerpb.RankSample) (u usage, ok bool) {
 	return u, u[elapsed] > 0 && slices.Min(u[:]) >= 0
 }
 
-// getHostRates returns the host's counters for one second between two readings. ok is false if no
+// computeHostRates returns the host's counters for one second between two readings. ok is false if no
 // time has passed between them.
-func getHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool) {
+func computeHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool) {
 	span := float64(after.GetElapsedNanoseconds() - before.GetElapsedNanoseconds())
 	if before == nil || after == nil || span <= 0 {
 		return rates, false
@@ -97,8 +101,5 @@ func getHostRates(before, after *stragglerpb.HostSignals) (rates usage, ok bool)
 	// Its rounding errors cancel only if negative differences count too.
 	rates[neighborCPU] = float64(after.NeighborNanoseconds-before.NeighborNanoseconds) / span
 	rates[diskQueue] = getRate(before.DiskRequestNanoseconds, after.DiskRequestNanoseconds)
-	if after.CommodityThrottled {
-		rates[commodityThrottled] = 1
-	}
 	return rates, true
 }

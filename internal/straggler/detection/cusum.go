@@ -1,4 +1,4 @@
-package straggler
+package detection
 
 const (
 	// driftShare is the loss that never raises an alarm. A 20% slowdown loses 0.167.

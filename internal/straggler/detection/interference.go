@@ -1,4 +1,4 @@
-package straggler
+package detection
 
 // This file holds the formulas of the detector. Each usage is a rate, so its times are shares of
 // wall time. All ranks of a job advance at one pace, so those shares compare their time per step.
@@ -11,32 +11,7 @@ const (
 	minOutputBytesPerSecond = 64 << 10
 )
 
-// Cause is what slows a rank.
-type Cause string
-
-// The causes, from the most direct evidence to the least.
-const (
-	// CauseCPU: the rank waits for its CPU.
-	CauseCPU Cause = "cpu"
-	// CauseMemory: the rank computes more slowly, and its memory probe is slower too.
-	CauseMemory Cause = "memory"
-	// CauseIO: the rank sleeps longer outside MPI for the same bytes, and the host's disk queues are longer.
-	CauseIO Cause = "io"
-	// CauseCommodity: the rank slowed down as the commodity zone became busy. That can be a
-	// coincidence, which only a throttle can rule out.
-	CauseCommodity Cause = "commodity"
-)
-
-func (c Cause) describe() string {
-	return map[Cause]string{
-		CauseCPU:       "other work takes its CPU",
-		CauseMemory:    "the host's memory is slow",
-		CauseIO:        "it waits for the host's disk",
-		CauseCommodity: "it slowed down as the commodity zone became busy",
-	}[c]
-}
-
-// getLostCPU returns the time in which the rank wanted a CPU and a neighbor had it.
+// getLostCPU returns the time in which the rank was runnable and a neighbor had it.
 func (u usage) getLostCPU() float64 { return max(0, u[runDelay]-u[housekeeping]) }
 
 // getContention returns the factor by which neighbors stretch the rank's CPU time.
