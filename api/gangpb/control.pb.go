@@ -343,8 +343,11 @@ type HostDirective struct {
 	ConfiguredFailureTimeout *durationpb.Duration `protobuf:"bytes,50,opt,name=configured_failure_timeout,json=configuredFailureTimeout,proto3" json:"configured_failure_timeout,omitempty"`
 	// The leader's ClusterProtocolVersion.
 	ProtocolVersion uint32 `protobuf:"varint,17,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The jobs that had ranks on the host and wait for their next incarnation. Those ranks stay frozen for a
+	// moment, so that their successors can take their memory.
+	RestartingJobIds []string `protobuf:"bytes,30,rep,name=restarting_job_ids,json=restartingJobIds,proto3" json:"restarting_job_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostDirective) Reset() {
@@ -454,6 +457,13 @@ func (x *HostDirective) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *HostDirective) GetRestartingJobIds() []string {
+	if x != nil {
+		return x.RestartingJobIds
+	}
+	return nil
+}
+
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -539,7 +549,8 @@ type ReportStartedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Indexed by rank.
-	Pids          []int32 `protobuf:"varint,2,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	Pids          []int32     `protobuf:"varint,2,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	Times         *StartTimes `protobuf:"bytes,3,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +599,191 @@ func (x *ReportStartedRequest) GetPids() []int32 {
 	return nil
 }
 
+func (x *ReportStartedRequest) GetTimes() *StartTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// StartTimes are the durations of the three steps that start an incarnation.
+type StartTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coordinator's host opens the job directory and the logs.
+	Open *durationpb.Duration `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
+	// Every host builds its VMs.
+	Prepare *durationpb.Duration `protobuf:"bytes,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// The VMs get their streams and resume.
+	Connect     *durationpb.Duration `protobuf:"bytes,3,opt,name=connect,proto3" json:"connect,omitempty"`
+	SlowestHost *PrepareTimes        `protobuf:"bytes,4,opt,name=slowest_host,json=slowestHost,proto3" json:"slowest_host,omitempty"`
+	// The sums over all hosts.
+	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartTimes) Reset() {
+	*x = StartTimes{}
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartTimes) ProtoMessage() {}
+
+func (x *StartTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartTimes.ProtoReflect.Descriptor instead.
+func (*StartTimes) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StartTimes) GetOpen() *durationpb.Duration {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *StartTimes) GetPrepare() *durationpb.Duration {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+func (x *StartTimes) GetConnect() *durationpb.Duration {
+	if x != nil {
+		return x.Connect
+	}
+	return nil
+}
+
+func (x *StartTimes) GetSlowestHost() *PrepareTimes {
+	if x != nil {
+		return x.SlowestHost
+	}
+	return nil
+}
+
+func (x *StartTimes) GetImageBytes() uint64 {
+	if x != nil {
+		return x.ImageBytes
+	}
+	return 0
+}
+
+func (x *StartTimes) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+// PrepareTimes divide the time that one host takes to build its VMs. Setup and load are the longest of any VM.
+type PrepareTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The wait for the end of the previous incarnation's VMs.
+	Teardown *durationpb.Duration `protobuf:"bytes,2,opt,name=teardown,proto3" json:"teardown,omitempty"`
+	// Slots and mounts.
+	Setup *durationpb.Duration `protobuf:"bytes,3,opt,name=setup,proto3" json:"setup,omitempty"`
+	// The sandbox and the image.
+	Load *durationpb.Duration `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	// The size of the images, and how much of them the previous incarnation's VMs still had in memory.
+	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareTimes) Reset() {
+	*x = PrepareTimes{}
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareTimes) ProtoMessage() {}
+
+func (x *PrepareTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareTimes.ProtoReflect.Descriptor instead.
+func (*PrepareTimes) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrepareTimes) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *PrepareTimes) GetTeardown() *durationpb.Duration {
+	if x != nil {
+		return x.Teardown
+	}
+	return nil
+}
+
+func (x *PrepareTimes) GetSetup() *durationpb.Duration {
+	if x != nil {
+		return x.Setup
+	}
+	return nil
+}
+
+func (x *PrepareTimes) GetLoad() *durationpb.Duration {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *PrepareTimes) GetImageBytes() uint64 {
+	if x != nil {
+		return x.ImageBytes
+	}
+	return 0
+}
+
+func (x *PrepareTimes) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
 type PlanCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -605,7 +801,7 @@ type PlanCheckpointRequest struct {
 
 func (x *PlanCheckpointRequest) Reset() {
 	*x = PlanCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +813,7 @@ func (x *PlanCheckpointRequest) String() string {
 func (*PlanCheckpointRequest) ProtoMessage() {}
 
 func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +826,7 @@ func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*PlanCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanCheckpointRequest) GetJob() *JobIncarnation {
@@ -684,7 +880,7 @@ type CheckpointPlan struct {
 
 func (x *CheckpointPlan) Reset() {
 	*x = CheckpointPlan{}
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +892,7 @@ func (x *CheckpointPlan) String() string {
 func (*CheckpointPlan) ProtoMessage() {}
 
 func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +905,7 @@ func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPlan.ProtoReflect.Descriptor instead.
 func (*CheckpointPlan) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointPlan) GetDelay() *durationpb.Duration {
@@ -752,7 +948,7 @@ type CommitCheckpointRequest struct {
 
 func (x *CommitCheckpointRequest) Reset() {
 	*x = CommitCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +960,7 @@ func (x *CommitCheckpointRequest) String() string {
 func (*CommitCheckpointRequest) ProtoMessage() {}
 
 func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +973,7 @@ func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CommitCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitCheckpointRequest) GetJob() *JobIncarnation {
@@ -824,7 +1020,7 @@ type ReserveMigrationRequest struct {
 
 func (x *ReserveMigrationRequest) Reset() {
 	*x = ReserveMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1032,7 @@ func (x *ReserveMigrationRequest) String() string {
 func (*ReserveMigrationRequest) ProtoMessage() {}
 
 func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1045,7 @@ func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReserveMigrationRequest) GetJob() *JobIncarnation {
@@ -898,7 +1094,7 @@ type ReserveMigrationResponse struct {
 
 func (x *ReserveMigrationResponse) Reset() {
 	*x = ReserveMigrationResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1106,7 @@ func (x *ReserveMigrationResponse) String() string {
 func (*ReserveMigrationResponse) ProtoMessage() {}
 
 func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1119,7 @@ func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationResponse.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReserveMigrationResponse) GetMigration() *Migration {
@@ -953,7 +1149,7 @@ type FinishMigrationRequest struct {
 
 func (x *FinishMigrationRequest) Reset() {
 	*x = FinishMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1161,7 @@ func (x *FinishMigrationRequest) String() string {
 func (*FinishMigrationRequest) ProtoMessage() {}
 
 func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1174,7 @@ func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMigrationRequest.ProtoReflect.Descriptor instead.
 func (*FinishMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishMigrationRequest) GetJob() *JobIncarnation {
@@ -1025,7 +1221,7 @@ type RequestRestartRequest struct {
 
 func (x *RequestRestartRequest) Reset() {
 	*x = RequestRestartRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1233,7 @@ func (x *RequestRestartRequest) String() string {
 func (*RequestRestartRequest) ProtoMessage() {}
 
 func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1246,7 @@ func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRestartRequest.ProtoReflect.Descriptor instead.
 func (*RequestRestartRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestRestartRequest) GetJob() *JobIncarnation {
@@ -1098,7 +1294,7 @@ type EndJobRequest struct {
 
 func (x *EndJobRequest) Reset() {
 	*x = EndJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1306,7 @@ func (x *EndJobRequest) String() string {
 func (*EndJobRequest) ProtoMessage() {}
 
 func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1319,7 @@ func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndJobRequest.ProtoReflect.Descriptor instead.
 func (*EndJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndJobRequest) GetJob() *JobIncarnation {
@@ -1151,7 +1347,7 @@ type ReportDamagedCopyRequest struct {
 
 func (x *ReportDamagedCopyRequest) Reset() {
 	*x = ReportDamagedCopyRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1359,7 @@ func (x *ReportDamagedCopyRequest) String() string {
 func (*ReportDamagedCopyRequest) ProtoMessage() {}
 
 func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1372,7 @@ func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportDamagedCopyRequest) GetJobId() string {
@@ -1209,7 +1405,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1417,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1430,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PingResponse) GetInstanceId() string {
@@ -1253,7 +1449,7 @@ type ProbeHostRequest struct {
 
 func (x *ProbeHostRequest) Reset() {
 	*x = ProbeHostRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1461,7 @@ func (x *ProbeHostRequest) String() string {
 func (*ProbeHostRequest) ProtoMessage() {}
 
 func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1474,7 @@ func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeHostRequest.ProtoReflect.Descriptor instead.
 func (*ProbeHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeHostRequest) GetAddress() *HostAddress {
@@ -1298,7 +1494,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1506,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1519,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -1353,7 +1549,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1561,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1574,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -1419,7 +1615,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1627,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1640,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignalRequest) GetJob() *JobIncarnation {
@@ -1473,7 +1669,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1681,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1694,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -1543,7 +1739,7 @@ type OverlayInputRequest struct {
 
 func (x *OverlayInputRequest) Reset() {
 	*x = OverlayInputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1751,7 @@ func (x *OverlayInputRequest) String() string {
 func (*OverlayInputRequest) ProtoMessage() {}
 
 func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1764,7 @@ func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
 func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OverlayInputRequest) GetJob() *Job {
@@ -1608,7 +1804,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1816,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1829,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -1656,7 +1852,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1864,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1877,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -1740,7 +1936,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xe3\x04\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x91\x05\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -1753,16 +1949,37 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x12ended_incarnations\x18\a \x03(\v2\x17.gang.v1.JobIncarnationR\x11endedIncarnations\x125\n" +
 	"\vrevocations\x18\x10 \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12W\n" +
 	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\x12)\n" +
-	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\"\xcb\x01\n" +
+	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\x12,\n" +
+	"\x12restarting_job_ids\x18\x1e \x03(\tR\x10restartingJobIds\"\xcb\x01\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x126\n" +
 	"\x17unfetched_checkpoint_id\x18\x04 \x01(\x04R\x15unfetchedCheckpointId\x12,\n" +
-	"\x12is_restore_pending\x18\x05 \x01(\bR\x10isRestorePending\"U\n" +
+	"\x12is_restore_pending\x18\x05 \x01(\bR\x10isRestorePending\"\x80\x01\n" +
 	"\x14ReportStartedRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x12\n" +
-	"\x04pids\x18\x02 \x03(\x05R\x04pids\"\xfd\x01\n" +
+	"\x04pids\x18\x02 \x03(\x05R\x04pids\x12)\n" +
+	"\x05times\x18\x03 \x01(\v2\x13.gang.v1.StartTimesR\x05times\"\x9f\x02\n" +
+	"\n" +
+	"StartTimes\x12-\n" +
+	"\x04open\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04open\x123\n" +
+	"\aprepare\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aprepare\x123\n" +
+	"\aconnect\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aconnect\x128\n" +
+	"\fslowest_host\x18\x04 \x01(\v2\x15.gang.v1.PrepareTimesR\vslowestHost\x12\x1f\n" +
+	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
+	"imageBytes\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xf9\x01\n" +
+	"\fPrepareTimes\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x125\n" +
+	"\bteardown\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bteardown\x12/\n" +
+	"\x05setup\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05setup\x12-\n" +
+	"\x04load\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04load\x12\x1f\n" +
+	"\vimage_bytes\x18\x05 \x01(\x04R\n" +
+	"imageBytes\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x06 \x01(\x04R\tkeptBytes\"\xfd\x01\n" +
 	"\x15PlanCheckpointRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x125\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12F\n" +
@@ -1901,7 +2118,7 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
@@ -1911,141 +2128,151 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	(*HostDirective)(nil),            // 5: gang.v1.HostDirective
 	(*Retention)(nil),                // 6: gang.v1.Retention
 	(*ReportStartedRequest)(nil),     // 7: gang.v1.ReportStartedRequest
-	(*PlanCheckpointRequest)(nil),    // 8: gang.v1.PlanCheckpointRequest
-	(*CheckpointPlan)(nil),           // 9: gang.v1.CheckpointPlan
-	(*CommitCheckpointRequest)(nil),  // 10: gang.v1.CommitCheckpointRequest
-	(*ReserveMigrationRequest)(nil),  // 11: gang.v1.ReserveMigrationRequest
-	(*ReserveMigrationResponse)(nil), // 12: gang.v1.ReserveMigrationResponse
-	(*FinishMigrationRequest)(nil),   // 13: gang.v1.FinishMigrationRequest
-	(*RequestRestartRequest)(nil),    // 14: gang.v1.RequestRestartRequest
-	(*EndJobRequest)(nil),            // 15: gang.v1.EndJobRequest
-	(*ReportDamagedCopyRequest)(nil), // 16: gang.v1.ReportDamagedCopyRequest
-	(*PingResponse)(nil),             // 17: gang.v1.PingResponse
-	(*ProbeHostRequest)(nil),         // 18: gang.v1.ProbeHostRequest
-	(*CheckpointRequest)(nil),        // 19: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 20: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 21: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 22: gang.v1.CopyImageRequest
-	(*OverlayInputRequest)(nil),      // 23: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 24: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 25: gang.v1.DeliverOutputResponse
-	nil,                              // 26: gang.v1.HostReport.ProgressEntry
-	nil,                              // 27: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 28: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 29: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 30: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 31: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 32: gang.v1.HostLoad
-	(*Job)(nil),                      // 33: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 34: google.protobuf.Duration
-	(*Revocation)(nil),               // 35: gang.v1.Revocation
-	(*Generation)(nil),               // 36: gang.v1.Generation
-	(*Checkpoint)(nil),               // 37: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 38: gang.v1.JobResult
-	(*Migration)(nil),                // 39: gang.v1.Migration
-	(*Cause)(nil),                    // 40: gang.v1.Cause
-	(*HostAddress)(nil),              // 41: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 42: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 43: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 44: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 45: google.protobuf.Empty
-	(*Holder)(nil),                   // 46: gang.v1.Holder
+	(*StartTimes)(nil),               // 8: gang.v1.StartTimes
+	(*PrepareTimes)(nil),             // 9: gang.v1.PrepareTimes
+	(*PlanCheckpointRequest)(nil),    // 10: gang.v1.PlanCheckpointRequest
+	(*CheckpointPlan)(nil),           // 11: gang.v1.CheckpointPlan
+	(*CommitCheckpointRequest)(nil),  // 12: gang.v1.CommitCheckpointRequest
+	(*ReserveMigrationRequest)(nil),  // 13: gang.v1.ReserveMigrationRequest
+	(*ReserveMigrationResponse)(nil), // 14: gang.v1.ReserveMigrationResponse
+	(*FinishMigrationRequest)(nil),   // 15: gang.v1.FinishMigrationRequest
+	(*RequestRestartRequest)(nil),    // 16: gang.v1.RequestRestartRequest
+	(*EndJobRequest)(nil),            // 17: gang.v1.EndJobRequest
+	(*ReportDamagedCopyRequest)(nil), // 18: gang.v1.ReportDamagedCopyRequest
+	(*PingResponse)(nil),             // 19: gang.v1.PingResponse
+	(*ProbeHostRequest)(nil),         // 20: gang.v1.ProbeHostRequest
+	(*CheckpointRequest)(nil),        // 21: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 22: gang.v1.MigrateRequest
+	(*SignalRequest)(nil),            // 23: gang.v1.SignalRequest
+	(*CopyImageRequest)(nil),         // 24: gang.v1.CopyImageRequest
+	(*OverlayInputRequest)(nil),      // 25: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 26: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 27: gang.v1.DeliverOutputResponse
+	nil,                              // 28: gang.v1.HostReport.ProgressEntry
+	nil,                              // 29: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 30: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 31: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 32: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 33: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 34: gang.v1.HostLoad
+	(*Job)(nil),                      // 35: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 36: google.protobuf.Duration
+	(*Revocation)(nil),               // 37: gang.v1.Revocation
+	(*Generation)(nil),               // 38: gang.v1.Generation
+	(*Checkpoint)(nil),               // 39: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 40: gang.v1.JobResult
+	(*Migration)(nil),                // 41: gang.v1.Migration
+	(*Cause)(nil),                    // 42: gang.v1.Cause
+	(*HostAddress)(nil),              // 43: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 44: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 45: gang.v1.JobProgress
+	(*EventBatch)(nil),               // 46: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 47: google.protobuf.Empty
+	(*Holder)(nil),                   // 48: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	31, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	32, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	33, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	34, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
 	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	26, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	28, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	27, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	33, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	29, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	35, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
 	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
 	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
 	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	34, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	36, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
 	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	35, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	34, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	36, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	37, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	36, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	38, // 14: gang.v1.Retention.floor:type_name -> gang.v1.Generation
 	1,  // 15: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 16: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	34, // 17: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	34, // 18: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	34, // 19: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	28, // 20: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 21: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 22: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 23: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	38, // 24: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 25: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	39, // 26: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	39, // 27: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	29, // 28: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 29: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 30: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	40, // 31: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 32: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	38, // 33: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	41, // 34: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 35: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 36: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 37: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 38: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	36, // 39: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	42, // 40: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	30, // 41: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	33, // 42: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	33, // 43: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	36, // 44: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	9,  // 45: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	33, // 46: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	43, // 47: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	41, // 48: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	41, // 49: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	41, // 50: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 51: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	7,  // 52: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	8,  // 53: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	10, // 54: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	11, // 55: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	13, // 56: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	14, // 57: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	15, // 58: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	16, // 59: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	33, // 60: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
-	44, // 61: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	45, // 62: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	18, // 63: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	19, // 64: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	20, // 65: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	21, // 66: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	22, // 67: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	23, // 68: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	24, // 69: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	5,  // 70: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	45, // 71: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	9,  // 72: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	45, // 73: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	12, // 74: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	45, // 75: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	45, // 76: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	45, // 77: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	45, // 78: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	45, // 79: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
-	45, // 80: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	17, // 81: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	45, // 82: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	45, // 83: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	45, // 84: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	45, // 85: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	46, // 86: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	37, // 87: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	25, // 88: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	70, // [70:89] is the sub-list for method output_type
-	51, // [51:70] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	8,  // 16: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	36, // 17: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	36, // 18: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	36, // 19: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	9,  // 20: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	36, // 21: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	36, // 22: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	36, // 23: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 24: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	36, // 25: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	36, // 26: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	36, // 27: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	30, // 28: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 29: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	39, // 30: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 31: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	40, // 32: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 33: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	41, // 34: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	41, // 35: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	31, // 36: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 37: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 38: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	42, // 39: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 40: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	40, // 41: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	43, // 42: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 43: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 44: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 45: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 46: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	38, // 47: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	44, // 48: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	32, // 49: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	35, // 50: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	35, // 51: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	38, // 52: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	11, // 53: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	35, // 54: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	45, // 55: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	43, // 56: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	43, // 57: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	43, // 58: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 59: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	7,  // 60: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	10, // 61: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	12, // 62: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	13, // 63: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	15, // 64: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	16, // 65: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	17, // 66: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	18, // 67: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	35, // 68: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
+	46, // 69: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	47, // 70: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	20, // 71: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	21, // 72: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	22, // 73: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	23, // 74: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	24, // 75: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	25, // 76: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	26, // 77: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	5,  // 78: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	47, // 79: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	11, // 80: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	47, // 81: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	14, // 82: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	47, // 83: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	47, // 84: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	47, // 85: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	47, // 86: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	47, // 87: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
+	47, // 88: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	19, // 89: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	47, // 90: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	47, // 91: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	47, // 92: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	47, // 93: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	48, // 94: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	39, // 95: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	27, // 96: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	78, // [78:97] is the sub-list for method output_type
+	59, // [59:78] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2064,7 +2291,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

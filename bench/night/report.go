@@ -121,6 +121,11 @@ func (r jobReport) printRecovery(recovery operation) {
 		fmt.Print(" WITHOUT A FAULT")
 	}
 	fmt.Printf(": %s\n", recovery.start.Message)
+	if times := recovery.end.RecoveryTimes; times.SlowestHost != "" {
+		fmt.Printf("    open %.2f s, prepare %.2f s, connect %.2f s; slowest %s: teardown %.2f s, setup %.2f s, load %.2f s; %.0f of %.0f MiB kept in memory\n",
+			times.OpenSeconds, times.PrepareSeconds, times.ConnectSeconds, times.SlowestHost, times.TeardownSeconds, times.SetupSeconds, times.LoadSeconds,
+			times.KeptBytes/mebibyte, times.ImageBytes/mebibyte)
+	}
 }
 
 func (r jobReport) printProductView() {

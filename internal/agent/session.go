@@ -154,6 +154,7 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
 	}
 	// A stale coordinator stops before its ranks, so that it does not report their end as a fault.
 	a.coordinators.stopOthers(coordinatedJobs)
+	a.worker.ExpectRestarts(directive.RestartingJobIds)
 	a.worker.Assign(directive.Incarnations)
 	a.worker.End(directive.EndedIncarnations)
 	a.coordinators.start(coordinatedJobs)

@@ -16,6 +16,8 @@ type Request struct {
 	PreviousHosts []string
 	// Holders, indexed by rank, lists the hosts that hold each rank's image. It may be empty.
 	Holders [][]string
+	// ImageBytes is the size of the largest of those images.
+	ImageBytes uint64
 	// AvoidHosts are used only if the job does not fit without them.
 	AvoidHosts []string
 	// KeepSpare leaves the spare slots free, unless nothing else runs in the CPU class.
@@ -114,7 +116,7 @@ func (c *class) addHost(host *Host, demand Resources) {
 }
 
 // assignRanks keeps ranks on their previous hosts, then puts others where their image is, and packs
-// the rest. The candidates must have enough slots.
+// the rest, unless their downloads would take long. The candidates must have enough slots.
 func assignRanks(request Request, candidates []candidate) []string {
 	byName := make(map[string]*candidate, len(candidates))
 	for index := range candidates {
@@ -141,7 +143,7 @@ func assignRanks(request Request, candidates []candidate) []string {
 			}
 		}
 	}
-	slots := packSlots(candidates, remaining)
+	slots := packSlots(spreadDownloads(candidates, remaining, request.ImageBytes, maxLevel), remaining)
 	for rank := range placement {
 		if placement[rank] == "" {
 			placement[rank], slots = slots[0], slots[1:]

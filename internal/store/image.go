@@ -131,6 +131,11 @@ func (i *Image) processPages(ctx context.Context, t tree, filter blockFilter, pr
 
 // ReadAt implements sparse.Reader.
 func (i *Image) ReadAt(ctx context.Context, buffer []byte, offset uint64) error {
+	return i.readPages(ctx, buffer, offset, func(ctx context.Context, batch []block) error { return i.copyPages(ctx, batch, buffer, offset) })
+}
+
+// readPages zeroes the holes in buffer, which starts at offset, and has fill store its pages.
+func (i *Image) readPages(ctx context.Context, buffer []byte, offset uint64, fill func(context.Context, []block) error) error {
 	extent := sparse.Extent{Offset: offset, Length: uint64(len(buffer))}
 	if err := checkBounds(extent); err != nil {
 		return i.wrapError("read", err)
@@ -153,7 +158,7 @@ func (i *Image) ReadAt(ctx context.Context, buffer []byte, offset uint64) error 
 			}
 		}
 		return blocks, err
-	}, func(ctx context.Context, batch []block) error { return i.copyPages(ctx, batch, buffer, offset) })
+	}, fill)
 	clearHoles(buffer, offset, convertToExtents(filled))
 	return i.wrapError("read", err)
 }

@@ -127,7 +127,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.OpenShared:
 		return j.openShared(current, command.GetOpenShared().Job)
 	case sequencer.PrepareRanks:
-		return j.prepareRanks(current, command.GetPrepare().Job)
+		return j.prepareRanks(current, command.GetPrepare().Job, result.PrepareTimes)
 	case sequencer.StartRanks:
 		return j.startRanks(current, result)
 	case sequencer.BeginCapture:

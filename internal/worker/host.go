@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A host runs ranks only of incarnations that the leader has assigned to it, and of at most one
-//     incarnation of each job.
+//     incarnation of each job. The predecessors of its ranks never run.
 //   - Package sequencer decides what runs when. This package only executes its actions.
 //   - A snapshot belongs to the operation that took it, and outlives its rank's departure.
 //
@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/liveness"
@@ -58,19 +60,25 @@ type Host struct {
 	workerpb.UnimplementedWorkerServer
 	workerpb.UnimplementedSharedServer
 	config Config
+	// running counts the jobs that are not fully closed.
+	running sync.WaitGroup
 
 	mu sync.Mutex
 	// assigned maps job IDs to the incarnations that may run here.
 	assigned map[string]uint64
-	// jobs keeps a job until it is fully closed.
+	// restartingJobIDs are those of ExpectRestarts.
+	restartingJobIDs []string
+	// jobs keeps a job until its ranks are reaped or retired.
 	jobs map[string]*job
+	// predecessors holds the newest retired ranks of each job.
+	predecessors map[string]*predecessorSet
 	// changed is closed and replaced when assigned or jobs changes.
 	changed chan struct{}
 }
 
 // NewHost returns a Host with no assignment.
 func NewHost(config Config) *Host {
-	return &Host{config: config, jobs: map[string]*job{}, changed: make(chan struct{})}
+	return &Host{config: config, jobs: map[string]*job{}, predecessors: map[string]*predecessorSet{}, changed: make(chan struct{})}
 }
 
 // Assign replaces the incarnations that may run here, and kills the ranks of all others.
@@ -83,6 +91,11 @@ func (h *Host) Assign(incarnations []*gangpb.JobIncarnation) {
 	}
 	for id, j := range h.jobs {
 		j.apply(func(now time.Time) sequencer.Effects { return j.sequencer.SetAssignment(now, h.assigned[id]) })
+	}
+	for id, retired := range h.predecessors {
+		if h.assigned[id] == 0 && !slices.Contains(h.restartingJobIDs, id) {
+			retired.releaseUnclaimed()
+		}
 	}
 	h.notifyLocked()
 }
@@ -101,15 +114,16 @@ func (h *Host) End(incarnations []*gangpb.JobIncarnation) {
 // Close kills all ranks and returns once they are reaped.
 func (h *Host) Close() {
 	h.mu.Lock()
-	h.assigned = nil
+	h.assigned, h.restartingJobIDs = nil, nil
 	jobs := slices.Collect(maps.Values(h.jobs))
+	for _, retired := range h.predecessors {
+		retired.releaseUnclaimed()
+	}
 	h.mu.Unlock()
 	for _, j := range jobs {
 		j.close()
 	}
-	for _, j := range jobs {
-		<-j.closed
-	}
+	h.running.Wait()
 }
 
 func (h *Host) notifyLocked() {
@@ -117,7 +131,7 @@ func (h *Host) notifyLocked() {
 	h.changed = make(chan struct{})
 }
 
-// getJob returns the job for an assigned incarnation, once its predecessor's ranks are reaped.
+// getJob returns the job for an assigned incarnation, once the previous one's ranks are reaped or retired.
 func (h *Host) getJob(ctx context.Context, target *gangpb.JobIncarnation) (*job, error) {
 	timeout := time.NewTimer(assignmentTimeout)
 	defer timeout.Stop()
@@ -149,8 +163,8 @@ func (h *Host) findOrCreateJob(target *gangpb.JobIncarnation) (j *job, isAssigne
 	j = h.jobs[id]
 	if j == nil && isAssigned {
 		j = newJob(&h.config, id, incarnation)
-		h.jobs[id] = j
-		go h.runJob(j)
+		h.jobs[id], j.predecessors = j, h.predecessors[id]
+		h.running.Go(func() { h.runJob(j) })
 	}
 	if j != nil && (j.incarnation != incarnation || j.ctx.Err() != nil) {
 		j = nil
@@ -158,10 +172,21 @@ func (h *Host) findOrCreateJob(target *gangpb.JobIncarnation) (j *job, isAssigne
 	return j, isAssigned, h.changed
 }
 
+// runJob frees everything once the job's sequencer has closed.
 func (h *Host) runJob(j *job) {
-	j.run()
+	j.waitForEnd()
+	if h.expectsSuccessor(j) {
+		h.retireJob(j)
+		return
+	}
+	closeMembers(j.listMembers())
+	j.releaseResources()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.removeJobLocked(j)
+}
+
+func (h *Host) removeJobLocked(j *job) {
 	delete(h.jobs, j.id)
 	h.notifyLocked()
 }
@@ -169,8 +194,12 @@ func (h *Host) runJob(j *job) {
 // Execute implements workerpb.WorkerServer.
 func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerpb.Result, error) {
 	result := &workerpb.Result{}
+	arrivalTime := time.Now()
 	j, err := h.getJob(ctx, command.Job)
 	if err == nil {
+		if command.GetPrepare() != nil {
+			result.PrepareTimes = &gangpb.PrepareTimes{Host: h.config.Name, Teardown: durationpb.New(time.Since(arrivalTime))}
+		}
 		err = j.execute(command, result)
 	}
 	if err != nil {

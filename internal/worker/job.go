@@ -50,10 +50,11 @@ type job struct {
 	incarnation uint64
 	directory   string
 	logger      *slog.Logger
-	// ctx ends when the sequencer closes. closed follows once all is freed.
+	// ctx ends when the sequencer closes.
 	ctx    context.Context
 	cancel context.CancelFunc
-	closed chan struct{}
+	// predecessors may hold VMs of an earlier incarnation.
+	predecessors *predecessorSet
 	// reportDue wakes the coordinator's Watch.
 	reportDue chan struct{}
 	sampling  timedcall.Call[*workerpb.Report]
@@ -85,7 +86,7 @@ func newJob(config *Config, id string, incarnation uint64) *job {
 		config: config, id: id, incarnation: incarnation,
 		directory: filepath.Join(config.Directory, fmt.Sprintf("%s.%d", id, incarnation)),
 		logger:    config.Logger.With("job", id, "incarnation", incarnation),
-		ctx:       ctx, cancel: cancel, closed: make(chan struct{}), reportDue: make(chan struct{}, 1),
+		ctx:       ctx, cancel: cancel, reportDue: make(chan struct{}, 1),
 		sequencer: sequencer.New(config.Name, incarnation), answers: map[*sequencer.Step]chan struct{}{},
 		operations: map[uint64]*operation{}, members: map[int]*member{},
 	}
@@ -93,22 +94,32 @@ func newJob(config *Config, id string, incarnation uint64) *job {
 	return j
 }
 
-// run frees everything once the sequencer has closed.
-func (j *job) run() {
-	defer close(j.closed)
+// waitForEnd returns once the sequencer has closed and no operation uses the ranks.
+func (j *job) waitForEnd() {
 	<-j.ctx.Done()
 	j.actions.Wait()
 	for _, current := range j.operations {
 		current.release()
 	}
-	closeMembers(j.listMembers())
+}
+
+func (j *job) closeShared() {
+	j.mu.Lock()
+	shared := j.shared
+	j.shared = nil
+	j.mu.Unlock()
+	if shared != nil {
+		shared.close()
+	}
+}
+
+// releaseResources follows the close of all members.
+func (j *job) releaseResources() {
 	if j.group != nil {
 		j.group.Close()
 		j.volume.Close()
 	}
-	if j.shared != nil {
-		j.shared.close()
-	}
+	j.closeShared()
 	j.hostFiles.Close()
 	if err := os.RemoveAll(j.directory); err != nil {
 		j.logger.Warn("cannot remove scratch files", "error", err)

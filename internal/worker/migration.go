@@ -153,7 +153,7 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 		defer preparation.Wait()
 		preparation.Go(func() { opened.PrepareOverlay(ctx) })
 	}
-	return m.loadImage(ctx, opened, final)
+	return m.loadImage(ctx, opened, opened, final)
 }
 
 // placeRanks adopts the new placement. From here on, only the destination's copies can run.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -20,7 +21,7 @@ import (
 // exitPollInterval is how often Stop checks whether the ranks have obeyed SIGTERM.
 const exitPollInterval = 10 * time.Millisecond
 
-func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
+func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *gangpb.PrepareTimes) error {
 	if err := j.openGroup(description); err != nil {
 		return err
 	}
@@ -30,31 +31,74 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job) error {
 	j.hostFiles.SetSource(j.newCheckpointSource(description))
 	tasks, ctx := errgroup.WithContext(current.ctx)
 	for index, placement := range description.Ranks {
-		if placement.Host == j.config.Name {
-			tasks.Go(func() error { return j.wrapRankError(index, j.prepareRank(ctx, description, index)) })
+		if placement.Host != j.config.Name {
+			continue
 		}
+		if len(description.Checkpoint.GetRanks()) == 0 {
+			tasks.Go(func() error { return j.wrapRankError(index, j.prepareLaunch(ctx, index)) })
+			continue
+		}
+		retired := j.predecessors.claim(index)
+		tasks.Go(func() error {
+			own, err := j.restoreRank(ctx, description, index, retired)
+			current.update(func() { mergePrepareTimes(times, own) })
+			return j.wrapRankError(index, err)
+		})
 	}
+	j.predecessors.releaseUnclaimed()
 	return tasks.Wait()
 }
 
-func (j *job) prepareRank(ctx context.Context, description *gangpb.Job, index int) error {
-	isRestored := len(description.Checkpoint.GetRanks()) > 0
-	m, err := j.addMember(ctx, index, isRestored)
-	if err != nil {
-		return err
-	}
-	j.mu.Lock()
-	j.members[index] = m
-	j.mu.Unlock()
-	if !isRestored {
-		return nil
-	}
-	m.deliveredSignal = description.Checkpoint.Ranks[index].SignalSequence
-	image, err := OpenSavedImage(ctx, j.config.Store, description, description.Checkpoint.Ranks[index])
+func mergePrepareTimes(total, other *gangpb.PrepareTimes) {
+	total.Setup = durationpb.New(max(total.GetSetup().AsDuration(), other.GetSetup().AsDuration()))
+	total.Load = durationpb.New(max(total.GetLoad().AsDuration(), other.GetLoad().AsDuration()))
+	total.ImageBytes += other.GetImageBytes()
+	total.KeptBytes += other.GetKeptBytes()
+}
+
+func (j *job) prepareLaunch(ctx context.Context, index int) error {
+	m, err := j.addMember(ctx, index, false)
 	if err == nil {
-		err = m.loadImage(ctx, image, true)
+		j.registerMember(m)
 	}
-	return DescribeRestoreError(description, gangpb.FormatRankImage(index), err)
+	return err
+}
+
+func (j *job) registerMember(m *member) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.members[m.index] = m
+}
+
+// restoreRank loads a rank from the checkpoint. It releases retired, the rank's predecessor, which may be nil.
+func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index int, retired *retiredMember) (*gangpb.PrepareTimes, error) {
+	if retired != nil {
+		defer retired.release()
+	}
+	startTime, saved := time.Now(), description.Checkpoint.Ranks[index]
+	image, err := OpenSavedImage(ctx, j.config.Store, description, saved)
+	if err != nil {
+		return nil, DescribeRestoreError(description, gangpb.FormatRankImage(index), err)
+	}
+	reader := &rollbackReader{Image: image}
+	if retired != nil && retired.handOver(ctx, image) {
+		reader.predecessor = retired
+	}
+	m, err := j.addMember(ctx, index, true)
+	if err != nil {
+		image.Close()
+		return nil, err
+	}
+	m.deliveredSignal = saved.SignalSequence
+	j.registerMember(m)
+	loadTime := time.Now()
+	err = m.loadImage(ctx, image, reader, true)
+	times := &gangpb.PrepareTimes{
+		Setup: durationpb.New(loadTime.Sub(startTime)), Load: durationpb.New(time.Since(loadTime)),
+		ImageBytes: image.GetSizeBytes(), KeptBytes: reader.keptBytes.Load(),
+	}
+	j.logger.Debug("restored a rank", "rank", index, "times", times, "error", err)
+	return times, DescribeRestoreError(description, gangpb.FormatRankImage(index), err)
 }
 
 // OpenSavedImage opens an image of job's checkpoint, with its holders as the sources.
@@ -91,8 +135,8 @@ func DescribeRestoreError(description *gangpb.Job, image string, err error) erro
 	return failure
 }
 
-// loadImage brings the rank to the state in image, and fetches image as the base of the next.
-func (m *member) loadImage(ctx context.Context, image *store.Image, final bool) error {
+// loadImage brings the rank to the state in image, which reader reads, and fetches image as the base of the next.
+func (m *member) loadImage(ctx context.Context, image *store.Image, reader sparse.Reader, final bool) error {
 	var changed []sparse.Extent
 	if m.images.base != nil {
 		var err error
@@ -108,7 +152,7 @@ func (m *member) loadImage(ctx context.Context, image *store.Image, final bool) 
 	m.images.base = nil
 	m.images.adopt(image)
 	// The load keeps what it downloads. Beside a fetch, it would read those blocks from the disk again.
-	if err := m.Load(ctx, image, changed, final); err != nil {
+	if err := m.Load(ctx, reader, changed, final); err != nil {
 		return err
 	}
 	return m.images.fetchBase(ctx)

@@ -152,19 +152,31 @@ func (s *Slot) WasOOMKilled() bool { return s.group.countOOMKills() > 0 }
 // Release frees the slot. The caller has reaped its VM. Further calls do nothing.
 func (s *Slot) Release() {
 	s.releaseOnce.Do(func() {
-		z := s.zones
 		s.ReclaimCPUs()
-		z.pinMu.RLock()
-		defer z.pinMu.RUnlock()
+		s.zones.pinMu.RLock()
 		if err := s.group.remove(); err != nil {
-			z.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
+			s.zones.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
 		}
-		z.mu.Lock()
-		defer z.mu.Unlock()
-		for _, index := range s.indexes {
-			z.isTaken[index] = false
-		}
-		z.usedBytes -= s.memoryBytes
-		delete(z.slots, s)
+		s.zones.pinMu.RUnlock()
+		s.Vacate()
 	})
+}
+
+// Vacate lets another VM reserve the slot's CPUs and memory before Release. The slot's VM never runs again,
+// and frees its memory as the other needs it. Further calls do nothing.
+func (s *Slot) Vacate() {
+	s.ReclaimCPUs()
+	z := s.zones
+	z.pinMu.RLock()
+	defer z.pinMu.RUnlock()
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	if _, isHeld := z.slots[s]; !isHeld {
+		return
+	}
+	for _, index := range s.indexes {
+		z.isTaken[index] = false
+	}
+	z.usedBytes -= s.memoryBytes
+	delete(z.slots, s)
 }

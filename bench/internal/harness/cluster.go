@@ -61,6 +61,20 @@ type Event struct {
 	PredictedSeconds float64   `json:"predicted_cost_seconds"`
 	PauseSeconds     float64   `json:"pause_seconds"`
 	StoredBytes      float64   `json:"stored_bytes"`
+	RecoveryTimes
+}
+
+// RecoveryTimes are the fields of a job_recovered event.
+type RecoveryTimes struct {
+	OpenSeconds     float64 `json:"open_seconds"`
+	PrepareSeconds  float64 `json:"prepare_seconds"`
+	ConnectSeconds  float64 `json:"connect_seconds"`
+	SlowestHost     string  `json:"slowest_host"`
+	TeardownSeconds float64 `json:"teardown_seconds"`
+	SetupSeconds    float64 `json:"setup_seconds"`
+	LoadSeconds     float64 `json:"load_seconds"`
+	ImageBytes      float64 `json:"image_bytes"`
+	KeptBytes       float64 `json:"kept_bytes"`
 }
 
 // GetStartTime returns the start of the operation that the event ends.

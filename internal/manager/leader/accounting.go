@@ -43,3 +43,20 @@ func (c *Core) buildTimeAccount(j *job) *gangpb.TimeAccount {
 	}
 	return account
 }
+
+// describeRecovery returns the numbers of a job_recovered event, which divide the time since the restart.
+func (c *Core) describeRecovery(j *job, times *gangpb.StartTimes) map[string]float64 {
+	slowest := times.GetSlowestHost()
+	return map[string]float64{
+		"incarnation":      float64(j.GetIncarnation()),
+		"recovery_seconds": c.getSecondsInState(j),
+		"open_seconds":     times.GetOpen().AsDuration().Seconds(),
+		"prepare_seconds":  times.GetPrepare().AsDuration().Seconds(),
+		"connect_seconds":  times.GetConnect().AsDuration().Seconds(),
+		"teardown_seconds": slowest.GetTeardown().AsDuration().Seconds(),
+		"setup_seconds":    slowest.GetSetup().AsDuration().Seconds(),
+		"image_bytes":      float64(times.GetImageBytes()),
+		"kept_bytes":       float64(times.GetKeptBytes()),
+		"load_seconds":     slowest.GetLoad().AsDuration().Seconds(),
+	}
+}

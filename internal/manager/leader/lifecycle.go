@@ -44,7 +44,7 @@ func (c *Core) startJob(j *job, hosts []string) {
 		j.State = stateStarting
 	}
 	j.Incarnation++
-	j.Coordinator = selectCoordinator(j, hosts)
+	j.Coordinator = c.selectCoordinator(j, hosts)
 	j.NetworkSecret = c.generateBytes(32)
 	j.StartTime = cmp.Or(j.GetStartTime(), timestamppb.New(c.now))
 	for _, name := range hosts {
@@ -60,16 +60,6 @@ func (c *Core) startJob(j *job, hosts []string) {
 	event.Host = j.GetCoordinator()
 	event.Numbers = map[string]float64{"incarnation": float64(j.GetIncarnation()), "checkpoint": float64(j.GetCheckpoint().GetId())}
 	c.saveJob(j, event)
-}
-
-// selectCoordinator prefers a host that holds the job directory, which the coordinator serves.
-func selectCoordinator(j *job, hosts []string) string {
-	for _, name := range listHolderHosts(j.GetCheckpoint().GetDirectory()) {
-		if slices.Contains(hosts, name) {
-			return name
-		}
-	}
-	return hosts[0]
 }
 
 // releaseJob ends the placed incarnation, if any, and puts the job in state. The caller saves it.
@@ -134,7 +124,8 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 		events = append(events, &gangpb.Event{
 			Type:    gangpb.EventJobRecovered,
 			Message: fmt.Sprintf("job %s runs again as incarnation %d", j.GetId(), j.GetIncarnation()),
-			Numbers: map[string]float64{"incarnation": float64(j.GetIncarnation())},
+			Numbers: c.describeRecovery(j, request.GetTimes()),
+			Labels:  map[string]string{"slowest_host": request.GetTimes().GetSlowestHost().GetHost()},
 		})
 	}
 	for index := range j.GetRanks() {

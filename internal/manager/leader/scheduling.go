@@ -261,6 +261,7 @@ func (c *Core) buildRequest(j *job) scheduler.Request {
 	}
 	for _, image := range j.GetCheckpoint().GetRanks() {
 		request.Holders = append(request.Holders, listHolderHosts(image))
+		request.ImageBytes = max(request.ImageBytes, image.GetSizeBytes())
 	}
 	if len(request.Holders) > 0 {
 		request.CPUClass = proto.String(j.record.GetCpuClass())

@@ -150,6 +150,9 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 		}
 	}
 	for _, id := range h.storedJobs {
+		if j := c.jobsByID[id]; j != nil && j.GetState() == stateRecovering && slices.Contains(j.record.GetPreviousHosts(), h.name) {
+			directive.RestartingJobIds = append(directive.RestartingJobIds, id)
+		}
 		directive.Retention = append(directive.Retention, c.buildRetention(h, id))
 	}
 	return directive

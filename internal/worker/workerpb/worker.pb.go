@@ -1587,8 +1587,10 @@ type Result struct {
 	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference,proto3" json:"probe_reference,omitempty"`
 	// From Probe.
 	BytesPerSecond float64 `protobuf:"fixed64,18,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Prepare.
+	PrepareTimes  *gangpb.PrepareTimes `protobuf:"bytes,30,opt,name=prepare_times,json=prepareTimes,proto3" json:"prepare_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1731,6 +1733,13 @@ func (x *Result) GetBytesPerSecond() float64 {
 		return x.BytesPerSecond
 	}
 	return 0
+}
+
+func (x *Result) GetPrepareTimes() *gangpb.PrepareTimes {
+	if x != nil {
+		return x.PrepareTimes
+	}
+	return nil
 }
 
 type RankImage struct {
@@ -2563,7 +2572,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xe6\x06\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xa2\a\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2582,7 +2591,8 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"workAtRisk\x126\n" +
 	"\achanges\x18\x10 \x03(\v2\x1c.gang.worker.v1.MemoryChangeR\achanges\x12'\n" +
 	"\x0fprobe_reference\x18\x11 \x01(\fR\x0eprobeReference\x12(\n" +
-	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x1a7\n" +
+	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x12:\n" +
+	"\rprepare_times\x18\x1e \x01(\v2\x15.gang.v1.PrepareTimesR\fprepareTimes\x1a7\n" +
 	"\tPidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x80\x01\n" +
@@ -2713,15 +2723,16 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*stragglerpb.Restraint)(nil),   // 42: gang.straggler.v1.Restraint
 	(*vnetpb.StreamCounters)(nil),   // 43: gang.vnet.v1.StreamCounters
 	(*gangpb.SavedImage)(nil),       // 44: gang.v1.SavedImage
-	(*gangpb.Cause)(nil),            // 45: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 46: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 47: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 48: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 49: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 50: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 51: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 52: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 53: google.protobuf.Empty
+	(*gangpb.PrepareTimes)(nil),     // 45: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 46: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 47: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 48: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 49: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 50: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 51: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 52: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 53: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 54: google.protobuf.Empty
 }
 var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	37, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
@@ -2772,42 +2783,43 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	22, // 45: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
 	16, // 46: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
 	13, // 47: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	44, // 48: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	25, // 49: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	26, // 50: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 51: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	45, // 52: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	46, // 53: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	47, // 54: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	29, // 55: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	40, // 56: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	27, // 57: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	48, // 58: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	37, // 59: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 60: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	49, // 61: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	37, // 62: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 63: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	37, // 64: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 65: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	37, // 66: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	37, // 67: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	31, // 68: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	32, // 69: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	33, // 70: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	34, // 71: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	23, // 72: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	28, // 73: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	30, // 74: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	51, // 75: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	52, // 76: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	53, // 77: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	51, // 78: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	72, // [72:79] is the sub-list for method output_type
-	65, // [65:72] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	45, // 48: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	44, // 49: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	25, // 50: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	26, // 51: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 52: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	46, // 53: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	47, // 54: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	48, // 55: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	29, // 56: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	40, // 57: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	27, // 58: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	49, // 59: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	37, // 60: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	37, // 61: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 62: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	37, // 63: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 64: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	37, // 65: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 66: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	37, // 67: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	37, // 68: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	31, // 69: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	32, // 70: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	33, // 71: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	34, // 72: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	23, // 73: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	28, // 74: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	30, // 75: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	52, // 76: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	53, // 77: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	54, // 78: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	52, // 79: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	73, // [73:80] is the sub-list for method output_type
+	66, // [66:73] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_worker_workerpb_worker_proto_init() }
