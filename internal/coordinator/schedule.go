@@ -76,7 +76,7 @@ func (c *Coordinator) estimateCutDuration() time.Duration {
 // of savedTime, the time at which the ranks left the newest saved state.
 func (c *Coordinator) scheduleCut(savedTime time.Time) {
 	c.schedule.savedTime = savedTime
-	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.estimateCutDuration()
+	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.schedule.history.EstimateRequiredTime(c.getInterval())
 	// A cut right after a commit would save almost no work.
 	earliest := c.now.Add(c.getInterval() / 10)
 	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))
@@ -84,7 +84,7 @@ func (c *Coordinator) scheduleCut(savedTime time.Time) {
 		return
 	}
 	request := c.newPlanRequest()
-	request.Deadline = durationpb.New(deadline.Sub(c.now))
+	request.Deadline, request.ExpectedDuration = durationpb.New(deadline.Sub(c.now)), durationpb.New(estimate)
 	savedOperation, requestTime := c.savedOperation, c.now
 	c.callLeader(request, func(reply Reply) {
 		if plan, ok := reply.Message.(*gangpb.CheckpointPlan); ok && reply.Err == nil && c.savedOperation == savedOperation {

@@ -36,6 +36,16 @@ func (h *CutHistory) EstimateDuration(interval time.Duration) time.Duration {
 	return slices.Max(append([]time.Duration{minimum}, h.durations...))
 }
 
+// EstimateRequiredTime returns the duration for which the next cut is scheduled. The second cut of an
+// incarnation may be the first to find the program's memory in use, and the first one after a restart sends
+// whole images to new replicas. Both therefore get the longest time that a job can sustain.
+func (h *CutHistory) EstimateRequiredTime(interval time.Duration) time.Duration {
+	if len(h.durations) < 2 {
+		return max(h.EstimateDuration(interval), interval/3)
+	}
+	return h.EstimateDuration(interval)
+}
+
 // ComputeWaitMargin returns the time before its deadline at which a cut waits for others no longer.
 // The shortest recent cut is the one that met the least contention.
 func (h *CutHistory) ComputeWaitMargin(interval time.Duration) time.Duration {

@@ -148,3 +148,14 @@ func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstTwoCutsGetHalfOfTheInterval(t *testing.T) {
+	var history CutHistory
+	for count, expected := range []time.Duration{modelInterval / 2, modelInterval / 2, 3 * time.Second} {
+		cut := Cut{Duration: history.EstimateRequiredTime(modelInterval)}
+		if timeLeft := modelInterval - ScheduleCut(time.Unix(0, 0), modelInterval, modelInterval, cut, nil); timeLeft < expected || timeLeft > expected+2*time.Second {
+			t.Errorf("after %d cuts of 2s, the next starts %v before its deadline, expected about %v", count, timeLeft, expected)
+		}
+		history.Add(2 * time.Second)
+	}
+}

@@ -149,6 +149,8 @@ func (c *Core) computeCutPeriod(j *job) time.Duration {
 	var cost scheduler.CutCost
 	if previous := j.GetCheckpoint(); len(previous.GetRanks()) > 0 {
 		cost = scheduler.CutCost{Pause: previous.GetPause().AsDuration(), Duration: previous.GetCommitTime().AsTime().Sub(previous.GetCutTime().AsTime())}
+		// The account ends at the cut, so it covers the earlier checkpoints.
+		cost.MeanLoss = time.Duration(previous.GetTimeAccount().GetCheckpointSeconds() * float64(time.Second) / float64(max(previous.GetId(), 2)-1))
 	}
 	history := scheduler.FailureHistory{HostCount: len(c.hosts), FailureCount: c.hostFailureCount, ObservedTime: c.uptime}
 	return scheduler.ComputeCutPeriod(j.GetSpec().GetCheckpointInterval().AsDuration(), cost, len(countNames(listRankHosts(j.Job))), history)
