@@ -89,7 +89,7 @@ var defects = []defect{
 	}, restartAfterMoreSteps, PromiseOutput},
 
 	{"restart from the input", []mutation.Substitution{
-		{File: "internal/worker/start.go", Old: "isRestored := len(description.Checkpoint.GetRanks()) > 0", New: "isRestored := false"},
+		{File: "internal/worker/start.go", Old: "if len(description.Checkpoint.GetRanks()) == 0 {", New: "if true {"},
 		{File: "internal/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
 	}, restartAfterMoreSteps, PromiseSaved},
 
