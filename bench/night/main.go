@@ -28,6 +28,8 @@ type options struct {
 	model, mpiexec         string
 	dataDirectory, results string
 	seed                   uint64
+	// stepCount is the length of every complete run. If it is 0, the first run determines it.
+	stepCount int
 	// referenceDuration is the length of a run in the mode "quiet".
 	referenceDuration    time.Duration
 	fileSizes            string
@@ -77,6 +79,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringVar(&o.results, "results", "build/night", "`directory` for logs, events and step times")
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the noise and the failure")
 	flags.DurationVar(&o.referenceDuration, "reference-duration", 20*time.Second, "length of each run in the mode quiet")
+	flags.IntVar(&o.stepCount, "steps", 0, "`number` of steps (default: as many as plain MPI takes in --duration)")
 	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
 	flags.StringVar(&o.fileSizes, "file-mib", "8,256", "in the mode files: comma-separated `list` of the MiB that each rank writes")
 	agentFlags := flags.String("agent-flags", "", "further `flags` of gang agent")

@@ -63,7 +63,8 @@ func TestDifferentOutputIsRejected(t *testing.T) {
 	}
 }
 
-// TestLocalShapeSurvivesASilentFailure checks behavior on a limited link, and no speed.
+// TestLocalShapeSurvivesASilentFailure checks behavior on a limited link, and no speed. The steps'
+// arithmetic alone outlasts the time of the failure.
 func TestLocalShapeSurvivesASilentFailure(t *testing.T) {
 	if testing.Short() || os.Geteuid() != 0 {
 		t.Skip("a cluster in network namespaces needs root, and -short skips it")
@@ -80,7 +81,7 @@ func TestLocalShapeSurvivesASilentFailure(t *testing.T) {
 	runCommand("go", "build", "-buildvcs=false", "-o", program, ".")
 	report := runCommand(program, "--gang", tc.GetTestBinary(t), "--model", filepath.Join(mpitest.FindMPICH(t).BuildExamples(t), "shallow_water"),
 		"--directory", filepath.Join(directory, "data"), "--results", directory, "--runs", "failure,complete", "--shared-link", "400mbit",
-		"--ranks", "4", "--rank-mib", "16", "--duration", "15s", "--interval", "10s", "--reference-duration", "2s")
+		"--ranks", "4", "--rank-mib", "16", "--steps", "150", "--step-ms", "100", "--duration", "8s", "--interval", "10s", "--reference-duration", "2s")
 	for _, expected := range []string{"save at", "restart at", "all output equals that of plain MPI"} {
 		if !strings.Contains(report, expected) {
 			t.Errorf("no %q in the report:\n%s", expected, report)

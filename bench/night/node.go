@@ -19,8 +19,6 @@ type node struct {
 	cpus  []int
 	// addresses is by node index.
 	addresses []string
-	// stepCount is the length of every complete run. The first run determines it.
-	stepCount int
 }
 
 func getHostName(nodeIndex int) string { return fmt.Sprintf("host-%02d", nodeIndex) }
