@@ -139,6 +139,17 @@ func (c *Coordinator) observeParticipant(current *operation, host string, report
 	}
 }
 
+// observeTransfers keeps a step from timing out while it advances.
+func (c *Coordinator) observeTransfers(current *step, host string, transferredBytes uint64) {
+	if transferredBytes <= current.transferredBytes[host] {
+		return
+	}
+	current.transferredBytes[host] = transferredBytes
+	if index := slices.Index(current.hosts, host); index >= 0 && current.results[index] == nil {
+		current.deadline = c.now.Add(current.timeout)
+	}
+}
+
 // failOperation ends an operation and applies what the failure means for the job. The job does not
 // depend on a host that only finishes the save of ranks that have left it.
 func (c *Coordinator) failOperation(owner protocol, failure *workerpb.Failure) {

@@ -20,6 +20,8 @@ const (
 	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled. It
 	// outlasts the restart of a replica host.
 	finalSavePeriod = 10 * time.Minute
+	// isolatedFinalSavePeriod replaces it while this host cannot reach replica hosts that the leader can.
+	isolatedFinalSavePeriod = 2 * time.Minute
 )
 
 // stop is the operation that ends the ranks. It has one step, and its failure restarts the job.
@@ -126,9 +128,16 @@ func (*outputSave) end(c *Coordinator, cause error) {
 			}
 			c.restartAfter(failure)
 		}
-	case c.now.Sub(e.saveFailureTime) >= finalSavePeriod:
+	case c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
 		c.abandonOutput(e.result, cause)
 	}
+}
+
+func getFinalSavePeriod(cause error) time.Duration {
+	if workerpb.ClassifyError(cause, workerpb.Transient).Reporter != "" {
+		return isolatedFinalSavePeriod
+	}
+	return finalSavePeriod
 }
 
 // abandonOutput ends the job with the files and logs of its checkpoint, and says so in its reason.

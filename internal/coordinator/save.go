@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -46,7 +45,7 @@ func (c *Coordinator) runSaveStep(owner protocol, hosts []string, plan *gangpb.C
 	timeout := max(minSaveTimeout, 2*c.getInterval(), 3*c.estimateCutDuration()) << c.schedule.timeoutCount
 	c.runStep(owner, hosts, timeout, command)
 	current := owner.getOperation().step
-	current.transferredBytes, current.replicas = map[string]uint64{}, map[string][]string{}
+	current.replicas = map[string][]string{}
 	for rank, replica := range plan.RankReplicas {
 		writer := c.job.Ranks[rank].Host
 		current.replicas[writer] = append(current.replicas[writer], replica)
@@ -67,17 +66,6 @@ func (c *Coordinator) handleStalledSave(save *step, overdueHosts []string) {
 		for _, replica := range save.replicas[host] {
 			c.avoidReplica(replica)
 		}
-	}
-}
-
-// observeTransfers keeps a save from timing out while it advances.
-func (c *Coordinator) observeTransfers(save *step, host string, transferredBytes uint64) {
-	if transferredBytes <= save.transferredBytes[host] {
-		return
-	}
-	save.transferredBytes[host] = transferredBytes
-	if index := slices.Index(save.hosts, host); index >= 0 && save.results[index] == nil {
-		save.deadline = c.now.Add(save.timeout)
 	}
 }
 

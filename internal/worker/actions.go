@@ -90,6 +90,9 @@ func (j *job) getDemandLocked(action *sequencer.Action) pacing.Demand {
 	}
 	demand, now := pacing.Demand{Class: pacing.Save}, time.Now()
 	if _, remaining, hasRanks := j.sequencer.GetWorkAtRisk(now); hasRanks {
+		if action.Kind == sequencer.PresaveImages {
+			remaining /= 2 // The save follows.
+		}
 		demand.Deadline = now.Add(remaining)
 	}
 	return demand

@@ -21,7 +21,7 @@ func (s *simulation) runOnLeader(request func(*leader.Core)) bool {
 	return t != nil && t.process.pausedUntil <= s.now && t.apply(func() { request(t.core) })
 }
 
-// submitJob repeats the submission until the job's input has committed.
+// submitJob repeats the submission, and renews its lease as a client does, until the job's input has committed.
 func (s *simulation) submitJob(j *job) {
 	spec := &gangpb.JobSpec{
 		Name: j.name, Programs: []*gangpb.Program{{RankCount: uint32(j.rankCount), Path: "model"}},
@@ -34,6 +34,7 @@ func (s *simulation) submitJob(j *job) {
 		var created *gangpb.CreateJobResponse
 		if s.runOnLeader(func(core *leader.Core) {
 			created, _ = core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec, RequestId: j.name})
+			_ = core.RenewUpload(admin, created.GetJob().GetId())
 		}) && created != nil {
 			if uploader := s.hostsByName[drawElement(&s.engine, created.UploadHosts)].agent; uploader != nil {
 				uploader.uploadInput(j)

@@ -83,13 +83,12 @@ func (p operationPhase) String() string {
 	return [...]string{"admitted", "active", "interrupted", "releasing"}[p]
 }
 
-// role is what an operation needs this host for, beyond the ranks that are placed on it.
+// role is what an operation needs this host for, beyond the ranks that are placed on it. It may be 0.
 type role int
 
 const (
-	noRole role = iota
 	// cutWriter has captured images for a checkpoint.
-	cutWriter
+	cutWriter role = iota + 1
 	// migrationSource has frozen ranks for their move.
 	migrationSource
 )
