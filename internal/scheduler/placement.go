@@ -8,6 +8,8 @@ import (
 // Request describes the ranks to place.
 type Request struct {
 	RankCount int
+	// RanksPerVM, if above 1, says that each rank of this package is a VM of that many. Only messages use it.
+	RanksPerVM int
 	// Demand is for one rank. All its fields are positive.
 	Demand Resources
 	// CPUClass, if not nil, is the only class that can resume the job's checkpoint.

@@ -27,6 +27,10 @@ func (c *Cluster) explainShortage(request Request, best *class) error {
 		}
 	}
 	clauses := []string{fmt.Sprintf("placeable ranks: %d of %d", best.countUsableSlots(), request.RankCount)}
+	if size := request.RanksPerVM; size > 1 {
+		clauses[0] = fmt.Sprintf("placeable ranks: %d of %d, in VMs that each need %d CPUs on one host (--ranks-per-vm)",
+			best.countUsableSlots()*size, request.RankCount*size, request.Demand.CPUs)
+	}
 	for _, cause := range []struct {
 		format string
 		count  int

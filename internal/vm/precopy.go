@@ -47,7 +47,7 @@ func (vm *VM) CountChangedBytes() (total uint64) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
 	if len(vm.trackers) == 0 {
-		return proctree.CountAnonymousBytes(vm.pid)
+		return proctree.CountAnonymousBytes(vm.sandbox.GetInitPID())
 	}
 	for _, tracked := range vm.trackers {
 		// A process that has exited has no mappings, and nothing to copy.

@@ -58,6 +58,17 @@ func TestEachRankOfAVMEndsByItself(t *testing.T) {
 	}
 }
 
+func TestVMThatExceedsEveryHostIsRefused(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	result := Must(newCluster(t).Start(ctx, t.TempDir(), strings.Fields("run -n 10 --ranks-per-vm 5 true")...))(t).Wait()
+	const expected = "placeable ranks: 0 of 10, in VMs that each need 5 CPUs on one host"
+	if result.ExitCode != 3 || !strings.Contains(result.Stderr, expected) {
+		t.Errorf("exit code is %d and standard error is %q, expected 3 and %q", result.ExitCode, result.Stderr, expected)
+	}
+}
+
 // Rank 1 exits at once, and the others when they get SIGUSR1.
 const signalScript = `trap 'echo signaled; exit 0' USR1
 echo "local rank $MPI_LOCALRANKID of $MPI_LOCALNRANKS on $(hostname)"

@@ -12,7 +12,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// imageName is a rank, one of the negative constants, or firstVolumeImage minus the index of a volume.
+// imageName is the index of a VM, one of the negative constants, or firstVolumeImage minus the index of a volume.
 type imageName int
 
 const (
@@ -21,6 +21,14 @@ const (
 	hostFilesImage   imageName = -3
 	firstVolumeImage imageName = -4
 )
+
+// format is String with the numbers of MPI ranks, where several share the image.
+func (n imageName) format(spec *gangpb.JobSpec) string {
+	if n < 0 {
+		return n.String()
+	}
+	return "the image of " + spec.FormatVM(uint32(n))
+}
 
 func (n imageName) String() string {
 	if n <= firstVolumeImage {

@@ -57,7 +57,7 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 	cluster := c.buildCluster((*host).isSchedulable)
 	cluster.Release(j.GetMigration().ListDestinations(), request.Demand)
 	if requested != "" {
-		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested)
+		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
 	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
 	for hostCount := min(max(int(limits.GetMaxDestinationCount()), 1), len(ranks)); hostCount > 0; hostCount-- {
@@ -65,7 +65,7 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 			return destinations, nil
 		}
 	}
-	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks))
+	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
 }
 
 // spreadRanks returns a destination for each rank in even shares on hostCount hosts, or nil.
@@ -84,7 +84,7 @@ func spreadRanks(cluster *scheduler.Cluster, request scheduler.MigrationRequest,
 	return destinations
 }
 
-func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string) error {
+func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string, vmSize int) error {
 	switch destination := cluster.FindHost(name); {
 	case c.hostsByName[name] == nil:
 		return fmt.Errorf("host %q does not exist", name)
@@ -95,6 +95,9 @@ func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.Mi
 	case destination.CPUClass != request.CPUClass:
 		return fmt.Errorf("host %s has CPU class %q, expected %q", name, destination.CPUClass, request.CPUClass)
 	case destination.CountFreeSlots(request.Demand) < request.RankCount:
+		if vmSize > 1 {
+			return fmt.Errorf("host %s has no room for %d more ranks, in VMs of %d", name, request.RankCount*vmSize, vmSize)
+		}
 		return fmt.Errorf("host %s has %d free slots, expected at least %d", name, destination.CountFreeSlots(request.Demand), request.RankCount)
 	}
 	return nil

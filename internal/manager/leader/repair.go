@@ -163,7 +163,7 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 	event := &gangpb.Event{
 		Type:    gangpb.EventReplicaRepaired,
 		Host:    destination.name,
-		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image.name, checkpointID),
+		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image.name.format(j.GetSpec()), checkpointID),
 		Numbers: map[string]float64{"checkpoint": float64(checkpointID), "size_bytes": float64(image.GetSizeBytes())},
 	}
 	if pending.image.name >= 0 {

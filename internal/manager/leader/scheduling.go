@@ -205,7 +205,7 @@ func (c *Core) keepQueued(j *job, reason string) {
 func (c *Core) findObstacle(cluster *scheduler.Cluster, j *job) string {
 	for name, image := range iterateImages(j.GetCheckpoint()) {
 		if holders := listHolderHosts(image); !slices.ContainsFunc(holders, c.isHostLive) {
-			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name, j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
+			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
 		}
 	}
 	return c.mentionFullDisks(checkHostCount(cluster))
@@ -243,7 +243,7 @@ func (c *Core) isHostDown(name string) bool {
 func (c *Core) failIfLost(j *job) bool {
 	for name, image := range iterateImages(j.GetCheckpoint()) {
 		if len(image.GetHolders()) == 0 {
-			reason := fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name, j.GetCheckpoint().GetId())
+			reason := fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name.format(j.GetSpec()), j.GetCheckpoint().GetId())
 			c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: buildLossCause(j.GetCheckpoint(), name)})
 			return true
 		}
@@ -254,6 +254,7 @@ func (c *Core) failIfLost(j *job) bool {
 func (c *Core) buildRequest(j *job) scheduler.Request {
 	request := scheduler.Request{
 		RankCount:     j.GetSpec().CountVMs(),
+		RanksPerVM:    j.GetSpec().GetVMSize(),
 		Demand:        j.getDemand(),
 		PreviousHosts: j.record.GetPreviousHosts(),
 		AvoidHosts:    c.listSuspects(j),

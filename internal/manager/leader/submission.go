@@ -175,7 +175,7 @@ func (c *Core) checkCanEverFit(request scheduler.Request) error {
 
 // checkGangAdmission refuses an MPI job that cannot fit. Otherwise it returns the upload hosts.
 func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
-	request := scheduler.Request{RankCount: spec.CountVMs(), Demand: computeDemand(spec), KeepSpare: true}
+	request := scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), KeepSpare: true}
 	if err := c.checkCanEverFit(request); err != nil {
 		return nil, err
 	}
