@@ -48,7 +48,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSample) {
 	isStopped := c.isHeld() || c.getPause() != noPause
 	for _, sample := range samples {
-		if int(sample.Rank) < len(c.job.Ranks) && c.job.Ranks[sample.Rank].Host == host {
+		if c.job.FindRankHost(sample.Rank) == host {
 			c.timeline.Observe(c.now, sample, isStopped)
 			c.ledger.Observe(sample)
 		}

@@ -101,9 +101,10 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		hosts:              map[string]*hostState{},
 		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},
 		timeline:           timeline.NewRecorder(len(job.ListRankPlacements())),
-		ledger:             goodput.NewLedger(len(job.Ranks), job.Checkpoint.GetTimeAccount()),
+		ledger:             goodput.NewLedger(len(job.ListRankPlacements()), job.Checkpoint.GetTimeAccount()),
 		mitigator: straggler.NewMitigator(straggler.Config{
 			RankCount:          len(job.ListRankPlacements()),
+			RanksPerVM:         job.Spec.GetVMSize(),
 			Enabled:            !job.Spec.MitigationDisabled,
 			MemoryBytesPerRank: job.Spec.MemoryBytesPerRank,
 		}),
