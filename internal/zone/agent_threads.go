@@ -46,7 +46,6 @@ func (z *Zones) ConfineAgent() error {
 	if z.home.checkExclusive() != nil {
 		return priorityErr
 	}
-	priorityErr = errors.Join(priorityErr, z.cgroups.raiseAgentWeight())
 	// An explicit value also stops the runtime from following the affinity mask.
 	runtime.GOMAXPROCS(max(len(toSet(z.config.CPUs)), minAgentProcessorCount))
 	a.isConfined = true

@@ -25,8 +25,8 @@ const (
 	minQuota    = time.Millisecond
 
 	// The highest CPU weights that Linux accepts.
-	maxLegacyWeight  = "262144"
-	maxUnifiedWeight = "10000"
+	maxLegacyWeight  = 262144
+	maxUnifiedWeight = 10000
 )
 
 // cgroup is one group, as a directory in each hierarchy. It hides the differences between v1 and
@@ -167,14 +167,10 @@ func (g cgroup) limitTasks(count int) error {
 	return g.apply(controllerPIDs, s, s)
 }
 
-// setCPUWeight gives the group the weight of processCount ordinary processes.
+// setCPUWeight gives the group the weight of processCount ordinary processes, or the highest that Linux accepts.
 func (g cgroup) setCPUWeight(processCount int) error {
-	count := max(1, min(processCount, 100))
-	return g.apply(controllerCPU, setting{"cpu.shares", strconv.Itoa(1024 * count)}, setting{"cpu.weight", strconv.Itoa(100 * count)})
-}
-
-func (g cgroup) setTopCPUWeight() error {
-	return g.apply(controllerCPU, setting{"cpu.shares", maxLegacyWeight}, setting{"cpu.weight", maxUnifiedWeight})
+	legacy, unified := min(1024*max(1, processCount), maxLegacyWeight), min(100*max(1, processCount), maxUnifiedWeight)
+	return g.apply(controllerCPU, setting{"cpu.shares", strconv.Itoa(legacy)}, setting{"cpu.weight", strconv.Itoa(unified)})
 }
 
 // checkAncestors returns an error if the file of an ancestor of g, other than the root of the hierarchy,

@@ -40,7 +40,6 @@ const (
 
 // cgroupTree is a host's cgroups, beneath the agent's own:
 //
-//	gang-HOST-HASH-agent (v1 only)
 //	gang-HOST-HASH-reserved/slot-N
 //	gang-HOST-HASH-commodity/batch-N-ID
 //	gang-HOST-HASH-commodity/external
@@ -48,14 +47,12 @@ const (
 // HASH is of the state directory, so the hosts of several local clusters do not collide.
 type cgroupTree struct {
 	reserved, commodity, external cgroup
-	// agent gives the agent the same CPU weight as the reserved zone.
-	agent cgroup
 	// commodityBytes is the commodity zone's memory limit.
 	commodityBytes uint64
 	// The results of configuring the commodity zone.
 	cpusErr, weightErr, memoryErr error
 	// The results of configuring the reserved zone.
-	topWeightErr, protectionErr error
+	raisedWeightErr, protectionErr error
 }
 
 func getGroupName(config Config, zone string) string {
@@ -72,20 +69,19 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	}
 	reserved := own.selectControllers(controllers...).getChild(getGroupName(config, "reserved"))
 	commodity := own.getChild(getGroupName(config, "commodity"))
-	agent := own.selectControllers(controllerCPU).getChild(getGroupName(config, "agent"))
-	if len(own) > 0 && own[0].isUnified {
-		agent = own.getChild(agentsLeaf)
-	}
 	var directories []string
-	for _, h := range slices.Concat(reserved, commodity, agent) {
+	for _, h := range slices.Concat(reserved, commodity) {
 		directories = append(directories, h.directory)
+	}
+	if len(own) > 0 && own[0].isUnified {
+		directories = append(directories, filepath.Join(own[0].directory, agentsLeaf))
 	}
 	if err := recordDirectories(config.StateDirectory, directories...); err != nil {
 		return nil, err
 	}
 
 	machineBytes := uint64(findNumber(readSetting("/proc/meminfo"), "MemTotal:")) << 10
-	tree := &cgroupTree{agent: agent, commodityBytes: computeCommodityBytes(config, machineBytes)}
+	tree := &cgroupTree{commodityBytes: computeCommodityBytes(config, machineBytes)}
 	var reservedErr, commodityErr error
 	tree.reserved, reservedErr = reserved.create()
 	tree.commodity, commodityErr = commodity.create()
@@ -93,12 +89,11 @@ func createCgroupTree(config Config, layout cpuLayout, own cgroup) (*cgroupTree,
 	if err != nil {
 		config.Logger.Info("some cgroup controllers are not available", "error", err)
 	}
-	if tree.topWeightErr = exclusiveErr; exclusiveErr == nil {
-		tree.topWeightErr = cmp.Or(tree.reserved.setTopCPUWeight(), tree.reserved.checkAncestors(controllerCPU, "cpu.shares", "cpu.weight"))
-	} else {
-		// With a higher weight, ranks that poll would starve the agent for which they wait.
-		_ = tree.reserved.setCPUWeight(len(toSet(layout.reserved))) // It only refines the isolation.
+	// On shared CPUs, ranks that poll with a raised weight would starve the agent for which they wait.
+	if tree.raisedWeightErr = exclusiveErr; exclusiveErr == nil {
+		tree.raisedWeightErr = cmp.Or(tree.reserved.setCPUWeight(maxCPUCount), tree.reserved.checkAncestors(controllerCPU, "cpu.shares", "cpu.weight"))
 	}
+	_ = tree.reserved.setCPUWeight(len(toSet(layout.reserved))) // It only refines the isolation.
 	tree.protectionErr = tree.protectReservedMemory(config.ReservedMemoryBytes)
 	tree.cpusErr = tree.commodity.setCPUs(layout.commodity)
 	tree.weightErr = tree.commodity.setIdleCPUWeight()
@@ -128,22 +123,6 @@ func (t *cgroupTree) protectReservedMemory(bytes uint64) error {
 		return errors.New("cgroup v1 has only a soft limit")
 	}
 	return t.reserved.checkAncestors(controllerMemory, "", "memory.low")
-}
-
-// raiseAgentWeight keeps the agent responsive on CPUs that other programs use too, or the ranks of
-// another cluster on the machine.
-func (t *cgroupTree) raiseAgentWeight() error {
-	if !t.agent.has(controllerCPU) {
-		return nil
-	}
-	if t.agent[0].isUnified {
-		// prepareUnifiedHierarchy has moved the agent there, unless it is in the root cgroup.
-		return t.agent.setTopCPUWeight()
-	}
-	if _, err := t.agent.create(); err != nil {
-		return err
-	}
-	return cmp.Or(t.agent.setTopCPUWeight(), t.agent.attach(os.Getpid()))
 }
 
 // recordDirectories adds directories to those that RemoveLeftovers removes.

@@ -49,7 +49,7 @@ func (z *Zones) probeIsolation(resctrlDirectory string) []*gangpb.Isolation {
 		describe("cpuset", cmp.Or(cpusErr, z.cgroups.cpusErr), cpuDetail, "CPU affinity applies, which a process can change"),
 		describe("whole-cores", z.checkWholeCores(), "no other work is assigned to an SMT sibling of a reserved CPU", "work on a sibling slows a rank"),
 		describe("cpu-partition", partitionErr, "while ranks run, no other process can use the reserved CPUs", "other programs can run on the reserved CPUs"),
-		describe("cpu-weight", z.cgroups.topWeightErr, "the reserved zone has the highest CPU weight", "other programs get a fair share of a rank's CPU"),
+		describe("cpu-weight", z.cgroups.raisedWeightErr, "a rank outweighs work that competes for its CPU", "other programs get a fair share of a rank's CPU"),
 		describe("cpu-priority", z.cgroups.weightErr, "the commodity zone has the lowest CPU weight", "batch jobs run with SCHED_IDLE"),
 		describe("cpu-quota", quotaErr, "a throttle sets a CPU quota", "a throttle uses SIGSTOP and SIGCONT"),
 		describe("memory-limit", cmp.Or(memoryErr, z.cgroups.memoryErr),

@@ -44,12 +44,12 @@ type coreState struct {
 	noiseByCPU map[int]float64
 	// taken lists the CPUs of slots, and avoided those that ranks have left recently.
 	taken, avoided []int
-	// hasTopWeight is set if ranks outrank all work of normal priority.
-	hasTopWeight bool
+	// canRaiseWeight is set if a rank gets a higher weight than work that competes for its CPU.
+	canRaiseWeight bool
 }
 
 func (z *Zones) getCoreState(noiseByCPU map[int]float64) coreState {
-	state := coreState{layout: *z.layout.Load(), topology: z.topology, noiseByCPU: noiseByCPU, hasTopWeight: z.cgroups.topWeightErr == nil}
+	state := coreState{layout: *z.layout.Load(), topology: z.topology, noiseByCPU: noiseByCPU, canRaiseWeight: z.cgroups.raisedWeightErr == nil}
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	state.taken = z.listTakenCPUsLocked(&state.layout)
@@ -99,7 +99,7 @@ func (s coreState) planRepin(source int) (layout cpuLayout, ok bool) {
 	isQuiet := func(cpu int) bool { return s.getNoise(cpu) < noise/2 }
 	// Work of normal priority gathers on the cores without ranks, and yields to a rank that arrives.
 	// A rank that is undisturbed shows that the noise of higher priority is not on all cores.
-	mayYield := s.hasTopWeight && slices.ContainsFunc(s.taken, isQuiet)
+	mayYield := s.canRaiseWeight && slices.ContainsFunc(s.taken, isQuiet)
 	targets := slices.DeleteFunc(s.listSpareCPUs(), func(cpu int) bool {
 		return s.topology.sharesCore(cpu, []int{source}) || !isQuiet(cpu) && (!mayYield || s.topology.sharesCore(cpu, s.avoided))
 	})

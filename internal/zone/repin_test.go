@@ -21,9 +21,9 @@ func TestPlanRepin(t *testing.T) {
 		"no noise":          {coreState{layout: plain, taken: []int{0}, noiseByCPU: noise{0: 0.03}}, nil, nil},
 		"free reserved CPU": {coreState{layout: plain, taken: []int{0, 1}, noiseByCPU: noise{0: 0.3}}, []int{2, 1, 0}, []int{3, 4}},
 		"exchange":          {coreState{layout: plain, taken: []int{0, 1, 2}, noiseByCPU: noise{0: 0.3, 3: 0.1}}, []int{4, 1, 2}, []int{0, 3}},
-		"noise on all CPUs": {coreState{layout: plain, taken: []int{0, 1}, hasTopWeight: true, noiseByCPU: noise{0: 0.3, 1: 0.3, 2: 0.3, 3: 0.3, 4: 0.3}}, nil, nil},
+		"noise on all CPUs": {coreState{layout: plain, taken: []int{0, 1}, canRaiseWeight: true, noiseByCPU: noise{0: 0.3, 1: 0.3, 2: 0.3, 3: 0.3, 4: 0.3}}, nil, nil},
 		"work that yields": {
-			coreState{layout: plain, taken: []int{0, 1, 2}, avoided: []int{3}, hasTopWeight: true, noiseByCPU: noise{0: 0.3, 3: 0.3, 4: 0.5}}, []int{4, 1, 2}, []int{0, 3},
+			coreState{layout: plain, taken: []int{0, 1, 2}, avoided: []int{3}, canRaiseWeight: true, noiseByCPU: noise{0: 0.3, 3: 0.3, 4: 0.5}}, []int{4, 1, 2}, []int{0, 3},
 		},
 		"work that does not yield": {coreState{layout: plain, taken: []int{0, 1, 2}, noiseByCPU: noise{0: 0.3, 3: 0.3, 4: 0.5}}, nil, nil},
 		"the agent's last CPU":     {coreState{layout: cpuLayout{[]int{0}, []int{1}, true, false}, taken: []int{0}, noiseByCPU: noise{0: 0.95}}, nil, nil},
@@ -104,11 +104,16 @@ func TestNoiseShowsWithin200MillisecondsAndDelaysTheReturn(t *testing.T) {
 	if noise := monitor.recentNoise; noise[0] < minCoreNoise || noise[1] < minCoreNoise {
 		t.Errorf("noise is %v, expected at least %v on CPUs 0 and 1", noise, minCoreNoise)
 	}
-	advance(time.Second, 0.17)
+	if advance(time.Second, 0.17); monitor.hasCompetition([]int{0}) {
+		t.Error("17% of noise counts as competition")
+	}
+	if advance(200*time.Millisecond, 0.5); !monitor.hasCompetition([]int{0}) {
+		t.Error("50% of noise does not count as competition")
+	}
 	if advance(returnDelay-time.Second, 0); monitor.hasBeenQuiet(1) {
 		t.Error("CPU 1 counts as quiet before returnDelay")
 	}
-	if advance(2*time.Second, 0); !monitor.hasBeenQuiet(1) {
+	if advance(3*time.Second, 0); !monitor.hasBeenQuiet(1) {
 		t.Error("CPU 1 does not count as quiet after returnDelay")
 	}
 }

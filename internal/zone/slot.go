@@ -24,6 +24,9 @@ type Slot struct {
 	releaseOnce sync.Once
 	// memoryNodes is where localizeMemory has last moved the slot's memory.
 	memoryNodes string
+	// These belong to updateWeights.
+	weightControl weightControl
+	weight        int
 }
 
 // Reserve takes the quietest free CPUs and memoryBytes of memory, or returns ErrExhausted.

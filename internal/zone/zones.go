@@ -26,7 +26,7 @@ import (
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 )
 
-const maintenanceInterval = 500 * time.Millisecond
+const maintenanceInterval = 200 * time.Millisecond
 
 // ErrExhausted means that the reserved zone has too few free CPUs or too little free memory.
 var ErrExhausted = errors.New("reserved zone exhausted")
@@ -63,6 +63,9 @@ type Zones struct {
 	hasQuota       bool
 	limitedDisks   []string
 	cacheDirectory string
+
+	// reservedWeight belongs to updateWeights.
+	reservedWeight int
 
 	counters hostCounters
 	monitor  loadMonitor
@@ -144,6 +147,7 @@ func (z *Zones) startTask(interval time.Duration, task func()) {
 
 func (z *Zones) maintainLayout() {
 	z.restoreLayout(z.monitor.hasBeenQuiet)
+	z.updateWeights(time.Now(), z.monitor.hasCompetition)
 	z.pinMu.RLock()
 	defer z.pinMu.RUnlock()
 	z.updatePartition()

@@ -375,10 +375,19 @@ func TestRankOutranksUnregisteredWork(t *testing.T) {
 	}
 	startScript(t, busyLoop, slot.Attach)
 	other := startScript(t, busyLoop, func(pid int) error { return setAffinity(pid, slot.GetCPUs()) }).Process.Pid
-	waitUntil(t, "the rank has run for 0.5 s", func() bool { return slot.group.getCPUTime() >= 500*time.Millisecond })
-	stat, _ := proctree.ReadStat(other)
-	if rankTime, otherTime := slot.group.getCPUTime(), time.Duration(stat.CPUTicks)*clockTick; otherTime > rankTime/5 {
-		t.Errorf("the other process ran for %s, expected less than a fifth of the rank's %s", otherTime, rankTime)
+	z.updateWeights(time.Now(), func([]int) bool { return true })
+	getTimes := func() (rankTime, otherTime time.Duration) {
+		stat, _ := proctree.ReadStat(other)
+		return slot.group.getCPUTime(), time.Duration(stat.CPUTicks) * clockTick
+	}
+	rankStart, otherStart := getTimes()
+	waitUntil(t, "the rank has run for 0.5 s", func() bool { return slot.group.getCPUTime() >= rankStart+500*time.Millisecond })
+	if rankTime, otherTime := getTimes(); otherTime-otherStart > (rankTime-rankStart)/5 {
+		t.Errorf("the other process ran for %s, expected less than a fifth of the rank's %s", otherTime-otherStart, rankTime-rankStart)
+	}
+	z.updateWeights(time.Now().Add(minRaiseDuration), func([]int) bool { return false })
+	if weight, _ := z.cgroups.reserved.read(controllerCPU, "cpu.shares", "cpu.weight"); weight != "1024" && weight != "100" {
+		t.Errorf("without competition the zone has weight %s, expected that of one process", weight)
 	}
 }
 

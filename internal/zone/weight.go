@@ -1,0 +1,78 @@
+package zone
+
+import (
+	"time"
+)
+
+// A rank has the CPU weight of an ordinary process until other work competes for its CPU. A high weight
+// at all times would also delay the short work for which ranks wait, such as a network's daemon or the
+// kernel's workers. journal/zones.md has the measurements.
+const (
+	// raisedWeightFactor leaves one competing process 3% of the CPU.
+	raisedWeightFactor = 32
+	// A busy process takes half of a CPU, and passes both thresholds within 0.3 s.
+	minCompetingRecentNoise = 0.3
+	minCompetingNoise       = 0.15
+	// A raised weight hides the competition, so it ends after a time that doubles whenever the
+	// competition is back within minRaiseDuration.
+	minRaiseDuration = 4 * time.Second
+	maxRaiseDuration = 2 * time.Minute
+)
+
+// weightControl decides when one slot's weight is raised.
+type weightControl struct {
+	end      time.Time
+	duration time.Duration
+}
+
+// update reports whether the weight is raised at now.
+func (w *weightControl) update(now time.Time, hasCompetition bool) bool {
+	if now.Before(w.end) || !hasCompetition {
+		return now.Before(w.end)
+	}
+	if now.Sub(w.end) < minRaiseDuration {
+		w.duration = min(2*w.duration, maxRaiseDuration)
+	} else {
+		w.duration = minRaiseDuration
+	}
+	w.end = now.Add(w.duration)
+	return true
+}
+
+// updateWeights sets the weight of each slot, and gives the zone their sum, which Linux divides among
+// the CPUs in the same proportions. Only one goroutine calls it.
+func (z *Zones) updateWeights(now time.Time, hasCompetition func(cpus []int) bool) {
+	if z.home.checkExclusive() != nil || !z.cgroups.reserved.has(controllerCPU) {
+		return
+	}
+	var total int
+	for _, slot := range z.listSlots() {
+		weight := len(slot.indexes)
+		if slot.weightControl.update(now, hasCompetition(slot.GetCPUs())) {
+			weight *= raisedWeightFactor
+		}
+		if total += weight; weight != slot.weight {
+			if slot.group.cgroup.setCPUWeight(weight) == nil { // It fails while the slot starts or ends.
+				slot.weight = weight
+			}
+		}
+	}
+	if total != z.reservedWeight {
+		z.reservedWeight = total
+		if err := z.cgroups.reserved.setCPUWeight(total); err != nil {
+			z.config.Logger.Warn("cannot set the CPU weight of the reserved zone", "error", err)
+		}
+	}
+}
+
+// hasCompetition reports whether other work takes a large part of one of cpus.
+func (m *loadMonitor) hasCompetition(cpus []int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, cpu := range cpus {
+		if m.recentNoise[cpu] >= minCompetingRecentNoise && m.noiseByCPU[cpu] >= minCompetingNoise {
+			return true
+		}
+	}
+	return false
+}
