@@ -93,6 +93,17 @@ func (r recording) analyzeInjection(i injection) outcome {
 	return o
 }
 
+// computeAvoidedSeconds returns what the job gained from a move until the end of its noise, by the step
+// times before and after. It is 0 for a move without injected noise.
+func (r recording) computeAvoidedSeconds(move harness.Event) float64 {
+	for _, i := range r.Injections {
+		if move.Time.After(i.Start) && move.Time.Before(i.getEnd()) {
+			return i.getEnd().Sub(move.Time).Seconds() * (1 - r.getStepSeconds(move.Time, i.getEnd())/r.getStepSeconds(i.Start, move.GetStartTime()))
+		}
+	}
+	return 0
+}
+
 // getDetectionSeconds returns the time until all ranks of CPU noise were named. Other noise slows
 // a host's ranks unevenly, so one of them is enough.
 func (r recording) getDetectionSeconds(i injection) float64 {

@@ -19,6 +19,8 @@ const (
 	// The targets for restoring the step time, without the time for a migration's bytes.
 	localLimitSeconds     = 2
 	migrationLimitSeconds = 3
+	// maxPredictionRatio is the target for the error of a predicted blackout, in either direction.
+	maxPredictionRatio = 1.5
 )
 
 // writeReport summarizes recordings by scenario and mitigation.
@@ -31,6 +33,7 @@ func writeReport(output io.Writer, recordings []recording) error {
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		fmt.Fprintf(output, "\n%s\n", name)
 		writeOutcomes(output, groups[name])
+		writeMoves(output, groups[name])
 		if first := groups[name][0]; first.Mitigation != "off" {
 			if err := writeComparison(output, groups[name], groups[first.Scenario+", mitigation off"]); err != nil {
 				return err
@@ -76,6 +79,30 @@ func writeOutcomes(output io.Writer, recordings []recording) {
 	fmt.Fprintln(table, "SLOWDOWN\tCOUNT\tMEDIAN\tIN TIME\tIN 1 S\tNAMED\tRESTORED BY RE-PIN\tRESTORED BY THROTTLE\tRESTORED BY MIGRATION")
 	fmt.Fprintf(table, "any\t%s\nbelow %.0f%%\t%s\nno straggler\t%s\n", formatOutcomes(fresh), 100*maxWeakSlowdown, formatOutcomes(weak), formatOutcomes(minor))
 	table.Flush()
+}
+
+func writeMoves(output io.Writer, recordings []recording) {
+	var blackouts, ratios []float64
+	var paidCount, predictedCount int
+	for _, r := range recordings {
+		// The ranks of one move have the same time.
+		moves := r.listEvents(r.Start, r.End, gangpb.EventMigrationCompleted)
+		for _, move := range slices.CompactFunc(moves, func(a, b harness.Event) bool { return a.Time.Equal(b.Time) }) {
+			ratio := move.BlackoutSeconds / move.PredictedSeconds
+			blackouts, ratios = append(blackouts, move.BlackoutSeconds), append(ratios, ratio)
+			if max(ratio, 1/ratio) <= maxPredictionRatio {
+				predictedCount++
+			}
+			if r.computeAvoidedSeconds(move) > move.BlackoutSeconds {
+				paidCount++
+			}
+		}
+	}
+	if len(blackouts) > 0 {
+		fmt.Fprintf(output, "moves: %s of blackout; %d paid; %d within %vx of their prediction; cost over prediction: p10 %.2f, p50 %.2f, p90 %.2f\n",
+			formatSeconds(blackouts), paidCount, predictedCount, maxPredictionRatio,
+			harness.GetQuantile(ratios, 0.1), harness.GetQuantile(ratios, 0.5), harness.GetQuantile(ratios, 0.9))
+	}
 }
 
 func formatOutcomes(outcomes []outcome) string {

@@ -63,6 +63,10 @@ var scenarios = map[string]scenario{
 		e.Rank %= 3
 	}},
 
+	// On 8 CPUs, no host of these two has a spare core.
+	"moves":        {2, 1, 6, cpuBound + " --sweep-mib 64 --sweeps 1", harness.KindCPU, nil},
+	"memory-quiet": {4, 1, 4, memoryBound, harness.KindCPU, removeNoise},
+
 	"imbalance":     {3, 1, 1, cpuBound + " --imbalance-percent 50", harness.KindCPU, removeNoise},
 	"no-spare":      {3, 1, 0, cpuBound, harness.KindCPU, nil},
 	"several-ranks": {4, 2, 1, cpuBound, harness.KindCPU, nil},

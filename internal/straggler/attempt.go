@@ -40,18 +40,13 @@ func (m *Mitigator) isDue(now time.Time, a *attempt, windowCount time.Duration) 
 	return !a.appliedTime.IsZero() && now.Sub(a.appliedTime) >= effectDelay+windowCount*m.detector.GetWindow()
 }
 
-// isEffective compares the job's pace before and after the remedy. Where that says nothing, as when a
-// save has begun meanwhile or another host stalls the job too, the host's own findings decide.
+// isEffective compares the job's pace before and after the remedy. Where that is impossible, as when a
+// save has begun meanwhile, the host's own findings decide.
 func (m *Mitigator) isEffective(host *hostState, a *attempt) bool {
-	loss := m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay))
-	if loss.IsKnown && -loss.Share >= minGainShare*a.worst.GetSlowdown() {
-		return true
+	if loss := m.detector.MeasureLoss(a.level, a.appliedTime.Add(effectDelay)); loss.IsKnown {
+		return -loss.Share >= minGainShare*a.worst.GetSlowdown()
 	}
-	otherCount := m.countNoisyHosts()
-	if host.episode != nil {
-		otherCount--
-	}
-	return !host.hasStraggler && (!loss.IsKnown || otherCount > 0 && a.action.Kind != Migrate)
+	return !host.hasStraggler
 }
 
 // assessLocalRemedy judges the host's re-pin or throttle once its effect can have shown.

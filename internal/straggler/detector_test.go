@@ -49,6 +49,7 @@ func TestRankSlowedBy20PercentIsNamed(t *testing.T) {
 		"256 ranks":       {32, 8, 20, step, cpu, false, 0},
 		"two ranks":       {2, 1, 50, step, cpu, false, 0},
 		"one host":        {1, 4, 50, step, cpu, false, 0},
+		"steal, one host": {1, 1, 50, step, disturbance{steal: 0.2}, false, 0},
 		"no collectives":  {4, 2, 50, step, cpu, true, 0},
 		"idle writers":    {4, 2, 50, step, cpu, false, 3},
 		"1 s steps":       {4, 1, 10, time.Second, cpu, false, 0},

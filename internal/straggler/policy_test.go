@@ -100,6 +100,32 @@ func TestHarmfulBatchJobIsFoundBesideABusierHarmlessOne(t *testing.T) {
 	}
 }
 
+func TestBatchJobThatStartedWithTheNoiseIsThrottledFirst(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.harmlessCPUs = 3
+	s.disturbHost("host-1", time.Minute, disturbance{memory: 0.5, commodityCPUs: 2, isFromCommodity: true})
+	s.run(time.Minute + onset)
+	checkResults(t, s, "throttle effective")
+}
+
+func TestOvershootOfAThrottleLeavesOtherBatchJobsAlone(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.harmlessCPUs = 1
+	// The harm begins abruptly, as when a working set no longer fits the cache.
+	s.getDisturbance = func(now time.Duration, _ int, host string) disturbance {
+		switch {
+		case host != "host-1" || now < onset:
+			return disturbance{}
+		case s.computeShare(host, batchJob, 2) < 0.4:
+			return disturbance{commodityCPUs: 2}
+		}
+		return disturbance{commodityCPUs: 2, memory: 0.3}
+	}
+	s.run(2 * onset)
+	checkStepTime(t, s, 20*time.Second, 1.05)
+	checkResults(t, s, "throttle effective")
+}
+
 func TestThrottleIsLiftedWhenTheBatchJobBecomesHarmless(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	s.disturbHost("host-1", onset, disturbance{memory: 0.3, commodityCPUs: 2, isFromCommodity: true})

@@ -295,7 +295,10 @@ func (s *simulation) report(disturbances []disturbance) {
 		if s.hasSpareCores {
 			signals.SpareCoreNoise = []float32{0}
 		}
-		s.mitigator.Observe(traceStart.Add(s.now), host, samples[host], proto.CloneOf(signals))
+		reported := proto.CloneOf(signals)
+		// A job is listed once it has started.
+		reported.Neighbors = slices.DeleteFunc(reported.Neighbors, func(n *stragglerpb.NeighborUsage) bool { return n.CpuNanoseconds == 0 })
+		s.mitigator.Observe(traceStart.Add(s.now), host, samples[host], reported)
 	}
 }
 

@@ -10,11 +10,8 @@ const (
 	minCPURiseShare = 0.3
 	minStealRise    = 0.08
 	minQueueRise    = 0.3
-	// minNeighborProbeRatio is the least slowdown of the memory probe that is attributed to a busy neighbor.
-	minNeighborProbeRatio = 1.08
-	// Without a neighbor in sight, the memory probe must slow by these factors more than other hosts'.
-	minProbeRatio     = 1.25 // against the rank's history
-	minPeerProbeRatio = 1.6  // absolutely, because other hosts' memory may be faster by nature
+	// minPeerProbeRatio is the least time of a memory probe relative to other hosts', whose memory may be faster by nature.
+	minPeerProbeRatio = 1.6
 	// A slower probe explains up to probeMargin times the slowdown that the sensitivity predicts.
 	probeMargin = 2
 	// Probes are compared absolutely only after this long, in which the sensitivity can be learned.
@@ -51,7 +48,7 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 			result = loss{share, cause}
 		}
 	}
-	workRatio, probeRatio := rates.getWorkRatio(quiet), rates.getProbeRatio(quiet)
+	workRatio := rates.getWorkRatio(quiet)
 	// A save lengthens the disk queues too, so it starts no finding that only a migration could end.
 	isDiskForeign := !b.isTransferring || r.loss.cause != "" || len(r.host.neighbors) > 0
 	if isDiskForeign && rates[diskQueue]-quiet[diskQueue] >= minQueueRise && rates.getSleep()-quiet.getSleep()/workRatio >= driftShare {
@@ -60,25 +57,14 @@ func (r *rankHistory) explainSlowWork(rates usage, b baseline) (result loss) {
 	if rise := rates[steal] - quiet[steal]; rise >= minStealRise {
 		consider(CauseCPU, limitToSteal(workRatio, rise))
 	}
-	// A phase of the program that needs more bandwidth slows the probes of all hosts. Some of them
-	// may have taken it into their history already.
-	if probeRatio >= minProbeRatio*b.probeRatio && rates.getProbeSeconds() >= minNeighborProbeRatio*b.probeSeconds {
-		consider(CauseMemory, b.limitToProbe(workRatio/b.workRatio, probeRatio/b.probeRatio))
-	}
 	consider(r.compareWithFasterHosts(rates, b))
 	switch {
-	case hasBecomeBusy(rates, quiet, commodityCPU, minCPURise) && b.memorySensitivity >= minSensitivity:
-		// Hosts can share a memory, so the other hosts may be slow for the same reason.
-		consider(CauseCommodity, workRatio)
 	case hasBecomeBusy(rates, quiet, commodityCPU, minCPURise):
 		consider(CauseCommodity, workRatio/b.workRatio)
 	case b.isTransferring && r.loss.cause == "":
 		// The transfer itself makes other CPUs busy.
 	case hasBecomeBusy(rates, quiet, neighborCPU, minCPURise) && b.isMemoryBound:
-		// The few probes of a window can miss the contention.
 		consider(CauseMemory, workRatio)
-	case hasBecomeBusy(rates, quiet, neighborCPU, minCPURise) && probeRatio >= minNeighborProbeRatio:
-		consider(CauseMemory, b.limitToProbe(workRatio, probeRatio))
 	}
 	return result
 }

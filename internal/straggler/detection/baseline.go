@@ -14,9 +14,9 @@ const (
 type baseline struct {
 	// contention is that of the quieter ranks. Up to contentionFence, it is within the hosts' usual spread.
 	contention, contentionFence float64
-	// work, steal and probeSeconds are absolute. workRatio and probeRatio are to each rank's quiet history.
+	// work, steal and probeSeconds are absolute. workRatio is to each rank's quiet history.
 	work, steal, probeSeconds float64
-	workRatio, probeRatio     float64
+	workRatio                 float64
 	// memorySensitivity is the job's slowdown for each slowdown of the memory probe.
 	memorySensitivity float64
 	// isMemoryBound: that has been measured, and is not negligible.
@@ -51,7 +51,7 @@ func computeBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseli
 	getContention := func(r *rankHistory) float64 { return r.measures.contention }
 	b := baseline{
 		contention: min(computeRankQuantile(ranks, 0.25, getContention), computeHostQuantile(0.25, getContention)),
-		workRatio:  1, probeRatio: 1, memorySensitivity: sensitivity.getSlope(), isMemoryBound: sensitivity.isMemoryBound(),
+		workRatio:  1, memorySensitivity: sensitivity.getSlope(), isMemoryBound: sensitivity.isMemoryBound(),
 	}
 	if len(byHost) >= minSpreadHostCount {
 		lower, upper := computeHostQuantile(0.25, getContention), computeHostQuantile(0.75, getContention)
@@ -65,7 +65,6 @@ func computeBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseli
 		b.computeSpeed = -computeHostQuantile(0.5, func(r *rankHistory) float64 { return -r.host.signals.GetComputeSpeed() })
 		b.memoryBytesPerSecond = -computeHostQuantile(0.5, func(r *rankHistory) float64 { return -r.host.signals.GetMemoryBytesPerSecond() })
 		b.workRatio = max(1, computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.workRatio }))
-		b.probeRatio = max(1, computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.probeRatio }))
 	}
 	return b
 }

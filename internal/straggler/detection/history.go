@@ -70,7 +70,7 @@ type rankHistory struct {
 }
 
 // measures is what a baseline compares.
-type measures struct{ contention, work, workRatio, probeSeconds, probeRatio float64 }
+type measures struct{ contention, work, workRatio, probeSeconds float64 }
 
 // suspicion is the spans since both tests were last at zero. They join the quiet history only if
 // they end without a loss. Leaving all of them out would bias that history toward fast spans.
@@ -108,7 +108,7 @@ func (r *rankHistory) closeSpan(nominalSeconds float64, sensitivity *memorySensi
 	r.recent = r.sumSpans(windowSpanCount).getRates()
 	r.measures = measures{
 		contention: r.recent.getContention(), work: r.recent.getWork(), workRatio: r.recent.getWorkRatio(r.quiet.getRates()),
-		probeSeconds: r.recent.getProbeSeconds(), probeRatio: r.recent.getProbeRatio(r.quiet),
+		probeSeconds: r.recent.getProbeSeconds(),
 	}
 	if r.spanCount%windowSpanCount == 0 {
 		sensitivity.add(r.earlier, r.recent)
