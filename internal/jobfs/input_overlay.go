@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
-	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -224,10 +223,17 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	if err != nil {
 		return err
 	}
-	buffer := make([]byte, wire.MaxPayloadSize)
+	var files []savedFile
 	for _, merged := range paths {
 		if hasContents(merged.entry) {
-			if err := merged.copyContents(ctx, w, getSlotExtent(nodes[string(merged.entry.Path)].slot).Offset, buffer); err != nil {
+			files = append(files, savedFile{merged.source.image, merged.node})
+		}
+	}
+	prefetcher := newFilePrefetcher(ctx, files)
+	defer prefetcher.close()
+	for _, merged := range paths {
+		if hasContents(merged.entry) {
+			if err := merged.copyContents(ctx, w, getSlotExtent(nodes[string(merged.entry.Path)].slot).Offset, prefetcher); err != nil {
 				return fmt.Errorf("copy %q: %w", merged.entry.Path, err)
 			}
 		} else if first := firstEntries[merged.node]; first != nil {
@@ -240,10 +246,10 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	return writeTree(ctx, w, imported.encode())
 }
 
-// copyContents stores the file at start, and sets its digest.
-func (p *mergedPath) copyContents(ctx context.Context, w sparse.Writer, start uint64, buffer []byte) error {
+// copyContents stores the next file of prefetcher at start, and sets its digest.
+func (p *mergedPath) copyContents(ctx context.Context, w sparse.Writer, start uint64, prefetcher *filePrefetcher) error {
 	digest := newContentDigest()
-	err := readImageFile(ctx, p.source.image, p.node, buffer, func(data []byte, offset uint64) error {
+	err := prefetcher.readNextFile(func(data []byte, offset uint64) error {
 		digest.addData(data, offset)
 		return w.WriteAt(ctx, sparse.PadToPage(data), start+offset)
 	})

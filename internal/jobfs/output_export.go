@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
-	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -24,34 +23,15 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restor
 		return fmt.Errorf("export job directory: %w", err)
 	}
 	finder := findChanges(current, manifest, restoredInputs...)
-	buffer := make([]byte, wire.MaxPayloadSize)
-	err = writeStream(ctx, w, &finder.changes, func(entry *jobfspb.Entry, handler dataHandler) error {
-		return readImageFile(ctx, image, finder.files[entry], buffer, handler)
-	})
+	var files []savedFile
+	for _, entry := range finder.changes.listFiles() {
+		files = append(files, savedFile{image, finder.files[entry]})
+	}
+	prefetcher := newFilePrefetcher(ctx, files)
+	defer prefetcher.close()
+	err = writeStream(ctx, w, &finder.changes, func(_ *jobfspb.Entry, handler dataHandler) error { return prefetcher.readNextFile(handler) })
 	if err != nil {
 		return fmt.Errorf("export job directory: %w", err)
-	}
-	return nil
-}
-
-// readImageFile reads a file that has no layers, without its holes.
-func readImageFile(ctx context.Context, image sparse.Reader, node *inode, buffer []byte, handler dataHandler) error {
-	start := getSlotExtent(node.slot).Offset
-	extents, err := image.ListExtents(ctx, getSlotExtent(node.slot))
-	if err != nil {
-		return err
-	}
-	for _, extent := range extents {
-		end := min(extent.End(), start+node.size)
-		for offset := extent.Offset; offset < end; offset += uint64(len(buffer)) {
-			data := buffer[:min(uint64(len(buffer)), end-offset)]
-			if err := image.ReadAt(ctx, data, offset); err != nil {
-				return err
-			}
-			if err := handler(data, offset-start); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

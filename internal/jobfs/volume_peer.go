@@ -14,7 +14,7 @@ import (
 
 const (
 	// peerConnectionCount is the number of reads that a client has in flight to one volume.
-	peerConnectionCount = 4
+	peerConnectionCount = 8
 	// peerReadTimeout bounds one attempt to read from another host.
 	peerReadTimeout = 15 * time.Second
 )

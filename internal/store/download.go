@@ -104,7 +104,8 @@ func (i *Image) downloadBlocks(ctx context.Context, blocks []block, data []byte,
 	}
 	var writeErr error
 	runs := listRuns(blocks)
-	if err = i.readSources(ctx, blocks, data); err == nil && len(l.removePresent(slices.Clone(blocks))) > 0 {
+	isKept := policy == keepOrFail || !i.skipsPageCopies || blocks[0].level > 0
+	if err = i.readSources(ctx, blocks, data); err == nil && isKept && len(l.removePresent(slices.Clone(blocks))) > 0 {
 		writeErr = l.writeToCache(runs, data)
 	}
 	finishDownload()

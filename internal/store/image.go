@@ -16,6 +16,8 @@ type Image struct {
 	sources *sourceSet
 	// usesPeers makes the lineage's recent peers a last resort, for an image that was written here.
 	usesPeers bool
+	// skipsPageCopies keeps the pages that reads download off the disk.
+	skipsPageCopies bool
 	isClosed  atomic.Bool
 }
 
@@ -70,6 +72,10 @@ func (i *Image) Close() {
 		i.lineage.closeRoot(i.root)
 	}
 }
+
+// SkipPageCopies is for an image that is read once: ReadAt then does not store the pages that it
+// downloads. It must precede any concurrent use of the image.
+func (i *Image) SkipPageCopies() { i.skipsPageCopies = true }
 
 // GetReference returns the name under which any store can open the image.
 func (i *Image) GetReference() Reference { return encodeReference(i.lineage.id, i.root.top) }

@@ -25,9 +25,13 @@ func OpenSavedDirectory(ctx context.Context, blocks *store.Store, job *gangpb.Jo
 	var tasks errgroup.Group
 	tasks.SetLimit(sparse.ParallelReadCount)
 	for index, saved := range savedImages {
-		tasks.Go(func() (err error) {
-			directory.images[index], err = OpenSavedImage(ctx, blocks, job, saved)
-			readers[index] = directory.images[index]
+		tasks.Go(func() error {
+			image, err := OpenSavedImage(ctx, blocks, job, saved)
+			if err == nil {
+				// The files of all hosts may not fit on this one's disk.
+				image.SkipPageCopies()
+				directory.images[index], readers[index] = image, image
+			}
 			return err
 		})
 	}
