@@ -18,14 +18,12 @@ const (
 	openForExecution = 0x20
 )
 
-// fileHandle is an open file description. Only the sequential request handler uses its run and writes.
+// fileHandle is an open file description. Only the sequential request handler uses reads and writes.
 type fileHandle struct {
 	isReadOnly bool
 	// isMappingNoted is set once the server knows that the handle fills the page cache.
 	isMappingNoted atomic.Bool
-	// The latest run of sequential reads is [runStart, runEnd).
-	runStart, runEnd uint64
-	writes           writePattern
+	reads, writes  accessPattern
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {

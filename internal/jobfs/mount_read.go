@@ -17,6 +17,8 @@ const (
 	maxReadAhead = 4 << 20
 	// mappingReadAhead is fetched after a page fault, because programs touch their code in no order.
 	mappingReadAhead = 2 << 20
+	// stridedReadAheadCount is the number of blocks that are fetched ahead of reads at a constant distance.
+	stridedReadAheadCount = 8
 )
 
 // fileRead is a read request of the kernel that holds a transfer slot.
@@ -24,7 +26,9 @@ type fileRead struct {
 	fusedev.Request
 	extent sparse.Extent
 	// readAhead is the number of bytes to fetch beyond extent.
-	readAhead                      uint64
+	readAhead uint64
+	// stride, unless it is 0, is the distance to each of the following reads.
+	stride                         uint64
 	isForMapping, isHandleReadOnly bool
 }
 
@@ -39,7 +43,9 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 		return
 	}
 	read := fileRead{Request: request, extent: sparse.Extent{Offset: input.Offset, Length: uint64(input.Size)}, isHandleReadOnly: handle.isReadOnly}
-	read.readAhead = handle.trackRead(read.extent)
+	handle.reads.trackAccess(input.Offset, uint64(input.Size))
+	// The distance grows with a sequential run.
+	read.readAhead, read.stride = min(maxReadAhead, 8*(input.Offset-handle.reads.runStart)), handle.reads.getRepeatedStride()
 	// The kernel names a lock owner in every read except those that fill the page cache.
 	if read.isForMapping = input.ReadFlags&fuse.READ_LOCKOWNER == 0; read.isForMapping {
 		read.readAhead = mappingReadAhead
@@ -84,15 +90,6 @@ func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
 		m.transferSlots.Release(1)
 	}
 	return isRead
-}
-
-// trackRead returns how many bytes to fetch beyond read. The distance grows with a sequential run.
-func (h *fileHandle) trackRead(read sparse.Extent) uint64 {
-	if read.Offset != h.runEnd {
-		h.runStart = read.Offset
-	}
-	h.runEnd = read.End()
-	return min(maxReadAhead, 8*(read.Offset-h.runStart))
 }
 
 // noteMappingAndRead fills no page before the server knows that it has to invalidate it.
@@ -143,10 +140,24 @@ func (m *Mount) readFromCache(read fileRead, attributes *jobfspb.Attributes) {
 			m.connection.blocks.unpinBlock(block)
 		}
 	}
+	m.fetchStridedBlocks(read, attributes)
 	if slices.ContainsFunc(blocks, func(block *cachedBlock) bool { return !block.isFilled() }) {
 		go m.replyFromBlocks(read, blocks)
 	} else {
 		m.replyFromBlocks(read, blocks)
+	}
+}
+
+func (m *Mount) fetchStridedBlocks(read fileRead, attributes *jobfspb.Attributes) {
+	if read.stride == 0 || read.stride >= attributes.Size {
+		return
+	}
+	for count := range uint64(stridedReadAheadCount) {
+		if offset := read.extent.Offset + (count+1)*max(read.stride, cacheBlockSize); offset < attributes.Size {
+			if block := m.fetchBlock(blockKey{attributes.Inode, attributes.Version, offset / cacheBlockSize}); block != nil {
+				m.connection.blocks.unpinBlock(block)
+			}
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ type Image struct {
 	usesPeers bool
 	// skipsPageCopies keeps the pages that reads download off the disk.
 	skipsPageCopies bool
-	isClosed  atomic.Bool
+	isClosed        atomic.Bool
 }
 
 var _ sparse.Reader = (*Image)(nil)
