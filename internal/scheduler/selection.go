@@ -38,6 +38,30 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	})
 }
 
+// SelectDestinations returns a host for each rank, or nil. It uses as many as it can, up to maxHostCount or 1.
+func (c *Cluster) SelectDestinations(request MigrationRequest, maxHostCount int) (destinations []string) {
+	for hostCount := min(max(maxHostCount, 1), request.RankCount); hostCount > 0 && destinations == nil; hostCount-- {
+		destinations = c.spreadRanks(request, hostCount)
+	}
+	return destinations
+}
+
+// spreadRanks returns a destination for each rank in even shares on hostCount hosts, or nil.
+func (c *Cluster) spreadRanks(request MigrationRequest, hostCount int) (destinations []string) {
+	rankCount := request.RankCount
+	for ; hostCount > 0; hostCount-- {
+		remainingCount := rankCount - len(destinations)
+		request.RankCount = (remainingCount + hostCount - 1) / hostCount
+		selected := c.SelectDestination(request)
+		if selected == nil {
+			return nil
+		}
+		request.ExcludedHosts = append(slices.Clip(request.ExcludedHosts), selected.Name)
+		destinations = append(destinations, slices.Repeat([]string{selected.Name}, request.RankCount)...)
+	}
+	return destinations
+}
+
 // SelectBatchHost returns the host for another batch job, or nil. It avoids hosts on which batch work
 // slows ranks, and fills the commodity CPUs of hosts without ranks first. A name other than "" permits
 // only that host.

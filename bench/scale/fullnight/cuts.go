@@ -11,6 +11,7 @@ import (
 // and the leader do.
 func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
 	cut, booked := j.describeCut(previous), j.listBookedCuts()
+	cut.Duration = j.cutHistory.EstimateRequiredTime(j.interval)
 	period := scheduler.ComputeCutPeriod(j.interval, j.cutCost, len(j.hosts), j.failures)
 	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), deadline, deadline-j.interval+period, cut, booked)))
 	j.nextCut = cut
@@ -72,18 +73,22 @@ func (j *job) startCut() {
 	}
 	writes := j.planWrites(changedBytes)
 	cut := j.describeCut(writes)
-	canWait := j.migration == nil && j.interval-(j.runTime-j.savedRunTime) > j.cutHistory.ComputeWaitMargin(j.interval)
+	canWait := j.interval-(j.runTime-j.savedRunTime) > j.cutHistory.ComputeWaitMargin(j.interval)
 	if canWait && cut.MustWait(j.getTime(), j.listBookedCuts()) {
 		j.nextCut = scheduler.Cut{Start: j.getTime().Add(scheduler.GetRetryDelay(j.interval))}
 		return
 	}
-	pause, work, runTime := j.fixedPause+j.getCopyTime(changedBytes), j.work, j.runTime
-	duration := pause + j.startTransfer(writes)
+	pause, work, runTime := j.fixedPause+scaleByGiB(j.pausePerGiB, changedBytes), j.work, j.runTime
+	duration := pause + j.queueTransfer(writes, j.saveEfficiency)
+	j.addBackgroundLoad(writes, duration)
 	j.pause(lossCut, pause)
 	j.cutCount++
-	j.nextCut, j.operationEnd = cut, j.now+duration
-	j.finishOperation = func() {
-		j.savedWork, j.savedRunTime, j.cutCost = work, runTime, scheduler.CutCost{Pause: pause, Duration: duration}
+	startTime := j.now
+	j.nextCut, j.save.end = cut, j.now+duration
+	j.save.finish = func() {
+		duration := j.now - startTime
+		j.savedWork, j.savedRunTime = work, runTime
+		j.cutCost = scheduler.CutCost{Pause: pause, Duration: duration, MeanLoss: pause + toDuration(j.saveSlowdown*(duration-pause).Seconds())}
 		j.cutHistory.Add(duration)
 		j.mitigator.RecordCheckpoint(slices.Repeat([]uint64{uint64(j.rankBytes)}, j.rankCount), uint64(changedBytes)*uint64(j.rankCount), duration)
 		j.scheduleCut(j.interval-(j.runTime-runTime), writes)

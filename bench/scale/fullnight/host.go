@@ -37,6 +37,8 @@ type slowdowns [noiseKindCount]float64
 
 func (s slowdowns) getFactor() float64 { return 1 + min(1, s[noiseCPU]+s[noiseCache]+s[noiseIO]) }
 
+func (s slowdowns) getCoreNoise() float64 { return 1 - 1/(1+s[noiseCPU]) }
+
 type episode struct {
 	nightplan.Episode
 	kind noiseKind
@@ -57,13 +59,14 @@ type host struct {
 	stragglers scheduler.StragglerHistory
 	// episodes are those that have not ended, in the order of their start. current is a prefix.
 	episodes, current []episode
-	// throttleShare is the share of its demand that the commodity zone gets until throttleEnd.
-	throttleEnd   time.Duration
-	throttleShare float64
-	rebootEnd     time.Duration
-	isSlotTaken   []bool
+	// throttleShare is the share of its demand that the commodity zone gets from throttleStart until throttleEnd.
+	throttleStart, throttleEnd time.Duration
+	throttleShare              float64
+	rebootEnd                  time.Duration
+	isSlotTaken                []bool
 	// periodBytes counts the transfers of this checkpoint interval, and peakBytes of the busiest.
 	periodBytes, peakBytes [resourceCount]float64
+	loads                  []backgroundLoad
 	busyUntil              [resourceCount]time.Duration
 }
 
@@ -80,7 +83,7 @@ func (n *night) addEpisodes(hosts []*host, episodes []nightplan.Episode) {
 	}
 }
 
-// updateNoise is called once a second. As on a real host, the scheduler sees only CPU noise.
+// updateNoise is called once a second. As on a real host, only CPU noise counts as Noise.
 func (h *host) updateNoise(now time.Duration) {
 	count := 0
 	for count < len(h.episodes) && h.episodes[count].Start <= now {
@@ -93,13 +96,14 @@ func (h *host) updateNoise(now time.Duration) {
 	h.current = h.episodes[:count]
 	var meanNoise, freeNoise, freeCount float64
 	for slot := 0; slot < len(h.isSlotTaken) && count > 0; slot++ {
-		noise := 1 - 1/(1+h.getSlowdowns(now, slot)[noiseCPU])
+		noise := h.getSlowdowns(now, slot).getCoreNoise()
 		meanNoise += noise / float64(len(h.isSlotTaken))
 		if !h.isSlotTaken[slot] {
 			freeNoise, freeCount = freeNoise+noise, freeCount+1
 		}
 	}
-	h.EpisodeCount = h.stragglers.CountEpisodes(origin.Add(now))
+	h.EpisodeCount, h.SinceStraggler = h.stragglers.CountEpisodes(origin.Add(now)), h.stragglers.GetTimeSinceStraggler(origin.Add(now))
+	h.NeighborCPUs, h.DiskQueueLength = h.countNeighborCPUs(now), h.getDiskQueueLength(now)
 	h.Noise = max(meanNoise, freeNoise/max(1, freeCount))
 	h.AverageNoise += (meanNoise - h.AverageNoise) / averageTimeConstant.Seconds()
 }
@@ -113,12 +117,15 @@ func (h *host) hasCommodityWork() bool {
 }
 
 // throttle applies an action to the one batch job, whose demand is one CPU.
-func (h *host) throttle(now time.Duration, action straggler.Action) {
+func (h *host) throttle(now, delay time.Duration, action straggler.Action) {
+	if h.throttleEnd <= now {
+		h.throttleStart = now + delay
+	}
 	h.throttleEnd, h.throttleShare = now+action.Duration, cmp.Or(action.Restraint.Cpus, 1)
 }
 
 func (h *host) getCommodityShare(now time.Duration) float64 {
-	if now < h.throttleEnd {
+	if h.throttleStart <= now && now < h.throttleEnd {
 		return h.throttleShare
 	}
 	return 1
@@ -150,22 +157,37 @@ func (h *host) takeSlot(now time.Duration) int {
 	return best
 }
 
-// advanceSignals returns the host's signals one tick after previous.
-func (h *host) advanceSignals(now time.Duration, previous *stragglerpb.HostSignals) *stragglerpb.HostSignals {
-	hostWide := h.getSlowdowns(now, -1)
-	signals := &stragglerpb.HostSignals{
-		ElapsedNanoseconds: previous.GetElapsedNanoseconds() + int64(tick), CommodityNanoseconds: previous.GetCommodityNanoseconds(),
-		DiskRequestNanoseconds: previous.GetDiskRequestNanoseconds() + int64(float64(tick)*10*hostWide[noiseIO]),
-		NeighborNanoseconds:    previous.GetNeighborNanoseconds(), CommodityConfined: true, SpareCoreNoise: []float32{0},
-	}
+func (h *host) getDiskQueueLength(now time.Duration) float64 {
+	return 10 * h.getSlowdowns(now, -1)[noiseIO]
+}
+
+// countNeighborCPUs gives one CPU each to the batch job and to cache noise from outside.
+func (h *host) countNeighborCPUs(now time.Duration) (cpuCount float64) {
 	if h.hasCommodityWork() {
-		used := int64(float64(tick) * h.getCommodityShare(now))
-		signals.CommodityNanoseconds += used
-		signals.NeighborNanoseconds += used
-		signals.Neighbors = []*stragglerpb.NeighborUsage{{Name: "analytics", CpuNanoseconds: signals.CommodityNanoseconds}}
+		cpuCount = h.getCommodityShare(now)
 	}
 	if slices.ContainsFunc(h.current, func(e episode) bool { return !e.IsCommodity && e.kind == noiseCache }) {
-		signals.NeighborNanoseconds += int64(tick)
+		cpuCount++
+	}
+	return cpuCount
+}
+
+// advanceSignals returns the host's signals one tick after previous.
+func (h *host) advanceSignals(now time.Duration, previous *stragglerpb.HostSignals) *stragglerpb.HostSignals {
+	signals := &stragglerpb.HostSignals{
+		ElapsedNanoseconds: previous.GetElapsedNanoseconds() + int64(tick), CommodityNanoseconds: previous.GetCommodityNanoseconds(),
+		DiskRequestNanoseconds: previous.GetDiskRequestNanoseconds() + int64(float64(tick)*h.getDiskQueueLength(now)),
+		NeighborNanoseconds:    previous.GetNeighborNanoseconds() + int64(float64(tick)*h.countNeighborCPUs(now)), CommodityConfined: true,
+	}
+	for slot, isTaken := range h.isSlotTaken {
+		if !isTaken {
+			signals.SpareCoreNoise = append(signals.SpareCoreNoise, float32(h.getSlowdowns(now, slot).getCoreNoise()))
+		}
+	}
+	slices.Sort(signals.SpareCoreNoise)
+	if h.hasCommodityWork() {
+		signals.CommodityNanoseconds += int64(float64(tick) * h.getCommodityShare(now))
+		signals.Neighbors = []*stragglerpb.NeighborUsage{{Name: "analytics", CpuNanoseconds: signals.CommodityNanoseconds}}
 	}
 	return signals
 }

@@ -24,7 +24,9 @@ type lossCause int
 const (
 	lossNoise lossCause = iota
 	lossCut
+	lossTransfer
 	lossHold
+	lossRepin
 	lossMigration
 	lossRestart
 	lossCount
@@ -41,8 +43,6 @@ type job struct {
 	*night
 	ranks     []rank
 	mitigator *straggler.Mitigator
-	// coordinator does not move with a rank.
-	coordinator *host
 	// hosts are in the order of their first rank, and sampledHosts are some of them.
 	hosts, sampledHosts []*host
 	ranksByHost         map[*host][]int
@@ -55,14 +55,14 @@ type job struct {
 	pauseLeft                              time.Duration
 	pauseCause                             lossCause
 
-	// finishOperation, if set, is called at operationEnd. A job has one cut or migration at a time.
-	finishOperation func()
-	operationEnd    time.Duration
-	nextCut         scheduler.Cut
-	cutHistory      scheduler.CutHistory
-	cutCost         scheduler.CutCost
-	migration       *straggler.Action
-	destination     *host
+	// transferSlowdown is the share of its time that the job loses to the saves and pre-copies on its hosts.
+	transferSlowdown float64
+
+	save       timer
+	nextCut    scheduler.Cut
+	cutHistory scheduler.CutHistory
+	cutCost    scheduler.CutCost
+	migration  *migration
 }
 
 func (j *job) advance() error {
@@ -72,6 +72,7 @@ func (j *job) advance() error {
 	j.advanceOperations()
 	if j.now%time.Second == 0 {
 		j.selectSampledHosts()
+		j.updateTransferSlowdown()
 	}
 	span := tick - min(tick, j.pauseLeft)
 	j.pauseLeft -= tick - span
@@ -79,10 +80,12 @@ func (j *job) advance() error {
 	if j.runTime-j.savedRunTime >= j.interval {
 		j.lostSeconds[lossHold], span = j.lostSeconds[lossHold]+span.Seconds(), 0
 	}
-	stretch := j.getStretch()
-	progress := toDuration(span.Seconds() / stretch)
+	transferLoss := toDuration(span.Seconds() * j.transferSlowdown)
+	noiseStretch := j.getStretch()
+	progress := toDuration((span - transferLoss).Seconds() / noiseStretch)
 	j.work, j.runTime = j.work+progress, j.runTime+span
-	j.lostSeconds[lossNoise] += (span - progress).Seconds()
+	j.lostSeconds[lossNoise] += (span - transferLoss - progress).Seconds()
+	j.lostSeconds[lossTransfer] += transferLoss.Seconds()
 	if j.work >= j.duration {
 		j.endTime = j.now + tick
 		j.releaseSlots()
@@ -92,7 +95,8 @@ func (j *job) advance() error {
 		j.mitigator.RecordPause(j.getTime().Add(-tick), j.getTime())
 		return nil
 	}
-	j.reportSamples(stretch)
+	j.mitigator.SetTransferring(j.save.finish != nil || j.migration != nil)
+	j.reportSamples(noiseStretch / (1 - j.transferSlowdown))
 	// Without samples, the mitigator only lets its timers expire.
 	if len(j.sampledHosts) > 0 || j.now%time.Second == 0 {
 		return j.mitigate()
@@ -102,6 +106,13 @@ func (j *job) advance() error {
 
 func (j *job) pause(cause lossCause, duration time.Duration) {
 	j.pauseCause, j.pauseLeft = cause, j.pauseLeft+duration
+}
+
+func (j *job) updateTransferSlowdown() {
+	j.transferSlowdown = 0
+	for _, h := range j.hosts {
+		j.transferSlowdown = max(j.transferSlowdown, j.saveSlowdown*h.computeBackgroundLoad(j.now))
+	}
 }
 
 func (j *job) selectSampledHosts() {
@@ -151,7 +162,8 @@ func (r *rank) advanceSample(s slowdowns, stretch float64) {
 	waiting := float64(tick) - quietWork*s.getFactor()
 	r.steps += float64(tick) / float64(stepTime) / stretch
 	r.sample = &stragglerpb.RankSample{
-		Rank: previous.Rank, Epoch: previous.Epoch, DedicatedCpus: true, StepCount: int64(r.steps), CallCount: int64(callsPerStep * r.steps),
+		Rank: previous.Rank, Epoch: previous.Epoch, DedicatedCpus: true, CoreNoise: float32(s.getCoreNoise()),
+		StepCount: int64(r.steps), CallCount: int64(callsPerStep * r.steps),
 		ElapsedNanoseconds:  previous.ElapsedNanoseconds + int64(tick),
 		MpiNanoseconds:      previous.MpiNanoseconds + int64(waiting),
 		CpuNanoseconds:      previous.CpuNanoseconds + int64(quietWork*(1+s[noiseCache])+waiting/(1+s[noiseCPU])),
@@ -172,12 +184,12 @@ func (j *job) mitigate() error {
 		case straggler.Repin:
 			j.repinRanks(action)
 		case straggler.Throttle:
-			j.hostsByName[action.Host].throttle(j.now, action)
+			j.hostsByName[action.Host].throttle(j.now, j.throttleDelay, action)
 			j.mitigator.ReportOutcome(j.getTime(), action, straggler.Outcome{})
 		case straggler.Migrate:
-			j.migration = &action
+			j.startMigration(action)
 		case straggler.Restart:
-			return j.restart(append([]string{action.Host}, action.AvoidHosts...))
+			return j.restart(append([]string{action.Host}, action.AvoidHosts...), 0)
 		}
 	}
 	return nil
@@ -193,6 +205,9 @@ func (j *job) repinRanks(action straggler.Action) {
 			r.slot, outcome.Err = slot, nil
 			j.repinCount++
 		}
+	}
+	if outcome.Err == nil {
+		j.pause(lossRepin, j.repinPause)
 	}
 	j.mitigator.ReportOutcome(j.getTime(), action, outcome)
 }

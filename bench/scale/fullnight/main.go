@@ -13,20 +13,17 @@ import (
 )
 
 type settings struct {
+	costs
 	seed                                                  uint64
 	hostCount, slotCount, jobCount, rankCount, crashCount int
 	duration, interval, episodeGap                        time.Duration
 	rankBytes, dirtyShare                                 float64
 	linkBytesPerSecond, diskBytesPerSecond                float64
-	// copyTime is the pause for capturing or loading 1 GiB, and fixedPause the rest of any pause.
-	copyTime, fixedPause time.Duration
-	// restartTime covers detection, placement and new connections.
-	restartTime                         time.Duration
-	mitigates, isSpread, isCPUNoiseOnly bool
+	mitigates, isSpread, isCPUNoiseOnly                   bool
 }
 
 func main() {
-	s := &settings{}
+	s := &settings{costs: defaultCosts}
 	command := &cobra.Command{
 		Use: "fullnight", Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(*cobra.Command, []string) error {
@@ -53,13 +50,11 @@ func main() {
 	flags.Float64Var(&s.rankBytes, "rank-bytes", 8e9, "memory of a rank")
 	flags.Float64Var(&s.dirtyShare, "dirty-share", 0.42, "share of that memory that keeps changing")
 	flags.Float64Var(&s.linkBytesPerSecond, "link", 1.25e9, "bytes per second of a host's link, each way")
-	flags.Float64Var(&s.diskBytesPerSecond, "disk", 1e9, "bytes per second that a host's disk writes")
-	flags.DurationVar(&s.copyTime, "copy-time", 300*time.Millisecond, "pause for capturing or loading 1 GiB")
-	flags.DurationVar(&s.fixedPause, "fixed-pause", 200*time.Millisecond, "pause of a cut or a migration that copies nothing")
-	flags.DurationVar(&s.restartTime, "restart-time", 5*time.Second, "time from a crash to the next step, besides fetching and loading")
+	flags.Float64Var(&s.diskBytesPerSecond, "disk", 1e9, "bytes per second that a host's disk reads or writes")
 	flags.BoolVar(&s.isSpread, "spread", false, "start each job on as many hosts as possible, instead of as few")
 	flags.BoolVar(&s.isCPUNoiseOnly, "cpu-noise-only", false, "let every episode take a rank's CPU, as those of the night benchmark do")
 	flags.BoolVar(&s.mitigates, "mitigation", true, "re-pin, throttle and migrate")
+	s.addFlags(flags)
 	if command.Execute() != nil {
 		os.Exit(1)
 	}
@@ -83,10 +78,10 @@ func (n *night) printReport() {
 		}
 	}
 	fmt.Printf("modelled goodput: mean %.4f, worst job %.4f\n", meanGoodput, slices.Min(goodputs))
-	fmt.Printf("lost time: noise %.2f%%, cuts %.2f%%, holds %.2f%%, migrations %.2f%%, restarts %.2f%%\n",
-		losses[lossNoise], losses[lossCut], losses[lossHold], losses[lossMigration], losses[lossRestart])
-	fmt.Printf("%d cuts, %d re-pins, %d migrations, %d restarts; the batch jobs got %.0f%% of their demand\n",
-		n.cutCount, n.repinCount, n.migrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
+	fmt.Printf("lost time: noise %.2f%%, pauses of cuts %.2f%%, saves and pre-copies %.2f%%, holds %.2f%%, re-pins %.2f%%, blackouts %.2f%%, restarts %.2f%%\n",
+		losses[lossNoise], losses[lossCut], losses[lossTransfer], losses[lossHold], losses[lossRepin], losses[lossMigration], losses[lossRestart])
+	fmt.Printf("%d cuts, %d re-pins, %d migrations and %d aborted ones, %d restarts; the batch jobs got %.0f%% of their demand\n",
+		n.cutCount, n.repinCount, n.migrationCount, n.abortedMigrationCount, n.restartCount, 100*(1-n.throttledTime.Seconds()/max(1, n.commodityTime.Seconds())))
 	fmt.Printf("busiest host in one interval: disk %.0f MB/s, link in %.0f MB/s, link out %.0f MB/s\n",
 		peaks[disk]/n.interval.Seconds()/1e6, peaks[linkIn]/n.interval.Seconds()/1e6, peaks[linkOut]/n.interval.Seconds()/1e6)
 }

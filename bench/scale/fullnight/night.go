@@ -28,11 +28,14 @@ type night struct {
 	crashes     []nightplan.Crash
 	failures    scheduler.FailureHistory
 
-	cutCount, repinCount, migrationCount, restartCount int
-	commodityTime, throttledTime                       time.Duration
+	cutCount, repinCount, migrationCount, abortedMigrationCount, restartCount int
+	commodityTime, throttledTime                                              time.Duration
 }
 
 func newNight(s *settings) (*night, error) {
+	if s.saveEfficiency <= 0 || s.saveEfficiency > 1 || s.saveSlowdown < 0 || s.saveSlowdown >= 1 {
+		return nil, fmt.Errorf("--save-efficiency is %v and --save-slowdown %v, expected shares between 0 and 1", s.saveEfficiency, s.saveSlowdown)
+	}
 	n := &night{
 		settings: s, hostsByName: map[string]*host{},
 		demand: scheduler.ComputeRankDemand(1, uint64(s.rankBytes), s.interval),
@@ -136,8 +139,8 @@ func (n *night) crashHost(victim *host, running []*job) error {
 	n.failures.FailureCount++
 	victim.rebootEnd, victim.Capacity = n.now+nightplan.RebootTime, scheduler.Resources{}
 	for _, j := range running {
-		if victim == j.coordinator || slices.Contains(j.hosts, victim) {
-			if err := j.restart(nil); err != nil {
+		if slices.Contains(j.hosts, victim) {
+			if err := j.restart(nil, n.detectionTime); err != nil {
 				return err
 			}
 		}

@@ -60,28 +60,10 @@ func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limi
 		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
 	}
 	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
-	for hostCount := min(max(int(limits.GetMaxDestinationCount()), 1), len(ranks)); hostCount > 0; hostCount-- {
-		if destinations := spreadRanks(cluster, request, hostCount); destinations != nil {
-			return destinations, nil
-		}
+	if destinations := cluster.SelectDestinations(request, int(limits.GetMaxDestinationCount())); destinations != nil {
+		return destinations, nil
 	}
 	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
-}
-
-// spreadRanks returns a destination for each rank in even shares on hostCount hosts, or nil.
-func spreadRanks(cluster *scheduler.Cluster, request scheduler.MigrationRequest, hostCount int) (destinations []string) {
-	rankCount := request.RankCount
-	for ; hostCount > 0; hostCount-- {
-		remainingCount := rankCount - len(destinations)
-		request.RankCount = (remainingCount + hostCount - 1) / hostCount
-		selected := cluster.SelectDestination(request)
-		if selected == nil {
-			return nil
-		}
-		request.ExcludedHosts = append(slices.Clip(request.ExcludedHosts), selected.Name)
-		destinations = append(destinations, slices.Repeat([]string{selected.Name}, request.RankCount)...)
-	}
-	return destinations
 }
 
 func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string, vmSize int) error {
