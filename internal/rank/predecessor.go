@@ -3,21 +3,14 @@ package rank
 import (
 	"context"
 
-	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/worker"
 )
 
-// predecessor implements worker.Predecessor.
-type predecessor struct {
-	*vm.Predecessor
-	members []*member
-}
-
-// Retire implements worker.Retirer.
-func (r *Rank) Retire(ctx context.Context) worker.Predecessor {
+// Retire implements worker.Predecessor.
+func (r *Rank) Retire(ctx context.Context) (isRetired bool) {
 	machine := r.getMachine()
 	if machine == nil || r.GetExit() != nil {
-		return nil
+		return false
 	}
 	r.EndCapture()
 	if r.frozen == nil {
@@ -25,14 +18,14 @@ func (r *Rank) Retire(ctx context.Context) worker.Predecessor {
 		r.endpoint.BeginFreeze()
 		if r.frozen, err = machine.Freeze(ctx); err != nil {
 			r.group.logger.Debug("a restart will read the whole image", "rank", r.index, "error", err)
-			return nil
+			return false
 		}
 	}
-	return &predecessor{Predecessor: r.frozen.Retire(), members: r.members}
+	r.lendCPUs()
+	return true
 }
 
-func (p *predecessor) VacateSlots() {
-	for _, m := range p.members {
-		m.slot.Vacate()
-	}
+// KeepPages implements worker.Predecessor.
+func (r *Rank) KeepPages(ctx context.Context, image worker.HashedImage) worker.KeptPages {
+	return r.frozen.KeepPages(ctx, image, image.MatchesPage)
 }

@@ -28,3 +28,9 @@ func (i *Image) ReadDifferences(ctx context.Context, buffer []byte, offset uint6
 	})
 	return keptCount.Load() * pageSize, err
 }
+
+// MatchesPage reports whether the image is known to have page, which is not all zeros, at the aligned offset.
+func (i *Image) MatchesPage(ctx context.Context, page []byte, offset uint64) bool {
+	stored, err := i.getTree(ctx).find(i.root.top, span{firstPage: offset / pageSize})
+	return err == nil && !stored.isHole() && i.lineage.hasher.hashPage(page) == stored.hash
+}

@@ -26,6 +26,11 @@ func TestReadDifferencesReadsOnlyChangedPages(t *testing.T) {
 	for _, index := range changedIndexes {
 		getPage(buffer, index)[pageSize-1] ^= 0x80
 	}
+	for index, isExpected := range map[int]bool{0: false, 1: true, holeIndex: false, unreadIndex: true} {
+		if actual := image.MatchesPage(t.Context(), getPage(buffer, index), uint64(index)*pageSize); actual != isExpected {
+			t.Errorf("page %d matches: %t, expected %t", index, actual, isExpected)
+		}
+	}
 	keptBytes, err := image.ReadDifferences(t.Context(), buffer, 0)
 	checkNoError(t, err)
 	if expectedBytes := uint64(pageCount-len(changedIndexes)) * pageSize; keptBytes != expectedBytes || !bytes.Equal(buffer, expected) {

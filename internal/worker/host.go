@@ -94,7 +94,7 @@ func (h *Host) Assign(incarnations []*gangpb.JobIncarnation) {
 	}
 	for id, retired := range h.predecessors {
 		if h.assigned[id] == 0 && !slices.Contains(h.restartingJobIDs, id) {
-			retired.releaseUnclaimed()
+			retired.discard()
 		}
 	}
 	h.notifyLocked()
@@ -117,7 +117,7 @@ func (h *Host) Close() {
 	h.assigned, h.restartingJobIDs = nil, nil
 	jobs := slices.Collect(maps.Values(h.jobs))
 	for _, retired := range h.predecessors {
-		retired.releaseUnclaimed()
+		retired.discard()
 	}
 	h.mu.Unlock()
 	for _, j := range jobs {

@@ -7,116 +7,92 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 )
 
-// A VM that survives a failure rolls back from its own memory. It stays frozen while its successor loads,
-// and each page that still has the hash that the checkpoint names moves to the successor. Only the others
-// are read from the store. Without a predecessor, a restart is slower and has the same result.
-// See journal/rollback.md.
+// A VM that survives a failure rolls back from its own memory. It stays frozen in its slots until the next
+// incarnation names the checkpoint, leaves its unchanged memory in staging memory, and is reaped (P4). Its
+// successor takes each of those pages that has the hash in the image, and reads only the others from the
+// store. Without them, a restart is slower and has the same result. See journal/rollback.md.
 
 const (
 	// retireTimeout bounds the freeze of a VM whose incarnation has ended.
 	retireTimeout = time.Second
 	// successorTimeout is how long a predecessor keeps its slots for a job that does not restart.
 	successorTimeout = 3 * time.Second
-	// A successor allocates what its predecessor lacks while both exist. That may be minExcessBytes, or
-	// 1/excessDivisor of its image.
-	minExcessBytes = 64 << 20
-	excessDivisor  = 16
 )
 
-// Retirer is a Rank that can become a Predecessor.
-type Retirer interface {
-	// Retire follows Abandon, and only Close follows it. It freezes the rank for good, or returns nil.
-	Retire(ctx context.Context) Predecessor
-}
-
-// Predecessor is a VM of an ended incarnation, until its rank is closed. It is safe for concurrent use.
+// Predecessor is a Rank that can leave memory to the VM that restores it on the same host.
 type Predecessor interface {
-	// CountCommonBytes returns how much of the data in image is at offsets that TakePages supplies.
-	CountCommonBytes(ctx context.Context, image sparse.Reader) (uint64, error)
-	// TakePages copies into buffer what the VM now has at offset of its image, and frees that memory.
-	// It reports false if it copied nothing.
-	TakePages(buffer []byte, offset uint64) bool
-	// VacateSlots lets the successor reserve the VM's CPUs and memory.
-	VacateSlots()
+	// Retire follows Abandon, and freezes the rank for good. Only KeepPages, if it succeeds, and Close follow it.
+	Retire(ctx context.Context) (isRetired bool)
+	// KeepPages copies the memory that seems unchanged since image. The copy outlives the rank.
+	KeepPages(ctx context.Context, image HashedImage) KeptPages
 }
 
-// retiredMember is a member that is a Predecessor.
-type retiredMember struct {
-	Predecessor
-	// release has the member closed in the background. It is idempotent.
-	release func()
+// HashedImage is an image that recognizes its pages without reading them.
+type HashedImage interface {
+	sparse.Reader
+	MatchesPage(ctx context.Context, page []byte, offset uint64) bool
 }
 
-// predecessorSet holds the retired members of one incarnation. A nil set is empty.
+// KeptPages is memory of a Predecessor, any part of which may have changed. It is safe for concurrent use.
+type KeptPages interface {
+	// CopyTo copies what is kept of the range at offset of the image, and reports whether there was any.
+	CopyTo(buffer []byte, offset uint64) bool
+	Release()
+}
+
+// predecessorSet holds the retired members of one incarnation.
 type predecessorSet struct {
-	// closing counts the members that are not closed.
-	closing sync.WaitGroup
+	// open counts the members that are not closed.
+	open sync.WaitGroup
 
-	mu sync.Mutex
-	// unclaimed is keyed by the VM's index.
-	unclaimed map[int]*retiredMember
+	mu        sync.Mutex
+	unclaimed []*member
 }
 
 // retireMembers returns once each of members is either in the set or closed.
 func retireMembers(members []*member) *predecessorSet {
 	ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
 	defer cancel()
-	set := &predecessorSet{unclaimed: map[int]*retiredMember{}}
+	set := &predecessorSet{}
 	var tasks sync.WaitGroup
 	for _, m := range members {
 		tasks.Go(func() {
 			m.Abandon()
-			if retirer, ok := m.Rank.(Retirer); !ok || !set.add(m, retirer.Retire(ctx)) {
+			if predecessor, ok := m.Rank.(Predecessor); !ok || !predecessor.Retire(ctx) {
 				m.close()
+				return
 			}
+			set.mu.Lock()
+			defer set.mu.Unlock()
+			set.open.Add(1)
+			set.unclaimed = append(set.unclaimed, m)
 		})
 	}
 	tasks.Wait()
-	time.AfterFunc(successorTimeout, set.releaseUnclaimed)
+	time.AfterFunc(successorTimeout, set.discard)
 	return set
 }
 
-func (s *predecessorSet) add(m *member, predecessor Predecessor) (isAdded bool) {
-	if predecessor == nil {
-		return false
-	}
-	released := make(chan struct{})
-	s.closing.Go(func() {
-		<-released
-		m.close()
-	})
+// closeAfter passes each member to use and then closes it, in the background. Only the first call has an effect.
+func (s *predecessorSet) closeAfter(use func(*member)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unclaimed[m.index] = &retiredMember{Predecessor: predecessor, release: sync.OnceFunc(func() { close(released) })}
-	return true
+	for _, m := range s.unclaimed {
+		go func() {
+			defer s.open.Done()
+			use(m)
+			m.close()
+		}()
+	}
+	s.unclaimed = nil
 }
 
-// claim returns the predecessor of the VM with this index, which the caller releases, or nil.
-func (s *predecessorSet) claim(index int) *retiredMember {
-	if s == nil {
-		return nil
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	defer delete(s.unclaimed, index)
-	return s.unclaimed[index]
-}
-
-func (s *predecessorSet) releaseUnclaimed() {
-	if s == nil {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, retired := range s.unclaimed {
-		retired.release()
-	}
-	clear(s.unclaimed)
-}
+func (s *predecessorSet) discard() { s.closeAfter(func(*member) {}) }
 
 // ExpectRestarts names the jobs that had ranks here and wait for their next incarnation. It precedes Assign.
 func (h *Host) ExpectRestarts(jobIDs []string) {
@@ -131,16 +107,19 @@ func (h *Host) expectsSuccessor(j *job) bool {
 	return h.assigned[j.id] > j.incarnation || slices.Contains(h.restartingJobIDs, j.id)
 }
 
-// retireJob lets the job's next incarnation begin, and frees the rest of j when that has loaded its ranks.
+// retireJob lets the job's next incarnation begin, and frees the rest of j once its members are closed.
 func (h *Host) retireJob(j *job) {
 	retired := retireMembers(j.listMembers())
 	j.closeShared()
 	h.mu.Lock()
+	if earlier := h.predecessors[j.id]; earlier != nil {
+		earlier.discard()
+	}
 	h.predecessors[j.id] = retired
 	h.removeJobLocked(j)
 	h.mu.Unlock()
 
-	retired.closing.Wait()
+	retired.open.Wait()
 	j.releaseResources()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -149,28 +128,36 @@ func (h *Host) retireJob(j *job) {
 	}
 }
 
-// handOver vacates the slots of a predecessor that has nearly all the memory of image, which keeps it and
-// its successor within those slots. It releases any other predecessor, and reports false.
-func (retired *retiredMember) handOver(ctx context.Context, image *store.Image) bool {
-	commonBytes, err := retired.CountCommonBytes(ctx, image)
-	if size := image.GetSizeBytes(); err != nil || commonBytes+max(minExcessBytes, size/excessDivisor) < size {
-		retired.release()
-		return false
+// reapPredecessors returns what they have kept, indexed like description.Ranks. The caller releases it.
+func (j *job) reapPredecessors(ctx context.Context, description *gangpb.Job) []KeptPages {
+	kept, images := make([]KeptPages, len(description.Ranks)), description.Checkpoint.GetRanks()
+	if j.predecessors == nil {
+		return kept
 	}
-	retired.VacateSlots()
-	return true
+	j.predecessors.closeAfter(func(m *member) {
+		if m.index >= len(images) || description.Ranks[m.index].Host != j.config.Name {
+			return
+		}
+		// The restore reports an image that cannot be opened.
+		if image, err := OpenSavedImage(ctx, j.config.Store, description, images[m.index]); err == nil {
+			defer image.Close()
+			kept[m.index] = m.Rank.(Predecessor).KeepPages(ctx, image)
+		}
+	})
+	j.predecessors.open.Wait()
+	return kept
 }
 
-// rollbackReader reads an image with the help of a predecessor, if it has one.
+// rollbackReader reads an image with the help of kept, which may be nil.
 type rollbackReader struct {
 	*store.Image
-	predecessor Predecessor
-	keptBytes   atomic.Uint64
+	kept      KeptPages
+	keptBytes atomic.Uint64
 }
 
 // ReadAt implements sparse.Reader.
 func (r *rollbackReader) ReadAt(ctx context.Context, buffer []byte, offset uint64) error {
-	if r.predecessor == nil || !r.predecessor.TakePages(buffer, offset) {
+	if r.kept == nil || (offset|uint64(len(buffer)))%sparse.PageSize != 0 || !r.kept.CopyTo(buffer, offset) {
 		return r.Image.ReadAt(ctx, buffer, offset)
 	}
 	keptBytes, err := r.ReadDifferences(ctx, buffer, offset)

@@ -22,6 +22,14 @@ import (
 const exitPollInterval = 10 * time.Millisecond
 
 func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *gangpb.PrepareTimes) error {
+	startTime := time.Now()
+	keptPages := j.reapPredecessors(current.ctx, description)
+	for _, kept := range keptPages {
+		if kept != nil {
+			defer kept.Release()
+		}
+	}
+	times.Teardown = durationpb.New(times.Teardown.AsDuration() + time.Since(startTime))
 	if err := j.openGroup(description); err != nil {
 		return err
 	}
@@ -38,14 +46,12 @@ func (j *job) prepareRanks(current *operation, description *gangpb.Job, times *g
 			tasks.Go(func() error { return j.wrapRankError(index, j.prepareLaunch(ctx, index)) })
 			continue
 		}
-		retired := j.predecessors.claim(index)
 		tasks.Go(func() error {
-			own, err := j.restoreRank(ctx, description, index, retired)
+			own, err := j.restoreRank(ctx, description, index, keptPages[index])
 			current.update(func() { mergePrepareTimes(times, own) })
 			return j.wrapRankError(index, err)
 		})
 	}
-	j.predecessors.releaseUnclaimed()
 	return tasks.Wait()
 }
 
@@ -70,20 +76,14 @@ func (j *job) registerMember(m *member) {
 	j.members[m.index] = m
 }
 
-// restoreRank loads a rank from the checkpoint. It releases retired, the rank's predecessor, which may be nil.
-func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index int, retired *retiredMember) (*gangpb.PrepareTimes, error) {
-	if retired != nil {
-		defer retired.release()
-	}
+// restoreRank loads a rank from the checkpoint. kept may be nil.
+func (j *job) restoreRank(ctx context.Context, description *gangpb.Job, index int, kept KeptPages) (*gangpb.PrepareTimes, error) {
 	startTime, saved := time.Now(), description.Checkpoint.Ranks[index]
 	image, err := OpenSavedImage(ctx, j.config.Store, description, saved)
 	if err != nil {
 		return nil, DescribeRestoreError(description, gangpb.FormatRankImage(index), err)
 	}
-	reader := &rollbackReader{Image: image}
-	if retired != nil && retired.handOver(ctx, image) {
-		reader.predecessor = retired
-	}
+	reader := &rollbackReader{Image: image, kept: kept}
 	m, err := j.addMember(ctx, index, true)
 	if err != nil {
 		image.Close()

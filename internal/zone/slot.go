@@ -155,31 +155,19 @@ func (s *Slot) WasOOMKilled() bool { return s.group.countOOMKills() > 0 }
 // Release frees the slot. The caller has reaped its VM. Further calls do nothing.
 func (s *Slot) Release() {
 	s.releaseOnce.Do(func() {
+		z := s.zones
 		s.ReclaimCPUs()
-		s.zones.pinMu.RLock()
+		z.pinMu.RLock()
+		defer z.pinMu.RUnlock()
 		if err := s.group.remove(); err != nil {
-			s.zones.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
+			z.config.Logger.Warn("cannot remove the cgroup of a slot", "error", err)
 		}
-		s.zones.pinMu.RUnlock()
-		s.Vacate()
+		z.mu.Lock()
+		defer z.mu.Unlock()
+		for _, index := range s.indexes {
+			z.isTaken[index] = false
+		}
+		z.usedBytes -= s.memoryBytes
+		delete(z.slots, s)
 	})
-}
-
-// Vacate lets another VM reserve the slot's CPUs and memory before Release. The slot's VM never runs again,
-// and frees its memory as the other needs it. Further calls do nothing.
-func (s *Slot) Vacate() {
-	s.ReclaimCPUs()
-	z := s.zones
-	z.pinMu.RLock()
-	defer z.pinMu.RUnlock()
-	z.mu.Lock()
-	defer z.mu.Unlock()
-	if _, isHeld := z.slots[s]; !isHeld {
-		return
-	}
-	for _, index := range s.indexes {
-		z.isTaken[index] = false
-	}
-	z.usedBytes -= s.memoryBytes
-	delete(z.slots, s)
 }
