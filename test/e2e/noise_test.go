@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ const disturbedRank = 1
 
 // startBusyModel starts an endless model with 50 ms of computation in a step, and returns the host
 // of disturbedRank once the job has a history of steps.
-func startBusyModel(t *testing.T, layout tc.NoiseLayout) (*fixture, execution, tc.Host) {
+func startBusyModel(t *testing.T, layout tc.NoiseLayout, flags ...string) (*fixture, execution, tc.Host) {
 	t.Helper()
 	if len(layout.Options.CPUs) < 2 {
 		t.Skip("a straggler needs two CPUs")
@@ -29,7 +30,7 @@ func startBusyModel(t *testing.T, layout tc.NoiseLayout) (*fixture, execution, t
 	// Compiling after the hosts have started would be noise.
 	model := filepath.Join(getExamples(t, mpitest.FindMPICH(t)), "shallow_water")
 	f := newFixture(t, layout.Options)
-	job := f.start(jobName, workload{rankCount: layout.RankCount, command: []string{model, "--steps", "1000000", "--history-interval", "0"}})
+	job := f.start(jobName, workload{rankCount: layout.RankCount, command: []string{model, "--steps", "1000000", "--history-interval", "0"}}, flags...)
 	f.check(job.WaitForStdout(f.ctx, "step 60 "))
 	return f, job, tc.Must(f.GetHostOfRank(f.ctx, jobName, disturbedRank))(t)
 }
@@ -93,4 +94,39 @@ func TestNoiseOnOneCoreChangesOnlyTheRanksCore(t *testing.T) {
 	if migrations := f.listEvents(jobName, gangpb.EventMigrationStarted); len(migrations) > 0 {
 		t.Errorf("migrations are %v, expected none", migrations)
 	}
+}
+
+func TestNoiseOnOneCoreOfAFullHostMovesTheRanksVM(t *testing.T) {
+	layout := tc.Must(tc.SelectNoiseLayout())(t)
+	if len(layout.Options.CPUs) < 4 {
+		t.Skip("two hosts for a VM of two ranks need four CPUs")
+	}
+	layout.Options = tc.Options{CPUs: layout.Options.CPUs[:4], HostCount: 2, HostCPUCount: 2, ReservedCPUCount: 2}
+	layout.RankCount = 2
+	f, _, host := startBusyModel(t, layout, "--ranks-per-vm", "2")
+	host.CPUs = []int{f.readOwnCPUs()[disturbedRank]}
+	ctx, stopNoise := context.WithCancel(f.ctx)
+	noise := tc.Must(tc.StartProcess(exec.CommandContext(ctx, "setsid", tc.BuildNoiseCommand(f.Binary, host)...)))(t)
+	defer noise.Wait()
+	defer stopNoise()
+	detection := f.waitForRankEvent(gangpb.EventStragglerDetected, 0)
+	migration := f.waitForRankEvent(gangpb.EventMigrationCompleted, detection.Sequence)
+	status := f.waitForState(jobName, "running")
+	if status.Incarnation != 1 || migration.Labels["source"] != detection.Host || status.Ranks[0].Host != status.Ranks[1].Host {
+		t.Errorf("incarnation %d has ranks %v after %q, expected 1 and both ranks moved from %s", status.Incarnation, status.Ranks, migration.Message, detection.Host)
+	}
+	f.readOwnCPUs()
+}
+
+// readOwnCPUs returns the CPU of each rank, and fails unless each has one to itself.
+func (f *fixture) readOwnCPUs() (cpus []int) {
+	f.t.Helper()
+	for _, rank := range f.waitForState(jobName, "running").Ranks {
+		cpu := tc.Must(strconv.Atoi(readAllowedCPUs(f.t, rank.PID)))(f.t)
+		if slices.Contains(cpus, cpu) {
+			f.t.Fatalf("rank %d shares CPU %d with another rank", rank.Rank, cpu)
+		}
+		cpus = append(cpus, cpu)
+	}
+	return cpus
 }
