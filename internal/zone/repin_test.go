@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -115,5 +116,23 @@ func TestNoiseShowsWithin200MillisecondsAndDelaysTheReturn(t *testing.T) {
 	}
 	if advance(3*time.Second, 0); !monitor.hasBeenQuiet(1) {
 		t.Error("CPU 1 does not count as quiet after returnDelay")
+	}
+}
+
+// BenchmarkExchange moves a rank and a batch job in each iteration.
+func BenchmarkExchange(b *testing.B) {
+	z := mustOpen(b, newConfig(b), findHierarchies())
+	stopTasks(z)
+	slot, slotErr := z.Reserve(1, 64<<20)
+	batch, batchErr := z.NewBatchGroup("1")
+	if err := errors.Join(slotErr, batchErr); err != nil {
+		b.Fatal(err)
+	}
+	startScript(b, busyLoop, slot.Attach)
+	startScript(b, busyLoop, batch.Attach)
+	for b.Loop() {
+		if err := slot.repin(map[int]float64{slot.GetCPUs()[0]: 0.5}); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -124,7 +124,7 @@ func requireController(t *testing.T, fileNames ...string) {
 }
 
 // startScript starts a shell that runs script once attach has returned.
-func startScript(t *testing.T, script string, attach func(pid int) error) *exec.Cmd {
+func startScript(t testing.TB, script string, attach func(pid int) error) *exec.Cmd {
 	t.Helper()
 	command := exec.Command("sh", "-c", "read line; "+script)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
