@@ -252,7 +252,7 @@ func (a *agent) describeHost() error {
 		StagingMemoryBytes: a.config.StagingMemoryBytes, StorageBytesPerSecond: a.config.StorageBytesPerSecond,
 		Isolation: a.zones.ListIsolation(),
 	}
-	for _, cpu := range a.config.CPUs {
+	for _, cpu := range a.zones.ListCPUs() {
 		a.description.Cpus = append(a.description.Cpus, int32(cpu))
 	}
 	return nil

@@ -36,23 +36,25 @@ func (a *application) newHostsCommand() *cobra.Command {
 }
 
 type hostView struct {
-	Name               string          `json:"name"`
-	State              string          `json:"state"`
-	AgentPID           int32           `json:"agent_pid"`
-	CPUs               []int32         `json:"cpus"`
-	Reserved           reservedView    `json:"reserved"`
-	Address            string          `json:"address"`
-	Rack               string          `json:"rack"`
-	CPUClass           string          `json:"cpu_class"`
-	Version            string          `json:"version"`
-	Noise              float64         `json:"noise"`
-	CommodityShare     float64         `json:"commodity_share"`
-	BatchJobCount      uint32          `json:"batch_job_count"`
-	CoordinatedJobs    []string        `json:"coordinated_jobs"`
-	StagingMemoryBytes uint64          `json:"staging_memory_bytes"`
-	StoreUsedBytes     uint64          `json:"store_used_bytes"`
-	StoreFreeBytes     uint64          `json:"store_free_bytes"`
-	Isolation          []isolationView `json:"isolation"`
+	Name                 string          `json:"name"`
+	State                string          `json:"state"`
+	AgentPID             int32           `json:"agent_pid"`
+	CPUs                 []int32         `json:"cpus"`
+	Reserved             reservedView    `json:"reserved"`
+	Address              string          `json:"address"`
+	Rack                 string          `json:"rack"`
+	CPUClass             string          `json:"cpu_class"`
+	Version              string          `json:"version"`
+	Noise                float64         `json:"noise"`
+	ComputeSpeed         float64         `json:"compute_speed"`
+	MemoryBytesPerSecond float64         `json:"memory_bytes_per_second"`
+	CommodityShare       float64         `json:"commodity_share"`
+	BatchJobCount        uint32          `json:"batch_job_count"`
+	CoordinatedJobs      []string        `json:"coordinated_jobs"`
+	StagingMemoryBytes   uint64          `json:"staging_memory_bytes"`
+	StoreUsedBytes       uint64          `json:"store_used_bytes"`
+	StoreFreeBytes       uint64          `json:"store_free_bytes"`
+	Isolation            []isolationView `json:"isolation"`
 }
 
 type reservedView struct {
@@ -81,18 +83,20 @@ func newHostView(host *gangpb.Host) hostView {
 			MemoryBytesTotal: description.GetReservedMemoryBytes(),
 			MemoryBytesUsed:  host.GetReservedMemoryBytesUsed(),
 		},
-		Address:            description.GetAddress().GetControl(),
-		Rack:               description.GetRack(),
-		CPUClass:           description.GetCpuClass(),
-		Version:            description.GetVersion(),
-		Noise:              load.GetNoise(),
-		CommodityShare:     load.GetCommodityShare(),
-		BatchJobCount:      host.GetBatchJobCount(),
-		CoordinatedJobs:    append([]string{}, host.GetCoordinatedJobs()...),
-		StagingMemoryBytes: description.GetStagingMemoryBytes(),
-		StoreUsedBytes:     load.GetStoreUsedBytes(),
-		StoreFreeBytes:     load.GetStoreFreeBytes(),
-		Isolation:          []isolationView{},
+		Address:              description.GetAddress().GetControl(),
+		Rack:                 description.GetRack(),
+		CPUClass:             description.GetCpuClass(),
+		Version:              description.GetVersion(),
+		Noise:                load.GetNoise(),
+		ComputeSpeed:         load.GetComputeSpeed(),
+		MemoryBytesPerSecond: load.GetMemoryBytesPerSecond(),
+		CommodityShare:       load.GetCommodityShare(),
+		BatchJobCount:        host.GetBatchJobCount(),
+		CoordinatedJobs:      append([]string{}, host.GetCoordinatedJobs()...),
+		StagingMemoryBytes:   description.GetStagingMemoryBytes(),
+		StoreUsedBytes:       load.GetStoreUsedBytes(),
+		StoreFreeBytes:       load.GetStoreFreeBytes(),
+		Isolation:            []isolationView{},
 	}
 	for _, isolation := range description.GetIsolation() {
 		v.Isolation = append(v.Isolation, isolationView{isolation.GetName(), isolation.GetInForce(), isolation.GetDetail()})

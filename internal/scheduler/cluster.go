@@ -75,8 +75,8 @@ type Host struct {
 	// NeighborCPUs and DiskQueueLength are as in gangpb.HostLoad.
 	NeighborCPUs, DiskQueueLength float64
 	Speed                         Speed
-	// isSlow is set by NewCluster.
-	isSlow bool
+	// NewCluster sets these.
+	isSlow, isBelowUsualSpeed bool
 
 	BatchJobCount     int
 	CommodityCPUCount int
@@ -123,9 +123,10 @@ func (h *Host) isUnfit() bool {
 	return *h.SinceStraggler < minDisturbedTime || *h.SinceStraggler < maxDisturbedTime && isBusy
 }
 
-// compareNoise orders hosts by their noise, and then by how often they have slowed ranks.
+// compareNoise orders hosts by their noise, by their speed, and then by how often they have slowed ranks.
 func compareNoise(a, b *Host) int {
-	return cmp.Or(cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), cmp.Compare(a.EpisodeCount, b.EpisodeCount))
+	return cmp.Or(
+		cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), preferTrue(!a.isBelowUsualSpeed, !b.isBelowUsualSpeed), cmp.Compare(a.EpisodeCount, b.EpisodeCount))
 }
 
 // Cluster is a working copy of the hosts, on which the caller tries out reservations.

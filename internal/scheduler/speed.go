@@ -2,16 +2,19 @@ package scheduler
 
 import "slices"
 
-// A host is slow below these shares of its CPU class's median. Probes of equal hosts differ by less.
+// Shares of the median of a host's CPU class. Probes of equal virtual machines differed by up to 18% for
+// arithmetic and 37% for memory, so such a difference only breaks ties.
 const (
-	minComputeRatio = 0.85
-	minMemoryRatio  = 0.65
+	slowComputeRatio  = 0.75
+	slowMemoryRatio   = 0.5
+	usualComputeRatio = 0.88
+	usualMemoryRatio  = 0.7
 )
 
 // Speed is what one thread of a host achieves. A field of 0 is unknown.
 type Speed struct{ Compute, MemoryBytesPerSecond float64 }
 
-// markSlowHosts sets isSlow. Hosts of one machine have the speed of its fastest, because they differ only by chance.
+// markSlowHosts sets isSlow and isBelowUsualSpeed. Hosts of one machine have the speed of its fastest, because they differ only by chance.
 func markSlowHosts(hosts []Host) {
 	machineSpeeds := map[string]Speed{}
 	for index := range hosts {
@@ -31,18 +34,21 @@ func markSlowHosts(hosts []Host) {
 		}
 	}
 	for _, measured := range hostsByClass {
-		markBelowMedian(measured, minComputeRatio, func(s Speed) float64 { return s.Compute })
-		markBelowMedian(measured, minMemoryRatio, func(s Speed) float64 { return s.MemoryBytesPerSecond })
+		compute := computeMedian(measured, func(s Speed) float64 { return s.Compute })
+		memory := computeMedian(measured, func(s Speed) float64 { return s.MemoryBytesPerSecond })
+		for _, host := range measured {
+			computeRatio, memoryRatio := host.Speed.Compute/compute, host.Speed.MemoryBytesPerSecond/memory
+			host.isSlow = computeRatio < slowComputeRatio || memoryRatio < slowMemoryRatio
+			host.isBelowUsualSpeed = computeRatio < usualComputeRatio || memoryRatio < usualMemoryRatio
+		}
 	}
 }
 
-func markBelowMedian(hosts []*Host, minRatio float64, getValue func(Speed) float64) {
+func computeMedian(hosts []*Host, getValue func(Speed) float64) float64 {
 	values := make([]float64, len(hosts))
 	for index, host := range hosts {
 		values[index] = getValue(host.Speed)
 	}
 	slices.Sort(values)
-	for _, host := range hosts {
-		host.isSlow = host.isSlow || getValue(host.Speed) < minRatio*values[len(values)/2]
-	}
+	return values[len(values)/2]
 }

@@ -11,8 +11,8 @@ var unitCapacity = unitDemand
 func TestSlowAndDisturbedHostsGetRanksLastAndNoRemedies(t *testing.T) {
 	fast := Speed{100, 100}
 	for name, bad := range map[string]Host{
-		"slow CPU":         {Speed: Speed{80, 100}},
-		"slow memory":      {Speed: Speed{100, 50}},
+		"slow CPU":         {Speed: Speed{65, 100}},
+		"slow memory":      {Speed: Speed{100, 35}},
 		"recent straggler": {Speed: fast, SinceStraggler: new(5 * time.Second)},
 		"busy neighbor":    {Speed: fast, SinceStraggler: new(5 * time.Minute), NeighborCPUs: 1},
 		"busy disk":        {Speed: fast, SinceStraggler: new(5 * time.Minute), DiskQueueLength: 2},
@@ -35,6 +35,16 @@ func TestSlowAndDisturbedHostsGetRanksLastAndNoRemedies(t *testing.T) {
 		if request.MaxNoise = 1; cluster.SelectDestination(request) != nil {
 			t.Errorf("%s: a remedy has a destination, expected none", name)
 		}
+	}
+}
+
+func TestSomewhatSlowerHostIsTheSecondChoice(t *testing.T) {
+	cluster := NewCluster([]Host{{Name: "slower", Capacity: unitCapacity, Speed: Speed{82, 100}}, {Name: "usual", Capacity: unitCapacity, Speed: Speed{100, 100}}})
+	for _, expected := range []string{"usual", "slower"} {
+		if host := cluster.SelectDestination(MigrationRequest{RankCount: 1, Demand: unitDemand, MaxNoise: 0.1}); host == nil || host.Name != expected {
+			t.Fatalf("the destination is %v, expected %s", host, expected)
+		}
+		cluster.Reserve([]string{expected}, unitDemand)
 	}
 }
 

@@ -7,13 +7,17 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/config"
 )
 
-const exclusiveFileName = "cpuset.cpus.exclusive"
+const (
+	exclusiveFileName   = "cpuset.cpus.exclusive"
+	partitionRetryDelay = time.Minute
+)
 
 // partition takes the reserved CPUs away from every process outside the reserved zone, whatever its
 // priority or affinity. It is a remote cpuset partition of cgroup v2.
@@ -26,6 +30,8 @@ type partition struct {
 	mu sync.Mutex
 	// cpus is nil while there is no partition.
 	cpus []int
+	// failureTime delays the next attempt, for example while another cgroup claims the CPUs.
+	failureTime time.Time
 }
 
 // probe tries a partition of cpus, and enables later ones if that works.
@@ -102,10 +108,11 @@ func (z *Zones) updatePartition() {
 	var err error
 	if len(slots) == 0 || slices.ContainsFunc(slots, func(slot *Slot) bool { return slot.isLent.Load() }) {
 		err = p.dissolveLocked()
-	} else if p.cpus == nil {
+	} else if p.cpus == nil && time.Since(p.failureTime) >= partitionRetryDelay {
 		err = p.createLocked(toSet(z.layout.Load().reserved))
 	}
 	if err != nil {
+		p.failureTime = time.Now()
 		z.config.Logger.Warn("cannot update the partition of the reserved CPUs", "error", err)
 	}
 }

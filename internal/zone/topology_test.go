@@ -35,8 +35,11 @@ func TestZonesConsistOfWholeCores(t *testing.T) {
 		"no core left":          {all, []int{0, 4, 1, 5, 2, 6, 3}, []int{7}, false},
 		"siblings of no host's": {all[:4], []int{0, 1, 2}, []int{3}, false},
 	} {
-		z := Zones{topology: readTopology(directory, test.cpus)}
-		z.home, _ = divideCPUs(Config{CPUs: test.cpus, ReservedCPUCount: len(test.reserved)}, z.topology)
+		z := Zones{config: Config{CPUs: test.cpus, ReservedCPUCount: len(test.reserved)}, topology: readTopology(directory, test.cpus)}
+		z.home, _ = divideCPUs(z.config, z.topology)
+		if cpus := z.ListCPUs(); !slices.Equal(cpus[:len(test.reserved)], test.reserved) || !slices.Equal(toSet(cpus), test.cpus) {
+			t.Errorf("%s: the CPUs are %v, expected all of %v, with %v first", name, cpus, test.cpus, test.reserved)
+		}
 		if err := z.checkWholeCores(); !slices.Equal(z.home.reserved, test.reserved) || !slices.Equal(z.home.commodity, test.commodity) || (err == nil) != test.hasWholeCores {
 			t.Errorf("%s: the layout is %v with error %v, expected %+v", name, z.home, err, test)
 		}

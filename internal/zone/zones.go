@@ -175,5 +175,13 @@ func (z *Zones) Close() {
 // or all CPUs if there are none.
 func (z *Zones) GetHousekeepingCPUs() []int { return slices.Clone(z.layout.Load().commodity) }
 
+// ListCPUs returns Config.CPUs with those of the reserved zone first, as they were before any re-pinning.
+func (z *Zones) ListCPUs() []int {
+	if !z.home.isDedicated {
+		return z.config.CPUs
+	}
+	return slices.Concat(z.home.reserved, subtractSet(z.config.CPUs, z.home.reserved))
+}
+
 // ListIsolation returns each mechanism and whether it is in force. Callers must not modify it.
 func (z *Zones) ListIsolation() []*gangpb.Isolation { return z.isolation }
