@@ -43,17 +43,12 @@ func (vm *VM) Presave(ctx context.Context, writer sparse.Writer) (*Snapshot, err
 }
 
 // CountChangedBytes estimates the memory that Snapshot would copy now.
-func (vm *VM) CountChangedBytes() (total uint64) {
+func (vm *VM) CountChangedBytes() uint64 {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	if len(vm.trackers) == 0 {
-		return proctree.CountAnonymousBytes(vm.sandbox.GetInitPID())
-	}
+	total := proctree.CountAnonymousBytes(vm.sandbox.GetInitPID())
 	for _, tracked := range vm.trackers {
-		// A process that has exited has no mappings, and nothing to copy.
-		mappings, _ := procfs.ReadMappings(tracked.pid)
-		changedBytes, _ := tracked.tracker.CountChangedBytes(listTrackedMappings(mappings))
-		total += changedBytes
+		total -= min(total, tracked.tracker.CountUnchangedBytes())
 	}
 	return total
 }

@@ -46,16 +46,13 @@ func TestStableMemoryBeyondStagingMemoryIsSavedBeforeThePause(t *testing.T) {
 	f := newFixture(t, options)
 	w := newModel(getExamples(t, mpi), 1, 1000)
 	w.command = append(w.command, "--memory-mib", "448", "--dirty-percent", "10", "--sweep-mib", "8", "--history-interval", "0")
+	// The first cut comes before the model, which leaves all its memory to the second.
+	w.command = append([]string{"sh", "-c", `sleep 4; exec "$0" "$@"`}, w.command...)
 	actual := f.start(jobName, w, "--mitigation", "off", "--memory-per-rank", "1GiB")
-	// The first cut may come before the memory is in use, and the second then has all of it to copy.
 	f.check(actual.WaitForStdout(f.ctx, "step 250 "))
 	f.run("checkpoint", jobName)
-	var presavedBytes float64
-	for _, event := range f.listEvents(jobName, gangpb.EventCheckpointStarted) {
-		presavedBytes += event.Numbers["presaved_bytes"]
-	}
-	if presavedBytes == 0 {
-		t.Errorf("no checkpoint of %+v has presaved_bytes", f.listEvents(jobName, gangpb.EventCheckpointStarted))
-	}
 	f.restartAndCompare(actual, mpi)
+	if started := f.listEvents(jobName, gangpb.EventCheckpointStarted); started[1].Numbers["presaved_bytes"] < 256<<20 {
+		t.Errorf("checkpoints are %+v, expected the second to presave most of the memory", started)
+	}
 }

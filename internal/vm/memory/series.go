@@ -52,16 +52,20 @@ func (t *Tracker) markAllChangedLocked() {
 	t.reduceCleanLocked(func(pageSet) pageSet { return nil })
 }
 
-// CountChangedBytes returns what a capture of CheckpointSeries would copy now, or a little more. It
-// changes nothing.
-func (t *Tracker) CountChangedBytes(mappings []Mapping) (uint64, error) {
+// CountUnchangedBytes returns the size of the pages that a capture of CheckpointSeries would skip now, or
+// 0 if the process is gone.
+func (t *Tracker) CountUnchangedBytes() uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	space, err := openAddressSpace(t.pid, os.O_RDONLY)
 	if err != nil {
-		return 0, err
+		return 0
 	}
 	defer space.close()
-	pages, err := space.scanMappings(mappings, t.features)
-	return pages.populated.subtract(t.bases[CheckpointSeries].clean.intersect(pages.protected)).countBytes(), err
+	mappings := make([]Mapping, len(t.registered))
+	for index, extent := range t.registered {
+		mappings[index] = Mapping{Start: extent.Offset, End: extent.End()}
+	}
+	pages, _ := space.scanMappings(mappings, t.features) // An error leaves no page protected.
+	return t.bases[CheckpointSeries].clean.intersect(pages.protected).countBytes()
 }

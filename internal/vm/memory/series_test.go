@@ -86,3 +86,15 @@ func TestLiveSnapshotOmitsWhatIsRewrittenBeforeItsCopy(t *testing.T) {
 	f.accept(snapshot, writer.Finish())
 	expectChangedBytes(t, f, chunkSize)
 }
+
+func TestUnchangedBytesExcludeWrittenPages(t *testing.T) {
+	f := newFixture(t, withTracking, 4*blockSize)
+	f.mapAnonymous(arenaStart, 3*chunkSize)
+	f.fill(arenaStart, 3*chunkSize, 1)
+	before := f.tracker.CountUnchangedBytes()
+	f.startTracking()
+	f.fill(arenaStart, chunkSize, 2)
+	if after := f.tracker.CountUnchangedBytes(); before != 0 || after != 2*chunkSize {
+		t.Errorf("unchanged bytes are %d and then %d, expected 0 and %d", before, after, 2*chunkSize)
+	}
+}
