@@ -21,9 +21,11 @@ const (
 	minGainDivisor = 10
 	// minProbedBytes is the changing set below which its transfer is not worth predicting.
 	minProbedBytes = 4 << 20
-	// A probe fills the link for at most maxProbeDuration, and sends at most 1/probeShareDivisor of the changing set.
-	maxProbeDuration  = 200 * time.Millisecond
-	probeShareDivisor = 2
+	// A probe fills the link for at most maxProbeDuration. It sends 1/probeShareDivisor of the changing set,
+	// or up to half of it to reach shortProbeBytes.
+	maxProbeDuration  = time.Second
+	probeShareDivisor = 20
+	shortProbeBytes   = 32 << 20
 	// minObservedBlackout is the blackout from which it pays to wait workerpb.ObservationTime, to learn
 	// which of the memory that changed since the last cut is still changing.
 	minObservedBlackout = 5 * time.Second
@@ -174,10 +176,11 @@ func (m *migration) beginRound(c *Coordinator) {
 // passes two disks, and it sends nothing of a rank that rewrites all its memory.
 func (m *migration) beginProbe(c *Coordinator) {
 	m.phase = migrationProbing
-	hosts := m.listDestinationHosts()
+	hosts, changedBytes := m.listDestinationHosts(), m.precopy.newest.countChangedBytes()
+	probeBytes := max(changedBytes/probeShareDivisor, min(changedBytes/2, shortProbeBytes))
 	step := &workerpb.Probe{
 		SourceAddress: c.job.Addresses[m.source].GetControl(), Reference: m.precopy.probeReference,
-		MaxBytes: m.precopy.newest.countChangedBytes() / uint64(probeShareDivisor*len(hosts)), MaxDuration: durationpb.New(maxProbeDuration),
+		MaxBytes: probeBytes / uint64(len(hosts)), MaxDuration: durationpb.New(maxProbeDuration),
 	}
 	c.runStep(m, hosts, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Probe{Probe: step}})
 }

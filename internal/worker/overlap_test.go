@@ -74,7 +74,7 @@ func TestProbeMeasuresTheLinkFromTheSource(t *testing.T) {
 	}
 	startTime := time.Now()
 	result := probe()
-	if minRate := float64(step.MaxBytes) / time.Since(startTime).Seconds(); result.BytesPerSecond < minRate {
+	if minRate := float64(step.MaxBytes/4*3) / time.Since(startTime).Seconds(); result.BytesPerSecond < minRate {
 		t.Errorf("the probe gives %v, expected at least %.0f bytes per second", result, minRate)
 	}
 	h.runSteps(h.a, 2, newSettle())

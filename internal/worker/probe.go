@@ -53,25 +53,33 @@ func (j *job) probeSource(current *operation, step *workerpb.Probe, result *work
 	}
 	defer image.Close()
 	image.PrepareOverlay(current.ctx)
+	// The first quarter opens the connections' congestion windows, and does not count.
+	maxDuration := step.MaxDuration.AsDuration()
+	if _, err := measureOverlayRate(current.ctx, image, step.MaxBytes/4, maxDuration/4); err != nil {
+		return err
+	}
+	result.BytesPerSecond, err = measureOverlayRate(current.ctx, image, step.MaxBytes/4*3, maxDuration/4*3)
+	return err
+}
+
+// measureOverlayRate reads overlay as a restore does, and begins no read after maxBytes or maxDuration.
+func measureOverlayRate(ctx context.Context, overlay sparse.Overlay, maxBytes uint64, maxDuration time.Duration) (bytesPerSecond float64, err error) {
 	var requestedBytes atomic.Uint64
 	startTime := time.Now()
-	tasks, ctx := errgroup.WithContext(current.ctx)
+	tasks, ctx := errgroup.WithContext(ctx)
 	for range sparse.ParallelReadCount {
 		tasks.Go(func() (err error) {
 			buffer := make([]byte, sparse.MaxOverlayBytes)
 			for length := uint64(firstProbeReadBytes); err == nil; length = min(2*length, sparse.MaxOverlayBytes) {
 				requestedBytes.Add(length)
-				err = image.ReadOverlay(ctx, []sparse.Extent{{Length: length}}, buffer[:length])
-				if requestedBytes.Load() >= step.MaxBytes || time.Since(startTime) >= step.MaxDuration.AsDuration() {
+				err = overlay.ReadOverlay(ctx, []sparse.Extent{{Length: length}}, buffer[:length])
+				if requestedBytes.Load() >= maxBytes || time.Since(startTime) >= maxDuration {
 					break
 				}
 			}
 			return err
 		})
 	}
-	if err := tasks.Wait(); err != nil {
-		return err
-	}
-	result.BytesPerSecond = float64(requestedBytes.Load()) / time.Since(startTime).Seconds()
-	return nil
+	err = tasks.Wait()
+	return float64(requestedBytes.Load()) / time.Since(startTime).Seconds(), err
 }
