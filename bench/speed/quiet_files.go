@@ -19,6 +19,7 @@ type fileCase struct {
 var fileCases = []fileCase{
 	{"write", 20_000, 100}, {"write", 2000, 64 * kibibyte}, {"write", 256, mebibyte},
 	{"read", 128, mebibyte}, {"create", 1000, 100}, {"stat", 10_000, 1},
+	{"append", 5000, 100}, {"update", 10_000, 4 * kibibyte}, {"reread", 128, mebibyte}, {"reread", 16_000, 8 * kibibyte}, {"record", 20_000, 800},
 }
 
 func (c fileCase) String() string { return fmt.Sprintf("%s %d x %d B", c.operation, c.count, c.bytes) }

@@ -15,6 +15,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "kernel_amd64.h"
 #include "library.h"
 
 enum { TABLE_SIZE = 4 << 20, PAGE_BYTES = 4096, NANOSECONDS_PER_SECOND = 1000000000 };
@@ -89,29 +90,13 @@ static bool translate_statx(struct statx *status) {
   return is_translated;
 }
 
-// Returns a negative errno on failure. mark is the sixth argument, and does not stay in its register,
-// where another call would inherit it.
-static long invoke_syscall(long number, const long arguments[5], long mark) {
-  long result;
-  do {
-    register long fourth __asm__("r10") = arguments[3], fifth __asm__("r8") = arguments[4], sixth __asm__("r9") = mark;
-    __asm__ volatile("syscall; xor %%r9d, %%r9d"
-                     : "=a"(result), "+r"(sixth)
-                     : "a"(number), "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(fourth), "r"(fifth)
-                     : "rcx", "r11", "cc", "memory");
-  } while (result == -EINTR);
-  return result;
-}
-
-static long convert_result(long result) { return result < 0 ? (errno = -result, -1) : result; }
-
 static int read_status(long number, const long arguments[5], void *status) {
   for (;;) {
     uint64_t generation = table->generation;
     long result = invoke_syscall(number, arguments, TRANSLATED_CALL_MARK);
-    if (result != 0) return convert_result(result);
+    if (result != 0) return convert_to_errno(result);
     bool is_translated = generation == 0 || (number == SYS_statx ? translate_statx(status) : translate_stat(status));
-    if (!is_translated) return convert_result(invoke_syscall(number, arguments, 0));
+    if (!is_translated) return convert_to_errno(invoke_syscall(number, arguments, 0));
     __asm__ volatile("" ::: "memory");
     if (table->generation == generation) return 0;
   }
@@ -130,7 +115,7 @@ static int replace_statx(int directory, const char *path, int flags, unsigned ma
 }
 
 static ssize_t replace_getdents64(int directory, void *buffer, size_t size) {
-  return convert_result(invoke_syscall(SYS_getdents64, (long[5]){directory, (long)buffer, size < INT32_MAX ? size : INT32_MAX}, 0));
+  return convert_to_errno(invoke_syscall(SYS_getdents64, (long[5]){directory, (long)buffer, size < INT32_MAX ? size : INT32_MAX}, 0));
 }
 
 // Programs built for glibc before 2.33 call these. All versions of struct stat are the same on x86-64.
@@ -142,10 +127,7 @@ static int replace_fxstatat(VERSION, int directory, const char *path, struct sta
   return replace_fstatat(directory, path, status, flags);
 }
 
-static const struct {
-  const char *name, *version;
-  void *replacement;
-} replacements[] = {
+static const struct replacement status_replacements[] = {
     {"stat", "GLIBC_2.33", replace_stat},        {"lstat", "GLIBC_2.33", replace_lstat},
     {"fstat", "GLIBC_2.33", replace_fstat},      {"fstatat", "GLIBC_2.33", replace_fstatat},
     {"statx", "GLIBC_2.28", replace_statx},      {"getdents64", "GLIBC_2.30", replace_getdents64},
@@ -164,6 +146,12 @@ static void redirect_function(void *function, void *replacement) {
   mprotect(page, PAGE_BYTES, PROT_READ | PROT_EXEC);
 }
 
+void redirect_functions(void *libc, const struct replacement *replacements, unsigned count) {
+  for (unsigned index = 0; index < count; index++) {
+    redirect_function(dlvsym(libc, replacements[index].name, replacements[index].version), replacements[index].function);
+  }
+}
+
 __attribute__((constructor)) static void redirect_file_functions(void) {
   int saved_errno = errno;
   int descriptor = open("/.gang/lib/identities", O_RDONLY | O_CLOEXEC);  // IdentityTablePath in ../guest.go
@@ -171,8 +159,9 @@ __attribute__((constructor)) static void redirect_file_functions(void) {
     table = mmap(NULL, TABLE_SIZE, PROT_READ, MAP_SHARED, descriptor, 0);
     close(descriptor);
     void *libc = table == MAP_FAILED ? NULL : dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
-    for (size_t index = 0; libc && index < sizeof replacements / sizeof *replacements; index++) {
-      redirect_function(dlvsym(libc, replacements[index].name, replacements[index].version), replacements[index].replacement);
+    if (libc) {
+      redirect_functions(libc, status_replacements, sizeof status_replacements / sizeof *status_replacements);
+      redirect_transfer_functions(libc);
     }
   }
   errno = saved_errno;

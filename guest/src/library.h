@@ -96,6 +96,18 @@ void verify_world_size(void *initializer);
 // Handles the signals of faults that have no handler yet.
 void install_crash_reporter(void);
 
+struct replacement {
+  const char *name, *version;
+  void *function;
+};
+
+// Overwrites the entry points of functions in libc with jumps, which also redirects its internal calls.
+void redirect_functions(void *libc, const struct replacement *replacements, unsigned count);
+// Redirects read, write and related functions to the file cache, if the VM has one.
+void redirect_transfer_functions(void *libc);
+// Must precede a mapping of descriptor.
+void prepare_file_mapping(int descriptor);
+
 // Returns the definition of name that this library hides. Aborts if there is none.
 void *find_hidden_symbol(const char *name);
 

@@ -104,6 +104,7 @@ __attribute__((constructor)) static void resolve_memory_calls(void) {
 
 EXPORT void *mmap(void *address, size_t length, int protection, int flags, int descriptor, off_t offset) {
   void *result;
+  if (!(flags & MAP_ANONYMOUS)) prepare_file_mapping(descriptor);
   while ((result = next_mmap(address, length, protection, flags, descriptor, offset)) == MAP_FAILED && errno == EINTR) continue;
   return result;
 }

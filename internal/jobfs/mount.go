@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,9 @@ type MountConfig struct {
 	Path string
 	// UID and GID own every file. Permission bits do not restrict UID 0.
 	UID, GID uint32
+	// GuestCachePath, if set, is where the mount creates the file of package guestcache. Writes to that
+	// cache are lost unless the guest closes its files or Flush is called.
+	GuestCachePath string
 	// Restoring means that a VM is being restored on the mount. Until FinishRestore, closing a file
 	// releases no lock, and the job survives the loss of this host.
 	Restoring bool
@@ -46,6 +50,10 @@ type Mount struct {
 	unmountOnce   sync.Once
 	unmountErr    error
 	hasLocks      atomic.Bool
+	// guestCache is nil without MountConfig.GuestCachePath.
+	guestCache *guestCache
+	// isActive is clear while the mount is restoring.
+	isActive atomic.Bool
 	// restoreView is set from ResolveFiles to FinishRestore.
 	restoreView atomic.Pointer[restoreView]
 
@@ -72,6 +80,7 @@ func newMount(client *Client, connection *connection, id uint64, config MountCon
 		lockWaits:      map[uint64]*jobfspb.Request{},
 		reopenedInodes: map[uint32]uint64{},
 	}
+	m.isActive.Store(!config.Restoring)
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	return m
 }
@@ -87,6 +96,9 @@ func (m *Mount) start(ctx context.Context) error {
 	}
 	m.noteLockedInodes(response.LockedInodes...)
 	if m.device, err = fusedev.Mount(m.config.Path, m.handleRequest); err != nil {
+		return err
+	}
+	if err := m.createGuestCache(); err != nil {
 		return err
 	}
 	m.connection.setMount(m.id, m)
@@ -107,6 +119,9 @@ func (m *Mount) Flush(ctx context.Context) error {
 	return nil
 }
 
+// GetWaitTime returns the total time in which the mount had an unanswered request.
+func (m *Mount) GetWaitTime() time.Duration { return m.device.GetWaitTime() }
+
 // FinishRestore ends MountConfig.Restoring. Call it after the VM has reopened its files and before it
 // resumes. The rank's locks and unlinked files that it has not reopened are dropped.
 func (m *Mount) FinishRestore(ctx context.Context) error {
@@ -116,6 +131,7 @@ func (m *Mount) FinishRestore(ctx context.Context) error {
 		return fmt.Errorf("finish restore of job directory of rank %d: %w", m.config.Rank, err)
 	}
 	m.noteLockedInodes(response.LockedInodes...)
+	m.isActive.Store(true)
 	for _, inode := range response.OutdatedInodes {
 		m.device.InvalidatePages(inode)
 	}
@@ -192,6 +208,7 @@ func (m *Mount) detach(keepState bool) {
 		if m.device != nil {
 			_ = m.device.Close() // Closing /dev/fuse has no failure that leaves the connection alive.
 		}
+		m.connection.closeGuestCache(m.guestCache)
 		m.connection.setMount(m.id, nil)
 		m.connection.send(&jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_Detach{Detach: &jobfspb.Detach{KeepState: keepState}}}, nil, nil)
 		m.client.releaseConnection()

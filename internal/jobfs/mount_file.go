@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/jobfs/guestcache"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -55,10 +56,12 @@ func (m *Mount) rejectExcessHandle(request fusedev.Request) (isRejected bool) {
 }
 
 func (m *Mount) addHandle(request fusedev.Request, inode uint64, flags uint32) fuse.OpenOut {
+	handle := &fileHandle{isReadOnly: flags&unix.O_ACCMODE == unix.O_RDONLY}
+	m.grantBlocks(inode, handle)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.lastHandle++
-	m.handles[m.lastHandle] = &fileHandle{isReadOnly: flags&unix.O_ACCMODE == unix.O_RDONLY}
+	m.handles[m.lastHandle] = handle
 	m.openCounts[inode]++
 	if request.Opcode == fusedev.OpOpendir {
 		return fuse.OpenOut{Fh: m.lastHandle}
@@ -114,11 +117,16 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.ReleaseIn](message)
 	m.mu.Lock()
 	delete(m.handles, input.Fh)
-	if m.openCounts[request.NodeId]--; m.openCounts[request.NodeId] <= 0 {
+	m.openCounts[request.NodeId]--
+	isLast := m.openCounts[request.NodeId] <= 0
+	if isLast {
 		delete(m.openCounts, request.NodeId)
 		delete(m.lockedInodes, request.NodeId)
 	}
 	m.mu.Unlock()
+	if isLast {
+		m.connection.releaseGrant(m.guestCache, request.NodeId)
+	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}
 	m.connection.send(remote, nil, nil)
@@ -135,9 +143,15 @@ func (m *Mount) writeFile(request fusedev.Request, message []byte) {
 	if handle := m.getHandle(input.Fh); handle != nil && !isWriteback {
 		write.prediction = handle.writes.trackWrite(write.offset, uint64(len(data)))
 	}
-	output := &fuse.WriteOut{Size: uint32(len(data))}
+	wasShared := m.connection.isGrantedToOthers(m.guestCache, write.inode)
+	replySuccess := func() {
+		if !isWriteback && len(data) <= guestcache.MaxWriteBytes {
+			m.connection.grantAfterWrite(m.guestCache, write, wasShared)
+		}
+		fusedev.Reply(request, &fuse.WriteOut{Size: uint32(len(data))})
+	}
 	if m.connection.writeLeased(write) {
-		fusedev.Reply(request, output)
+		replySuccess()
 		return
 	}
 	if m.transferSlots.Acquire(m.ctx, 1) != nil {
@@ -149,7 +163,7 @@ func (m *Mount) writeFile(request fusedev.Request, message []byte) {
 			request.ReplyStatus(errno)
 			return
 		}
-		fusedev.Reply(request, output)
+		replySuccess()
 	})
 }
 

@@ -53,6 +53,8 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 			m.noteMappingAndRead(read, handle)
 			return
 		}
+	} else {
+		m.grantBlocks(request.NodeId, handle)
 	}
 	m.serveRead(read)
 }

@@ -2,10 +2,13 @@ package rank
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/vm"
 )
+
+func (r *Rank) getFileCachePath() string { return filepath.Join(r.directory, "file-cache") }
 
 // resolveJobFiles implements vm.Config.ResolveJobFiles.
 func (r *Rank) resolveJobFiles(ctx context.Context, files []vm.JobFile) error {

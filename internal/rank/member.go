@@ -146,5 +146,6 @@ func (r *Rank) sampleMember(m *member) *stragglerpb.RankSample {
 	}
 	sample := m.timing.Sample(pid)
 	sample.Rank, sample.CoreNoise = uint32(m.rank), float32(m.slot.GetCoreNoise())
+	sample.DirectoryWaitNanoseconds = r.mount.GetWaitTime().Nanoseconds()
 	return sample
 }

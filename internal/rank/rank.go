@@ -105,6 +105,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 		return err
 	}
 	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
+	mountConfig.GuestCachePath = r.getFileCachePath()
 	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
 		return err
 	}
@@ -130,8 +131,10 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	if isRestored {
 		config.TranslatedSyscalls = vm.ListTranslatedSyscalls()
 	}
-	config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory})
-	volatilePaths := []string{guest.IdentityTablePath}
+	config.Mounts = append(config.Mounts,
+		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
+		sandbox.Mount{Source: r.getFileCachePath(), Target: guest.FileCachePath, Writable: true})
+	volatilePaths := []string{guest.IdentityTablePath, guest.FileCachePath}
 	for _, m := range r.members {
 		target := guest.GetTimingPath(m.localIndex)
 		config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getTimingPath(m), Target: target, Writable: true})

@@ -52,6 +52,7 @@ type Device struct {
 	isClosed      atomic.Bool
 	burst         burstState
 	invalidations invalidationState
+	waits         waitClock
 	// readMu is held from reading a request until its handler returns.
 	readMu sync.Mutex
 }
@@ -159,6 +160,7 @@ func (d *Device) handleNext(buffer *messageBuffer) error {
 	header, _ := Decode[fuse.InHeader](message)
 	request := Request{InHeader: header, device: d}
 	d.invalidations.addRequest(header)
+	d.waits.beginRequest(header.Opcode)
 	switch header.Opcode {
 	case opInit:
 		negotiateProtocol(request, message)

@@ -76,10 +76,15 @@ func getBytes[T any](value *T) []byte {
 func Reply[T any](request Request, output *T) { request.ReplyBytes(getBytes(output)) }
 
 // ReplyBytes answers the request with data.
-func (r Request) ReplyBytes(data []byte) { r.device.writeReply(r.Unique, 0, data) }
+func (r Request) ReplyBytes(data []byte) { r.reply(0, data) }
 
 // ReplyStatus answers the request with errno, or with success and no data if errno is 0.
-func (r Request) ReplyStatus(errno unix.Errno) { r.device.writeReply(r.Unique, errno, nil) }
+func (r Request) ReplyStatus(errno unix.Errno) { r.reply(errno, nil) }
+
+func (r Request) reply(errno unix.Errno, data []byte) {
+	r.device.writeReply(r.Unique, errno, data)
+	r.device.waits.endRequest(r.Opcode)
+}
 
 // GetDirentSize returns the number of bytes that AppendDirent appends for a name of nameLength bytes.
 func GetDirentSize(nameLength int) int { return (direntHeaderSize + nameLength + 7) &^ 7 }

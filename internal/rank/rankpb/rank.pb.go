@@ -40,9 +40,11 @@ type State struct {
 	// Set if the rank shares its VM and has exited before it.
 	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	// Fields 3 to 7 describe the VM's first rank. These have the same fields for its other ranks.
-	OtherRanks    []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks,proto3" json:"other_ranks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks,proto3" json:"other_ranks,omitempty"`
+	// A bit for each slot of the guest's file cache that a frozen call was using.
+	LockedCacheSlots uint32 `protobuf:"varint,12,opt,name=locked_cache_slots,json=lockedCacheSlots,proto3" json:"locked_cache_slots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -131,6 +133,13 @@ func (x *State) GetOtherRanks() []*State {
 	return nil
 }
 
+func (x *State) GetLockedCacheSlots() uint32 {
+	if x != nil {
+		return x.LockedCacheSlots
+	}
+	return 0
+}
+
 // Libraries holds the files of the guest libraries with which the rank started.
 type Libraries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +197,7 @@ var File_internal_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\xec\x02\n" +
+	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\x9a\x03\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
@@ -198,7 +207,8 @@ const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12 \n" +
 	"\texit_code\x18\a \x01(\x05H\x00R\bexitCode\x88\x01\x01\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
-	"otherRanksB\f\n" +
+	"otherRanks\x12,\n" +
+	"\x12locked_cache_slots\x18\f \x01(\rR\x10lockedCacheSlotsB\f\n" +
 	"\n" +
 	"_exit_code\"7\n" +
 	"\tLibraries\x12\x18\n" +
