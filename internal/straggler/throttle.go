@@ -21,6 +21,8 @@ const (
 	toleratedLoss = 0.03
 	// controlGain is the part of the error in the share that each period corrects.
 	controlGain = 0.5
+	// harmlessGrowthFactor is the least rise of the share in a period without loss. The harm may have ended.
+	harmlessGrowthFactor = 1.3
 	// referenceWeight is that of one period at minShare in the job's pace without the neighbor.
 	referenceWeight = 0.25
 	// A control period is this many windows, and a throttle expires after leasePeriodCount periods.
@@ -170,7 +172,11 @@ func (m *Mitigator) computeShare(t *throttle) float64 {
 	if !loss.IsKnown {
 		return t.share
 	}
-	return t.share + controlGain*(toleratedLoss-loss.Share)/t.fullLoss
+	share := t.share + controlGain*(toleratedLoss-loss.Share)/t.fullLoss
+	if loss.Share < toleratedLoss/2 {
+		return max(share, harmlessGrowthFactor*t.share)
+	}
+	return share
 }
 
 func (h *hostState) findThrottle(neighbor string) *throttle {
