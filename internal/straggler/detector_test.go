@@ -215,6 +215,21 @@ func TestHostSlowFromTheStartIsFound(t *testing.T) {
 	}
 }
 
+func TestLongStartUpDoesNotDelayDetection(t *testing.T) {
+	const startUpTime = 20 * time.Second
+	s := newSimulation(5, 4, 1, false)
+	s.getWork = func(_, step int) float64 {
+		if step <= 2 {
+			return startUpTime.Seconds() / 2
+		}
+		return 0.05
+	}
+	s.disturbHost("host-1", startUpTime+onset, disturbance{cpu: 0.2})
+	if s.run(startUpTime + onset + time.Second); len(s.listDetections()) != 1 {
+		t.Errorf("detections are %v, expected one within 1 s", s.listDetections())
+	}
+}
+
 func TestNoiseOnSharedCPUsIsFound(t *testing.T) {
 	s := newSimulation(5, 4, 1, false)
 	s.setDedicated(false)

@@ -175,7 +175,11 @@ func (d *Detector) Evaluate(now time.Time) (findings []Finding) {
 	}
 	findings = append(findings, d.testHosts(now, findings)...)
 	if len(findings) == 0 {
-		d.spanSeconds = max(minSpanSeconds, min(spanSteps*d.ComputeStepSeconds(), maxSpanSeconds))
+		limit := float64(maxSpanSeconds)
+		if d.pace.isTransferring {
+			limit = d.spanSeconds // Steps that a save has slowed must not delay detection.
+		}
+		d.spanSeconds = max(minSpanSeconds, min(spanSteps*d.ComputeStepSeconds(), limit))
 	}
 	return findings
 }

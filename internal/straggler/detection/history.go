@@ -23,6 +23,9 @@ const (
 	minWorkHistoryAge = 15
 	// progressTimeConstant is that of the step time.
 	progressTimeConstant = 20
+	// A span with minFastSpanRatio times the expected steps replaces the step time at once. Otherwise a
+	// long start-up or a stall would keep the spans long, and detection slow, for a minute.
+	minFastSpanRatio = 3
 
 	// Contention is unusual for a rank at minDeviations mean deviations above its history. On shared
 	// CPUs, where it always waits for other ranks, the factor stays within limits, so that a few
@@ -102,6 +105,9 @@ func (r *rankHistory) closeSpan(nominalSeconds float64, sensitivity *memorySensi
 	r.spanCount++
 	r.ageSeconds += r.spans[0][elapsed]
 	r.progress = r.progress.accumulate(r.spans[0], progressTimeConstant*nominalSeconds)
+	if nominalSeconds > minSpanSeconds && r.spans[0][stepCount] >= minFastSpanRatio*spanSteps*max(1, r.spans[0][elapsed]/nominalSeconds) {
+		r.progress = r.spans[0]
+	}
 	if r.quiet[elapsed] == 0 {
 		r.quiet = r.spans[0]
 	}
