@@ -82,7 +82,8 @@ func (n *node) runSeries(ctx context.Context, s *series) error {
 
 func (n *node) agreeOnStepCount(quiet runResult) (err error) {
 	if n.isControl() {
-		n.stepCount = int(math.Ceil(n.duration.Seconds() / quiet.jobs[0].steps.GetMeanSeconds()))
+		// The first step of a large rank takes seconds, which would dominate a mean.
+		n.stepCount = int(math.Ceil(n.duration.Seconds() / harness.GetQuantile(quiet.jobs[0].steps.ListSeconds(), 0.5)))
 	}
 	n.stepCount, err = broadcastValue(n.peers, n.stepCount)
 	return err
