@@ -112,13 +112,20 @@ func (m *Mitigator) Decide(now time.Time, workAtRisk time.Duration) ([]Action, [
 		host := m.hosts[name]
 		m.assessLocalRemedy(now, host)
 		m.adjustThrottles(now, host)
-		if m.config.Enabled && host.attempt == nil && !m.startRepin(now, host) && !m.startThrottle(now, host) {
-			m.considerMove(now, host, workAtRisk)
+		if m.config.Enabled && host.attempt == nil {
+			m.startCheapestRemedy(now, host, workAtRisk)
 		}
 	}
 	actions, events := m.actions, m.events
 	m.actions, m.events = nil, nil
 	return actions, events
+}
+
+func (m *Mitigator) startCheapestRemedy(now time.Time, host *hostState, workAtRisk time.Duration) {
+	if host.hasStraggler && (m.startRepin(now, host) || m.startThrottle(now, host)) {
+		return
+	}
+	m.considerMove(now, host, workAtRisk)
 }
 
 // ReportOutcome records the result of an action that Decide returned.

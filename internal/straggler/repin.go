@@ -12,7 +12,7 @@ const maxNoiseRatio = 0.75
 
 // startRepin asks the host for quieter cores if other work takes some of its ranks' CPUs.
 func (m *Mitigator) startRepin(now time.Time, host *hostState) (isStarted bool) {
-	if !host.hasStraggler || host.repinBackoff.isActive(now) || m.isMovingFrom(host) {
+	if host.repinBackoff.isActive(now) || m.isMovingFrom(host) {
 		return false
 	}
 	e, spareNoise := host.episode, m.detector.GetSignals(host.name).GetSpareCoreNoise()

@@ -73,13 +73,8 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	return slices.MaxFunc(candidates, func(a, b detection.Neighbor) int { return cmp.Compare(computeSuspicion(a), computeSuspicion(b)) }), true
 }
 
+// startThrottle begins the trial of the next neighbor that can have caused the host's episode.
 func (m *Mitigator) startThrottle(now time.Time, host *hostState) (isStarted bool) {
-	// A loss that comes with a rising share is the controller's to correct.
-	isRising := slices.ContainsFunc(host.throttles, func(t *throttle) bool { return t.share > minShare })
-	return host.hasStraggler && !isRising && m.throttleNextNeighbor(now, host)
-}
-
-func (m *Mitigator) throttleNextNeighbor(now time.Time, host *hostState) (isStarted bool) {
 	neighbor, exists := m.selectNeighbor(now, host)
 	if !exists {
 		return false
@@ -139,7 +134,7 @@ func (m *Mitigator) finishThrottleTrial(now time.Time, host *hostState, a *attem
 	}
 	m.setShare(now, host, t, 1)
 	host.delayThrottle(now, name)
-	if !m.throttleNextNeighbor(now, host) && a.worst.Cause == detection.CauseCommodity {
+	if !m.startThrottle(now, host) && a.worst.Cause == detection.CauseCommodity {
 		m.detector.AcceptAsQuiet(host.name) // The ranks have more work, and the batch job was a coincidence.
 		host.hasStraggler = false
 	}
