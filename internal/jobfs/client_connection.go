@@ -130,7 +130,12 @@ func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer,
 			c.pendingRemovalCount++
 		}
 	}
-	c.queue.Push(request, payload)
+	// A recall's acknowledgement follows these, so no other client can observe that they are late.
+	if request.OneWay && (request.GetOpen() != nil || request.GetRecordWrites() != nil || request.GetRelease() != 0) {
+		c.queue.PushDelayed(request)
+	} else {
+		c.queue.Push(request, payload)
+	}
 	return c.lastRequestID
 }
 

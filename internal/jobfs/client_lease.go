@@ -23,15 +23,17 @@ type leasedInode struct {
 type leaseCache struct {
 	inodes map[uint64]*leasedInode
 	size   int
+	names  nameCache
 	// unconfirmedWrites maps an inode to the request ID of its last one-way write.
 	unconfirmedWrites map[uint64]uint64
 }
 
 func newLeaseCache() leaseCache {
-	return leaseCache{inodes: map[uint64]*leasedInode{}, unconfirmedWrites: map[uint64]uint64{}}
+	return leaseCache{inodes: map[uint64]*leasedInode{}, names: newNameCache(), unconfirmedWrites: map[uint64]uint64{}}
 }
 
 func (l *leaseCache) dropLease(inode uint64) {
+	l.names.dropLease(inode)
 	if leased := l.inodes[inode]; leased != nil {
 		l.size -= 1 + len(leased.entries)
 		delete(l.inodes, inode)
@@ -40,10 +42,10 @@ func (l *leaseCache) dropLease(inode uint64) {
 
 func (l *leaseCache) storeResponse(request *jobfspb.Request, response *jobfspb.Response) {
 	if l.size >= maxLeaseCacheSize {
-		l.inodes, l.size = map[uint64]*leasedInode{}, 0
+		l.inodes, l.size, l.names = map[uint64]*leasedInode{}, 0, newNameCache()
 	}
 	maps.DeleteFunc(l.unconfirmedWrites, func(_, requestID uint64) bool { return requestID <= response.LastReceivedId })
-	l.storeState(response.Inode)
+	l.names.storeResponse(request, response, l.storeState(response.Inode) != nil)
 	if directory := l.storeState(response.Directory); directory != nil {
 		if directory.entries == nil {
 			directory.entries = map[string]uint64{}
@@ -87,6 +89,9 @@ func (c *connection) getLease(inode uint64) (lease leasedInode) {
 func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser bool) (attributes *jobfspb.Attributes, isKnown bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if attributes := c.lookUpNameLocked(directory, name); attributes != nil {
+		return attributes, true
+	}
 	parent := c.leases.inodes[directory]
 	if parent == nil || !isPermitted(parent.attributes.Mode, searchAccess, isSuperuser) {
 		return nil, false

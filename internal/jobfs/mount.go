@@ -50,6 +50,7 @@ type Mount struct {
 	unmountOnce   sync.Once
 	unmountErr    error
 	hasLocks      atomic.Bool
+	hasMappings   atomic.Bool
 	// guestCache is nil without MountConfig.GuestCachePath.
 	guestCache *guestCache
 	// isActive is clear while the mount is restoring.

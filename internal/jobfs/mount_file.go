@@ -130,6 +130,9 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}
 	m.connection.send(remote, nil, nil)
+	if m.hasLocks.Load() || m.hasMappings.Load() { // Other ranks may depend on the end of these.
+		m.connection.queue.WakeSender()
+	}
 	request.ReplyStatus(0)
 }
 

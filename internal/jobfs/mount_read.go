@@ -96,6 +96,7 @@ func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
 
 // noteMappingAndRead fills no page before the server knows that it has to invalidate it.
 func (m *Mount) noteMappingAndRead(read fileRead, handle *fileHandle) {
+	m.hasMappings.Store(true)
 	remote := m.newRequest(read.Request)
 	remote.Operation = &jobfspb.Request_NoteMapping{NoteMapping: &jobfspb.Mapping{IsWritable: !handle.isReadOnly}}
 	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) {

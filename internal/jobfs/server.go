@@ -45,8 +45,10 @@ type Server struct {
 
 	storage *serverStorage
 
-	mu                sync.Mutex
-	tree              *tree
+	mu   sync.Mutex
+	tree *tree
+	// namespace holds the leases on namespaceInode.
+	namespace         inode
 	sessions          map[*session]struct{}
 	lastSessionNumber uint64
 	// failure is the reason why the server has stopped, or nil.
@@ -68,6 +70,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
+		namespace:      inode{number: namespaceInode},
 		config:         config,
 		tree:           loaded,
 		sessions:       map[*session]struct{}{},

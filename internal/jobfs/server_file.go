@@ -142,7 +142,7 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
-	if err := prepareChange(c, node); err != nil {
+	if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {
 		return err
 	}
 	if change.Size != nil {

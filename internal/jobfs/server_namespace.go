@@ -43,6 +43,20 @@ func (s *Server) checkNewEntry(c *call, parent *inode, name []byte) error {
 	return nil
 }
 
+// grantNamespaceLease lets the client cache the name that c has searched for.
+func (s *Server) grantNamespaceLease(c *call) {
+	isSearchable := isPermitted(c.node.mode, unix.X_OK, false) // By every mount of the client.
+	c.response.HasNamespaceLease = isSearchable && s.grantLease(c, &s.namespace, jobfspb.Lease_LEASE_SHARED).Lease != jobfspb.Lease_LEASE_NONE
+}
+
+// getNamespaceOf returns what a change of node's name or mode must recall besides node, or nil. node may be nil.
+func (s *Server) getNamespaceOf(node *inode) *inode {
+	if node == nil || node.children == nil {
+		return nil
+	}
+	return &s.namespace
+}
+
 func (s *Server) lookUpName(c *call, name []byte) error {
 	entry, err := findEntry(c, c.node, name, unix.X_OK)
 	if err != nil {
@@ -53,6 +67,7 @@ func (s *Server) lookUpName(c *call, name []byte) error {
 	} else if err := s.describeInode(c, entry.child); err != nil {
 		return err
 	}
+	s.grantNamespaceLease(c)
 	c.response.Directory = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
 	return err
 }
@@ -62,6 +77,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if err != nil {
 		return err
 	}
+	s.grantNamespaceLease(c)
 	if existing != nil {
 		return s.openExistingEntry(c, existing.child, create)
 	}
@@ -152,7 +168,7 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 	if err := checkRemoval(node, remove.IsDirectory); err != nil {
 		return err
 	}
-	if err := prepareChange(c, c.node, node); err != nil {
+	if err := prepareChange(c, c.node, node, s.getNamespaceOf(node)); err != nil {
 		return err
 	}
 	s.tree.removeLink(entry, time.Now().UnixNano())
@@ -181,7 +197,7 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
 		return err
 	}
-	if err := prepareChange(c, c.node, newParent, moved, replaced); err != nil {
+	if err := prepareChange(c, c.node, newParent, moved, replaced, s.getNamespaceOf(moved), s.getNamespaceOf(replaced)); err != nil {
 		return err
 	}
 	now := time.Now().UnixNano()

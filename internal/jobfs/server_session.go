@@ -180,6 +180,9 @@ func (s *Server) dispatchCall(c *call) error {
 	case *jobfspb.Request_Attach:
 		return s.attachMount(c, operation.Attach)
 	case *jobfspb.Request_AcknowledgeRecall:
+		if c.request.Inode == namespaceInode {
+			c.node = &s.namespace
+		}
 		if c.node != nil {
 			s.endLease(c.session, c.node)
 		}

@@ -2025,6 +2025,8 @@ type Response struct {
 	Invalidation *Invalidation `protobuf:"bytes,13,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
 	// For activate: the mapped inodes that changed during the restore.
 	OutdatedInodes []uint64 `protobuf:"varint,14,rep,packed,name=outdated_inodes,json=outdatedInodes,proto3" json:"outdated_inodes,omitempty"`
+	// For lookup and create: the client has a lease on the names and modes of all directories.
+	HasNamespaceLease bool `protobuf:"varint,30,opt,name=has_namespace_lease,json=hasNamespaceLease,proto3" json:"has_namespace_lease,omitempty"`
 	// For read: the ranges that are in volumes. The payload holds the others, one after the other.
 	// For lease_ranges: the ranges that the client may now write.
 	Extents *ExtentList `protobuf:"bytes,15,opt,name=extents,proto3" json:"extents,omitempty"`
@@ -2162,6 +2164,13 @@ func (x *Response) GetOutdatedInodes() []uint64 {
 		return x.OutdatedInodes
 	}
 	return nil
+}
+
+func (x *Response) GetHasNamespaceLease() bool {
+	if x != nil {
+		return x.HasNamespaceLease
+	}
+	return false
 }
 
 func (x *Response) GetExtents() *ExtentList {
@@ -2338,7 +2347,7 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\":\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x04R\x05mount\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xd5\x06\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x85\a\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x1f\n" +
 	"\vprobe_mount\x18\x02 \x01(\x04R\n" +
@@ -2355,7 +2364,8 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\rlocked_inodes\x18\v \x03(\x04R\flockedInodes\x12\x18\n" +
 	"\afailure\x18\f \x01(\tR\afailure\x12<\n" +
 	"\finvalidation\x18\r \x01(\v2\x18.gang.jobfs.InvalidationR\finvalidation\x12'\n" +
-	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes\x120\n" +
+	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes\x12.\n" +
+	"\x13has_namespace_lease\x18\x1e \x01(\bR\x11hasNamespaceLease\x120\n" +
 	"\aextents\x18\x0f \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12T\n" +
 	"\x10volume_addresses\x18\x10 \x03(\v2).gang.jobfs.Response.VolumeAddressesEntryR\x0fvolumeAddresses\x12:\n" +
 	"\runused_object\x18\x11 \x01(\v2\x15.gang.jobfs.ObjectKeyR\funusedObject\x1aB\n" +

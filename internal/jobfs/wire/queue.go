@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -13,6 +14,8 @@ const (
 	queueCapacity = 4 << 20
 	// frameOverhead approximates the memory of a queued message.
 	frameOverhead = 256
+	// maxSendDelay is how long a frame from PushDelayed waits for others.
+	maxSendDelay = 2 * time.Millisecond
 )
 
 type queuedFrame struct {
@@ -38,11 +41,23 @@ func NewSendQueue() *SendQueue { return &SendQueue{wake: make(chan struct{}, 1)}
 
 // Push appends a frame and takes ownership of message and payload.
 func (q *SendQueue) Push(message proto.Message, payload *Buffer) {
+	q.appendFrame(message, payload)
+	q.WakeSender()
+}
+
+// PushDelayed is Push for a frame that nobody waits for. A burst of them wakes the sender and the receiver once.
+func (q *SendQueue) PushDelayed(message proto.Message) {
+	if isFirst := q.appendFrame(message, nil); isFirst {
+		time.AfterFunc(maxSendDelay, q.WakeSender)
+	}
+}
+
+func (q *SendQueue) appendFrame(message proto.Message, payload *Buffer) (isFirst bool) {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.frames = append(q.frames, queuedFrame{message, payload})
 	q.sizeBytes += frameOverhead + len(payload.Bytes())
-	q.mu.Unlock()
-	q.wakeSender()
+	return len(q.frames) == 1
 }
 
 // Close makes Run return after it has sent the frames queued so far.
@@ -50,10 +65,11 @@ func (q *SendQueue) Close() {
 	q.mu.Lock()
 	q.isClosed = true
 	q.mu.Unlock()
-	q.wakeSender()
+	q.WakeSender()
 }
 
-func (q *SendQueue) wakeSender() {
+// WakeSender sends the frames from PushDelayed now.
+func (q *SendQueue) WakeSender() {
 	select {
 	case q.wake <- struct{}{}:
 	default:
