@@ -156,7 +156,7 @@ func (b *benchmark) measureRackFault(ctx context.Context, name string, signal sy
 		if err != nil || len(job.Ranks) == 0 {
 			return nil, errors.Join(fmt.Errorf("job %s has no ranks before the %s", id, name), err)
 		}
-		for _, rank := range job.Ranks {
+		for _, rank := range append(job.Ranks, &gangpb.RankPlacement{Host: job.Coordinator}) {
 			index := b.getRackIndex(rank)
 			if rankCounts[index]++; jobIDs[index] == nil {
 				jobIDs[index] = map[string]bool{}
@@ -165,7 +165,7 @@ func (b *benchmark) measureRackFault(ctx context.Context, name string, signal sy
 		}
 	}
 	rackIndex := slices.Index(rankCounts, slices.Max(rankCounts[:len(b.racks)]))
-	fmt.Printf("%s: %d hosts with ranks of %d jobs\n", name, b.rackSize, len(jobIDs[rackIndex]))
+	fmt.Printf("%s: %d hosts with ranks or coordinators of %d jobs\n", name, b.rackSize, len(jobIDs[rackIndex]))
 	return b.racks[rackIndex], b.measureFault(ctx, b.racks[rackIndex], signal)
 }
 
