@@ -41,6 +41,8 @@ type Client struct {
 	credentials *pki.Credentials
 	path        string
 	config      *config.Client
+
+	sharedUploads sharedUploads
 }
 
 // Open reads the client configuration at path. An empty path selects $GANG_CONFIG or a default

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -64,8 +63,12 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if packOptions.OutputOnly, err = listOutputOnlyPaths(spec, options); err != nil {
 		return nil, err
 	}
+	if !options.DryRun {
+		if spec, err = c.addSharedInputs(ctx, spec, options.InputDirectory, &packOptions); err != nil {
+			return nil, err
+		}
+	}
 	if options.IsUnattended && !options.DryRun && spec.GetOutputDirectory() != "" {
-		spec = proto.CloneOf(spec)
 		if spec.OutputIdentities, err = delivery.MarkOutputDirectory(spec.GetOutputDirectory(), options.InputDirectory); err != nil {
 			return nil, err
 		}
@@ -77,15 +80,8 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	}
 	job := response.GetJob()
 	defer c.keepUploadAlive(ctx, job.GetId())()
-	err = repeatTransfer(ctx, func() (err error) {
-		if response == nil {
-			// The repeated request names hosts that are alive now, or shows that the upload did complete.
-			if response, err = c.CreateJob(ctx, request); err != nil {
-				return err
-			}
-		}
-		defer func() { response = nil }()
-		return c.uploadToAnyHost(ctx, response, options.InputDirectory, packOptions)
+	err = c.uploadAllInputs(ctx, packOptions, func(packOptions jobfs.PackOptions) error {
+		return c.uploadDirectory(ctx, request, response, func(w io.Writer) error { return jobfs.PackInput(ctx, options.InputDirectory, w, packOptions) })
 	})
 	if err != nil {
 		c.abandonJob(ctx, job.GetId())
@@ -95,6 +91,23 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		job = current
 	}
 	return job, nil
+}
+
+// packFunc writes an input stream.
+type packFunc func(io.Writer) error
+
+// uploadDirectory uploads the input of the job for which request got response.
+func (c *Client) uploadDirectory(ctx context.Context, request *gangpb.CreateJobRequest, response *gangpb.CreateJobResponse, pack packFunc) error {
+	return repeatTransfer(ctx, func() (err error) {
+		if response == nil {
+			// The repeated request names hosts that are alive now, or shows that the upload did complete.
+			if response, err = c.CreateJob(ctx, request); err != nil {
+				return err
+			}
+		}
+		defer func() { response = nil }()
+		return c.uploadToAnyHost(ctx, response, pack)
+	})
 }
 
 func listOutputOnlyPaths(spec *gangpb.JobSpec, options SubmitOptions) (paths []string, err error) {
@@ -165,21 +178,21 @@ func checkInputIsPublic(directory string, privatePaths []string) error {
 	return nil
 }
 
-func (c *Client) uploadToAnyHost(ctx context.Context, created *gangpb.CreateJobResponse, directory string, options jobfs.PackOptions) error {
+func (c *Client) uploadToAnyHost(ctx context.Context, created *gangpb.CreateJobResponse, pack packFunc) error {
 	job := created.GetJob()
 	if job.GetState() != gangpb.JobState_JOB_STATE_UPLOADING {
 		return nil
 	}
 	err := status.Error(codes.Unavailable, "no host is ready to receive the input")
 	for _, host := range created.GetUploadHosts() {
-		if err = c.uploadInput(ctx, job.GetId(), job.GetAddresses()[host], directory, options); !isTransient(err) {
+		if err = c.uploadInput(ctx, job.GetId(), job.GetAddresses()[host], pack); !isTransient(err) {
 			break
 		}
 	}
 	return err
 }
 
-func (c *Client) uploadInput(ctx context.Context, jobID string, address *gangpb.HostAddress, directory string, options jobfs.PackOptions) error {
+func (c *Client) uploadInput(ctx context.Context, jobID string, address *gangpb.HostAddress, pack packFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	agent, err := c.connectToAgent(address)
@@ -192,7 +205,7 @@ func (c *Client) uploadInput(ctx context.Context, jobID string, address *gangpb.
 	}
 	sender := &uploadWriter{stream: stream, jobID: jobID}
 	buffered := bufio.NewWriterSize(sender, uploadChunkBytes)
-	if err = jobfs.PackInput(ctx, directory, buffered, options); err == nil {
+	if err = pack(buffered); err == nil {
 		err = buffered.Flush()
 	}
 	if err != nil && !sender.wasEndedByHost {

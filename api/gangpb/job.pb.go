@@ -81,6 +81,9 @@ type JobKind int32
 const (
 	JobKind_JOB_KIND_MPI   JobKind = 0
 	JobKind_JOB_KIND_BATCH JobKind = 1
+	// The record of one large input file, which succeeds with its upload and is not listed. CreateJob
+	// returns the caller's existing one, if there is one with the same digest.
+	JobKind_JOB_KIND_SHARED_INPUT JobKind = 2
 )
 
 // Enum value maps for JobKind.
@@ -88,10 +91,12 @@ var (
 	JobKind_name = map[int32]string{
 		0: "JOB_KIND_MPI",
 		1: "JOB_KIND_BATCH",
+		2: "JOB_KIND_SHARED_INPUT",
 	}
 	JobKind_value = map[string]int32{
-		"JOB_KIND_MPI":   0,
-		"JOB_KIND_BATCH": 1,
+		"JOB_KIND_MPI":          0,
+		"JOB_KIND_BATCH":        1,
+		"JOB_KIND_SHARED_INPUT": 2,
 	}
 )
 
@@ -233,7 +238,10 @@ type JobSpec struct {
 	// is output_directory, and the others are directories that its links lead to.
 	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities,proto3" json:"output_identities,omitempty"`
 	// This many consecutive ranks share a VM, which MPI sees as a node. The last VM may have fewer. 0 means 1.
-	RanksPerVm    uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm,proto3" json:"ranks_per_vm,omitempty"`
+	RanksPerVm uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm,proto3" json:"ranks_per_vm,omitempty"`
+	// The digests of the input files that are stored once for all jobs of the owner. The client library
+	// sets them. A JOB_KIND_SHARED_INPUT has only its own.
+	SharedInputs  [][]byte `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs,proto3" json:"shared_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +435,13 @@ func (x *JobSpec) GetRanksPerVm() uint32 {
 		return x.RanksPerVm
 	}
 	return 0
+}
+
+func (x *JobSpec) GetSharedInputs() [][]byte {
+	if x != nil {
+		return x.SharedInputs
+	}
+	return nil
 }
 
 type Dependency struct {
@@ -851,6 +866,8 @@ type Job struct {
 	// The job for which this one is being or has been suspended. It resumes by itself.
 	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy,proto3" json:"preempted_by,omitempty"`
 	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery,proto3" json:"output_delivery,omitempty"`
+	// Indexed like spec.shared_inputs. Not stored.
+	SharedInputs []*SharedInput `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs,proto3" json:"shared_inputs,omitempty"`
 	// Filled in replies to GetJob and WatchJob for users.
 	StepHistory   *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1072,6 +1089,13 @@ func (x *Job) GetPreemptedBy() string {
 func (x *Job) GetOutputDelivery() *OutputDelivery {
 	if x != nil {
 		return x.OutputDelivery
+	}
+	return nil
+}
+
+func (x *Job) GetSharedInputs() []*SharedInput {
+	if x != nil {
+		return x.SharedInputs
 	}
 	return nil
 }
@@ -1626,6 +1650,60 @@ func (x *SavedImage) GetSignalSequence() uint64 {
 	return 0
 }
 
+// SharedInput is the image of an input file, in the store of the job with job_id.
+type SharedInput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Unset if it is not uploaded yet, or lost.
+	Image         *SavedImage `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedInput) Reset() {
+	*x = SharedInput{}
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedInput) ProtoMessage() {}
+
+func (x *SharedInput) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedInput.ProtoReflect.Descriptor instead.
+func (*SharedInput) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SharedInput) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *SharedInput) GetImage() *SavedImage {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1637,7 +1715,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1727,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1740,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holder) GetHost() string {
@@ -1701,7 +1779,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1791,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1804,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JobProgress) GetStepTime() *durationpb.Duration {
@@ -1805,7 +1883,7 @@ type TimeAccount struct {
 
 func (x *TimeAccount) Reset() {
 	*x = TimeAccount{}
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1895,7 @@ func (x *TimeAccount) String() string {
 func (*TimeAccount) ProtoMessage() {}
 
 func (x *TimeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1908,7 @@ func (x *TimeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
 func (*TimeAccount) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimeAccount) GetProductiveSeconds() float64 {
@@ -1919,7 +1997,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2009,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2022,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2021,7 +2099,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\a\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\a\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2048,7 +2126,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bensemble\x18= \x01(\v2\x11.gang.v1.EnsembleR\bensemble\x12G\n" +
 	"\x11output_identities\x18> \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12 \n" +
 	"\franks_per_vm\x18F \x01(\rR\n" +
-	"ranksPerVmB\b\n" +
+	"ranksPerVm\x12#\n" +
+	"\rshared_inputs\x18P \x03(\fR\fsharedInputsB\b\n" +
 	"\x06_umask\"B\n" +
 	"\n" +
 	"Dependency\x12\x10\n" +
@@ -2075,8 +2154,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xdd\n" +
-	"\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x98\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2109,7 +2187,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +
 	"\x13awaits_dependencies\x18< \x01(\bR\x12awaitsDependencies\x12!\n" +
 	"\fpreempted_by\x18= \x01(\tR\vpreemptedBy\x12@\n" +
-	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x127\n" +
+	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x129\n" +
+	"\rshared_inputs\x18P \x03(\v2\x14.gang.v1.SharedInputR\fsharedInputs\x127\n" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
@@ -2163,7 +2242,10 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\aholders\x18\x02 \x03(\v2\x0f.gang.v1.HolderR\aholders\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
-	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\"7\n" +
+	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\"O\n" +
+	"\vSharedInput\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
+	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xcf\x02\n" +
@@ -2211,10 +2293,11 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x13DELIVERY_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16DELIVERY_STATE_PENDING\x10\x01\x12\x1a\n" +
 	"\x16DELIVERY_STATE_WRITTEN\x10\x02\x12\x19\n" +
-	"\x15DELIVERY_STATE_FAILED\x10\x03*/\n" +
+	"\x15DELIVERY_STATE_FAILED\x10\x03*J\n" +
 	"\aJobKind\x12\x10\n" +
 	"\fJOB_KIND_MPI\x10\x00\x12\x12\n" +
-	"\x0eJOB_KIND_BATCH\x10\x01*\xe2\x01\n" +
+	"\x0eJOB_KIND_BATCH\x10\x01\x12\x19\n" +
+	"\x15JOB_KIND_SHARED_INPUT\x10\x02*\xe2\x01\n" +
 	"\bJobState\x12\x17\n" +
 	"\x13JOB_STATE_UPLOADING\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -2239,7 +2322,7 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_gangpb_job_proto_goTypes = []any{
 	(DeliveryState)(0),            // 0: gang.v1.DeliveryState
 	(JobKind)(0),                  // 1: gang.v1.JobKind
@@ -2259,26 +2342,27 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	(*Generation)(nil),            // 15: gang.v1.Generation
 	(*Checkpoint)(nil),            // 16: gang.v1.Checkpoint
 	(*SavedImage)(nil),            // 17: gang.v1.SavedImage
-	(*Holder)(nil),                // 18: gang.v1.Holder
-	(*JobProgress)(nil),           // 19: gang.v1.JobProgress
-	(*TimeAccount)(nil),           // 20: gang.v1.TimeAccount
-	(*Event)(nil),                 // 21: gang.v1.Event
-	nil,                           // 22: gang.v1.Job.AddressesEntry
-	nil,                           // 23: gang.v1.Event.NumbersEntry
-	nil,                           // 24: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
-	(*WarningSignal)(nil),         // 26: gang.v1.WarningSignal
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*Cause)(nil),                 // 28: gang.v1.Cause
-	(*JobSignal)(nil),             // 29: gang.v1.JobSignal
-	(*StepHistory)(nil),           // 30: gang.v1.StepHistory
+	(*SharedInput)(nil),           // 18: gang.v1.SharedInput
+	(*Holder)(nil),                // 19: gang.v1.Holder
+	(*JobProgress)(nil),           // 20: gang.v1.JobProgress
+	(*TimeAccount)(nil),           // 21: gang.v1.TimeAccount
+	(*Event)(nil),                 // 22: gang.v1.Event
+	nil,                           // 23: gang.v1.Job.AddressesEntry
+	nil,                           // 24: gang.v1.Event.NumbersEntry
+	nil,                           // 25: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*WarningSignal)(nil),         // 27: gang.v1.WarningSignal
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 29: gang.v1.Cause
+	(*JobSignal)(nil),             // 30: gang.v1.JobSignal
+	(*StepHistory)(nil),           // 31: gang.v1.StepHistory
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	1,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
 	8,  // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	25, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	25, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	26, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	26, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	26, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	27, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
 	4,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
 	5,  // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
 	6,  // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
@@ -2289,45 +2373,47 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	11, // 12: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
 	16, // 13: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
 	13, // 14: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	27, // 15: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	27, // 16: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	27, // 17: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	28, // 15: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	28, // 16: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	28, // 17: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
 	14, // 18: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	19, // 19: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	22, // 20: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	20, // 21: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	20, // 19: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	23, // 20: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	21, // 21: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
 	16, // 22: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	28, // 23: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	29, // 24: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	29, // 23: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	30, // 24: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
 	7,  // 25: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	30, // 26: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	2,  // 27: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	28, // 28: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	15, // 29: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	17, // 30: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	17, // 31: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	17, // 32: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	17, // 33: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	17, // 34: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	27, // 35: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	27, // 36: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	25, // 37: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	20, // 38: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	18, // 39: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	25, // 40: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	25, // 41: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	25, // 42: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	20, // 43: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	27, // 44: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	23, // 45: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	24, // 46: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	28, // 47: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	12, // 48: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	18, // 26: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	31, // 27: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	2,  // 28: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	29, // 29: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	15, // 30: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	17, // 31: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	17, // 32: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	17, // 33: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	17, // 34: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	17, // 35: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	28, // 36: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	28, // 37: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	26, // 38: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	21, // 39: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	19, // 40: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	17, // 41: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	26, // 42: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	26, // 43: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	26, // 44: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	21, // 45: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	28, // 46: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	24, // 47: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	25, // 48: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	29, // 49: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	12, // 50: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -2339,14 +2425,14 @@ func file_api_gangpb_job_proto_init() {
 	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_timeline_proto_init()
 	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_gangpb_job_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_gangpb_job_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

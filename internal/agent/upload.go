@@ -38,7 +38,7 @@ func (s *jobDataService) UploadInput(stream uploadStream) error {
 		return stream.SendAndClose(&emptypb.Empty{})
 	}
 	reader := &uploadReader[*gangpb.UploadInputRequest]{receive: stream.Recv, data: first.Data}
-	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, reader, w) })
+	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, reader, w, len(job.SharedInputs)) })
 	if err != nil {
 		return err
 	}

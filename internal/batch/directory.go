@@ -17,12 +17,13 @@ import (
 
 // jobDirectory is a batch job's copy of its input, with its server and its only mount on this host.
 type jobDirectory struct {
-	job    *job
-	input  *store.Image
-	server *jobfs.Server
-	volume *jobfs.Volume
-	client *jobfs.Client
-	mount  *jobfs.Mount
+	job          *job
+	input        *store.Image
+	sharedInputs worker.SharedInputs
+	server       *jobfs.Server
+	volume       *jobfs.Volume
+	client       *jobfs.Client
+	mount        *jobfs.Mount
 	// scratchPath contains mountPath.
 	scratchPath, mountPath string
 }
@@ -37,6 +38,10 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 	if d.input, err = j.openInput(d.mountPath); err != nil {
 		return d, err
 	}
+	d.sharedInputs = worker.NewSharedInputs(j.config.Store, j.description)
+	if err := d.sharedInputs.Fetch(j.ctx); err != nil {
+		return d, err
+	}
 	guard := diskspace.NewGuard(d.scratchPath, diskspace.Batch)
 	// A refusal would stop the directory, and lose what the job has written so far.
 	admitWrite := func(byteCount int, getUnsavedBytes func() uint64) error {
@@ -47,7 +52,8 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 		return nil
 	}
 	d.server, err = jobfs.NewServer(j.ctx, jobfs.ServerConfig{
-		Image: d.input, ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
+		Image: d.input, SharedInputs: d.sharedInputs.ListReaders(),
+		ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
 	})
 	if err != nil {
 		return d, err
@@ -73,7 +79,9 @@ func (j *job) openInput(emptyDirectory string) (*store.Image, error) {
 	if err := jobfs.PackInput(j.ctx, emptyDirectory, &stream, jobfs.PackOptions{}); err != nil {
 		return nil, err
 	}
-	image, _, err := j.writeImage(nil, func(ctx context.Context, writer sparse.Writer) error { return jobfs.ImportInput(ctx, &stream, writer) })
+	image, _, err := j.writeImage(nil, func(ctx context.Context, writer sparse.Writer) error {
+		return jobfs.ImportInput(ctx, &stream, writer, 0)
+	})
 	return image, err
 }
 
@@ -108,6 +116,7 @@ func (d *jobDirectory) release() error {
 
 func (d *jobDirectory) close() error {
 	err := d.release()
+	d.sharedInputs.Close()
 	if d.input != nil {
 		d.input.Close()
 	}

@@ -28,7 +28,7 @@ func FuzzImportInput(f *testing.F) {
 	addSeedStream(f)
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		writer := sparsetest.NewWriter(nil)
-		if ImportInput(context.Background(), bytes.NewReader(stream), writer) != nil {
+		if ImportInput(context.Background(), bytes.NewReader(stream), writer, 0) != nil {
 			return
 		}
 		if err := ExportChanges(context.Background(), writer.Finish(), io.Discard); err != nil {

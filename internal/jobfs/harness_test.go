@@ -95,7 +95,7 @@ func packAndImport(directory string, options PackOptions) *sparsetest.Image {
 	var stream bytes.Buffer
 	check(PackInput(context.Background(), directory, &stream, options))
 	writer := sparsetest.NewWriter(nil)
-	check(ImportInput(context.Background(), &stream, writer))
+	check(ImportInput(context.Background(), &stream, writer, 0))
 	return writer.Finish()
 }
 

@@ -15,14 +15,14 @@ import (
 )
 
 // ImportInput builds a job directory's first image from the stream of PackInput. The base of w is empty.
-func ImportInput(ctx context.Context, r io.Reader, w sparse.Writer) error {
-	if err := importInput(ctx, newStreamReader(ctx, r), w); err != nil {
+func ImportInput(ctx context.Context, r io.Reader, w sparse.Writer, sharedInputCount int) error {
+	if err := importInput(ctx, newStreamReader(ctx, r), w, sharedInputCount); err != nil {
 		return fmt.Errorf("import input directory: %w", err)
 	}
 	return nil
 }
 
-func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) error {
+func importInput(ctx context.Context, stream *streamReader, w sparse.Writer, sharedInputCount int) error {
 	input, err := stream.readListing(MaxInputEntryCount + 1)
 	if err != nil {
 		return err
@@ -34,9 +34,15 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer) err
 	}
 	digests := map[string][]byte{}
 	for _, entry := range input.entries {
-		if !hasContents(entry) {
+		switch node := nodes[string(entry.Path)]; {
+		case entry.SharedInput != 0:
+			err = imported.importSharedInput(entry, node, sharedInputCount)
+		case hasContents(entry):
+			err = importContents(ctx, stream, entry, w, getSlotExtent(node.slot).Offset)
+		default:
 			entry.ContentDigest = digests[string(entry.HardLinkTarget)]
-		} else if err := importContents(ctx, stream, entry, w, getSlotExtent(nodes[string(entry.Path)].slot).Offset); err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		digests[string(entry.Path)] = entry.ContentDigest

@@ -31,6 +31,7 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 	if err != nil {
 		return err
 	}
+	base.isInput = true
 	merged := &mergedInput{root: &mergedPath{children: map[string]*mergedPath{}}, removals: map[string]*jobfspb.Entry{}}
 	for _, entry := range base.manifest.Entries {
 		merged.setPath(base, entry, string(entry.Path), false)
@@ -57,6 +58,8 @@ type layer struct {
 	tree     *tree
 	manifest *jobfspb.InputManifest
 	changes  listing
+	// isInput marks the upload of the job that gets the new input.
+	isInput bool
 }
 
 func readLayer(ctx context.Context, image sparse.Reader) (*layer, error) {
@@ -225,14 +228,16 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	}
 	var files []savedFile
 	for _, merged := range paths {
-		if hasContents(merged.entry) {
+		if hasContents(merged.entry) && !merged.isSharedInput() {
 			files = append(files, savedFile{merged.source.image, merged.node})
 		}
 	}
 	prefetcher := newFilePrefetcher(ctx, files)
 	defer prefetcher.close()
 	for _, merged := range paths {
-		if hasContents(merged.entry) {
+		if hasContents(merged.entry) && merged.isSharedInput() {
+			imported.assignExtents(nodes[string(merged.entry.Path)], merged.node.extents)
+		} else if hasContents(merged.entry) {
 			if err := merged.copyContents(ctx, w, getSlotExtent(nodes[string(merged.entry.Path)].slot).Offset, prefetcher); err != nil {
 				return fmt.Errorf("copy %q: %w", merged.entry.Path, err)
 			}
@@ -245,6 +250,9 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	}
 	return writeTree(ctx, w, imported.encode())
 }
+
+// isSharedInput reports whether the file is a shared input of the new job, which is not copied.
+func (p *mergedPath) isSharedInput() bool { return p.source.isInput && len(p.node.extents) > 0 }
 
 // copyContents stores the next file of prefetcher at start, and sets its digest.
 func (p *mergedPath) copyContents(ctx context.Context, w sparse.Writer, start uint64, prefetcher *filePrefetcher) error {

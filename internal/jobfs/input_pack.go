@@ -37,6 +37,8 @@ type PackOptions struct {
 	Mounts []string
 	// Stdin, if set, is stored beside the directory, for ReadStdin.
 	Stdin *io.SectionReader
+	// SharedInputs are left out, and named by their positions in this list.
+	SharedInputs []SharedInput
 	// OnProgress, if set, receives the total number of bytes read so far.
 	OnProgress func(bytes int64)
 }
@@ -52,6 +54,7 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
+	scanner.markSharedInputs(options.SharedInputs)
 	contents := &listing{entries: scanner.entries}
 	if options.Stdin != nil {
 		if contents.stdin, err = newStdinEntry(uint64(options.Stdin.Size())); err != nil {
@@ -60,31 +63,38 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 	}
 	buffer := make([]byte, wire.MaxPayloadSize)
 	var totalBytes int64
-	err = writeStream(ctx, w, contents, func(entry *jobfspb.Entry, handler dataHandler) error {
-		digest := newContentDigest()
+	err = writeStream(ctx, w, contents, func(entry *jobfspb.Entry, handler dataHandler) (err error) {
 		sendData := func(data []byte, offset uint64) error {
 			if totalBytes += int64(len(data)); options.OnProgress != nil {
 				options.OnProgress(totalBytes)
 			}
-			digest.addData(data, offset)
 			return handler(data, offset)
 		}
 		if entry == contents.stdin {
 			return readSparseFile(options.Stdin, entry.Size, buffer, sendData)
 		}
-		file, err := os.Open(scanner.sourcePaths[entry])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		err = readSparseFile(file, entry.Size, buffer, sendData)
-		entry.ContentDigest = digest.getSum()
+		entry.ContentDigest, err = readInputFile(scanner.sourcePaths[entry], entry.Size, buffer, sendData)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
 	return nil
+}
+
+// readInputFile is readSparseFile for a path, and returns the digest of the contents.
+func readInputFile(sourcePath string, size uint64, buffer []byte, handler dataHandler) ([]byte, error) {
+	file, err := os.Open(sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	digest := newContentDigest()
+	err = readSparseFile(file, size, buffer, func(data []byte, offset uint64) error {
+		digest.addData(data, offset)
+		return handler(data, offset)
+	})
+	return digest.getSum(), err
 }
 
 type sparseFile interface {

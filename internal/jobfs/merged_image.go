@@ -12,7 +12,8 @@ import (
 
 // mergedImage is the image that a directory would have if the server had stored every write.
 type mergedImage struct {
-	directory sparse.Reader
+	directory    sparse.Reader
+	sharedInputs []sparse.Reader
 	// files are those that have extents, by slot.
 	files   map[uint32]*inode
 	objects map[objectKey]savedObject
@@ -25,12 +26,12 @@ type savedObject struct {
 
 // MergeVolumes returns a checkpoint's job directory as one image, for ExportChanges and OverlayInput.
 // Each call of its methods must stay within one file.
-func MergeVolumes(ctx context.Context, directory sparse.Reader, volumes []sparse.Reader) (sparse.Reader, error) {
+func MergeVolumes(ctx context.Context, directory sparse.Reader, volumes []sparse.Reader, sharedInputs ...sparse.Reader) (sparse.Reader, error) {
 	saved, _, err := readTree(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	merged := &mergedImage{directory: directory, files: map[uint32]*inode{}, objects: map[objectKey]savedObject{}}
+	merged := &mergedImage{directory: directory, sharedInputs: sharedInputs, files: map[uint32]*inode{}, objects: map[objectKey]savedObject{}}
 	for _, volume := range volumes {
 		objects, err := readVolumeIndex(ctx, volume)
 		if err != nil {
@@ -59,6 +60,9 @@ func (m *mergedImage) findFile(offset uint64) (node *inode, slotOffset uint64) {
 }
 
 func (m *mergedImage) findObject(node *inode, id uint64) (savedObject, error) {
+	if id <= uint64(len(m.sharedInputs)) {
+		return savedObject{m.sharedInputs[id-1], sharedInputExtent}, nil
+	}
 	object, isFound := m.objects[objectKey{node.number, id}]
 	if !isFound {
 		return savedObject{}, fmt.Errorf("%w: no volume has object %016x of %q", ErrInvalidImage, id, node.getPath())

@@ -26,6 +26,8 @@ var (
 type ServerConfig struct {
 	// Image is the result of ImportInput or of a snapshot.
 	Image sparse.Reader
+	// SharedInputs are the images of the job's shared inputs, in order.
+	SharedInputs []sparse.Reader
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
@@ -92,7 +94,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	}
 	scratch.AdmitWrite = config.AdmitWrite
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, s.fail)
+	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, config.SharedInputs, s.fail)
 	return s, nil
 }
 

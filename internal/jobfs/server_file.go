@@ -1,6 +1,7 @@
 package jobfs
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +28,8 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 	var data *wire.Buffer
 	storedExtents, err := s.locateRead(c, request)
 	if len(storedExtents) > 0 {
-		finishRead := s.storage.beginRead(c.node.slot, storedExtents)
+		sharedExtents := slices.DeleteFunc(c.node.extents.clip(storedExtents.getBounds()), func(part extent) bool { return !isSharedInput(part.owner) })
+		finishRead := s.storage.beginRead(c.node.slot, storedExtents, sharedExtents)
 		s.mu.Unlock()
 		data, err = finishRead()
 		s.mu.Lock()
@@ -53,7 +55,7 @@ func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) 
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
 	start, end := clipRead(request.Offset, uint64(request.Length), node.size)
-	inVolumes := node.extents.clip(start, end)
+	inVolumes := slices.DeleteFunc(node.extents.clip(start, end), func(part extent) bool { return isSharedInput(part.owner) })
 	if len(inVolumes) > 0 {
 		c.response.Extents = inVolumes.encode()
 		c.response.VolumeAddresses = node.listVolumeAddresses(c.response.Extents.Objects)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/sparse"
 )
 
 // maxQueuedWriteBytes is the size of the queued writes above which the server receives no more.
@@ -16,10 +17,11 @@ const maxQueuedWriteBytes = 16 << 20
 // goroutine runs them, so that no call waits for the disk unless it needs data.
 type serverStorage struct {
 	// ctx ends, with the cause, when the storage fails or the server closes.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	stopped chan struct{}
-	scratch *blockmap.Scratch
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	stopped      chan struct{}
+	scratch      *blockmap.Scratch
+	sharedInputs []sparse.Reader
 
 	mu          sync.Mutex
 	changed     *sync.Cond
@@ -34,9 +36,9 @@ type serverStorage struct {
 	imageReaders *sync.WaitGroup
 }
 
-func startServerStorage(ctx context.Context, backing blockmap.Backing, onFailure func(error)) *serverStorage {
+func startServerStorage(ctx context.Context, backing blockmap.Backing, sharedInputs []sparse.Reader, onFailure func(error)) *serverStorage {
 	s := &serverStorage{
-		stopped: make(chan struct{}), scratch: backing.Scratch, backing: backing,
+		stopped: make(chan struct{}), scratch: backing.Scratch, backing: backing, sharedInputs: sharedInputs,
 		changedFiles: map[uint32]*blockmap.File{}, imageReaders: &sync.WaitGroup{},
 	}
 	s.changed = sync.NewCond(&s.mu)
@@ -145,8 +147,8 @@ func (s *serverStorage) truncate(slot uint32, size uint64) {
 }
 
 // beginRead reads extents as of the tasks queued so far. The caller must call finish, which returns
-// their contents one after the other.
-func (s *serverStorage) beginRead(slot uint32, extents extentMap) (finish func() (*wire.Buffer, error)) {
+// their contents one after the other. sharedExtents are the parts of them that are in shared inputs.
+func (s *serverStorage) beginRead(slot uint32, extents, sharedExtents extentMap) (finish func() (*wire.Buffer, error)) {
 	start, end := extents.getBounds()
 	var buffer *wire.Buffer
 	var readImage func() error
@@ -160,7 +162,10 @@ func (s *serverStorage) beginRead(slot uint32, extents extentMap) (finish func()
 		imageReaders.Add(1)
 		readImage = func() error {
 			defer imageReaders.Done()
-			return blockmap.ReadImage(s.ctx, image, imageReads)
+			if err := blockmap.ReadImage(s.ctx, image, imageReads); err != nil {
+				return err
+			}
+			return readSharedInputs(s.ctx, s.sharedInputs, sharedExtents, buffer.Bytes(), start)
 		}
 		return nil
 	})

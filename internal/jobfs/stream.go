@@ -50,7 +50,7 @@ type listing struct {
 
 // listFiles returns the entries whose contents follow the listing, in order.
 func (l *listing) listFiles() []*jobfspb.Entry {
-	files := slices.DeleteFunc(slices.Clone(l.entries), func(entry *jobfspb.Entry) bool { return !hasContents(entry) })
+	files := slices.DeleteFunc(slices.Clone(l.entries), func(entry *jobfspb.Entry) bool { return !hasContents(entry) || entry.SharedInput != 0 })
 	if l.stdin != nil {
 		files = append(files, l.stdin)
 	}

@@ -181,7 +181,7 @@ func (v *Volume) acquireWritable(inode uint64) (*object, error) {
 		return nil, err
 	}
 	if len(v.objects[inode]) == 0 {
-		v.objects[inode] = []*object{{objectKey: objectKey{inode, rand.Uint64N(math.MaxUint64) + 1}, userCount: 1}}
+		v.objects[inode] = []*object{{objectKey: objectKey{inode, max(rand.Uint64(), MaxSharedInputCount+1)}, userCount: 1}}
 	}
 	o := v.objects[inode][0]
 	o.userCount++

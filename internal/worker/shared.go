@@ -8,6 +8,7 @@ import (
 	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/pmi"
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -22,6 +23,7 @@ var pmiRegion = sparse.GetRegion(joblog.RegionCount)
 // sharedState is what all ranks of an incarnation share. It is on the coordinator's host.
 type sharedState struct {
 	files    *jobfs.Server
+	inputs   SharedInputs
 	log      *joblog.Log
 	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
@@ -47,6 +49,8 @@ func (j *job) openShared(current *operation, description *gangpb.Job) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.shared = shared
+	// A drain or a repair may move the inputs away from the holders in description. A read reports any error.
+	j.actions.Go(func() { _ = shared.inputs.Fetch(pacing.WithClass(j.ctx, pacing.Repair)) })
 	return nil
 }
 
@@ -56,7 +60,9 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		return err
 	}
 	shared.directoryImages.adopt(image)
+	shared.inputs = NewSharedInputs(j.config.Store, description)
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
+		SharedInputs:     shared.inputs.ListReaders(),
 		Image:            image,
 		ScratchDirectory: filepath.Join(j.directory, "files"),
 		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
@@ -127,6 +133,7 @@ func (s *sharedState) close() {
 	if s.files != nil {
 		s.files.Close()
 	}
+	s.inputs.Close()
 	if s.log != nil {
 		// Its files are scratch files of an incarnation that is over.
 		_ = s.log.Close()

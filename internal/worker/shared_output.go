@@ -15,12 +15,13 @@ import (
 type SavedDirectory struct {
 	sparse.Reader
 	images []*store.Image
+	inputs SharedInputs
 }
 
 // OpenSavedDirectory opens the job directory of job's checkpoint, with the holders of its images as the sources.
 func OpenSavedDirectory(ctx context.Context, blocks *store.Store, job *gangpb.Job) (*SavedDirectory, error) {
 	savedImages := job.Checkpoint.ListDirectoryImages()
-	directory := &SavedDirectory{images: make([]*store.Image, len(savedImages))}
+	directory := &SavedDirectory{images: make([]*store.Image, len(savedImages)), inputs: NewSharedInputs(blocks, job)}
 	readers := make([]sparse.Reader, len(savedImages))
 	var tasks errgroup.Group
 	tasks.SetLimit(sparse.ParallelReadCount)
@@ -37,7 +38,7 @@ func OpenSavedDirectory(ctx context.Context, blocks *store.Store, job *gangpb.Jo
 	}
 	err := tasks.Wait()
 	if err == nil {
-		directory.Reader, err = jobfs.MergeVolumes(ctx, readers[0], readers[1:])
+		directory.Reader, err = jobfs.MergeVolumes(ctx, readers[0], readers[1:], directory.inputs.ListReaders()...)
 	}
 	if err != nil {
 		directory.Close()
@@ -48,6 +49,7 @@ func OpenSavedDirectory(ctx context.Context, blocks *store.Store, job *gangpb.Jo
 
 // Close closes the images.
 func (d *SavedDirectory) Close() {
+	d.inputs.Close()
 	for _, image := range d.images {
 		if image != nil {
 			image.Close()

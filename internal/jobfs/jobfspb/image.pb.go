@@ -399,7 +399,7 @@ func (x *ExtentList) GetValues() []uint64 {
 type ObjectKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	// Random, and not 0.
+	// Random, or the position of a shared input.
 	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -725,7 +725,9 @@ type Entry struct {
 	// For an output: it is the unchanged input, which the client asked for.
 	IsRestoredInput bool `protobuf:"varint,10,opt,name=is_restored_input,json=isRestoredInput,proto3" json:"is_restored_input,omitempty"`
 	// For an input: it is the output of a job that this one runs after.
-	IsInherited   bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	IsInherited bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// In an input stream: the position, from 1, of the shared input that holds the contents, which are then left out.
+	SharedInput   uint32 `protobuf:"varint,70,opt,name=shared_input,json=sharedInput,proto3" json:"shared_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *Entry) GetIsInherited() bool {
 		return x.IsInherited
 	}
 	return false
+}
+
+func (x *Entry) GetSharedInput() uint32 {
+	if x != nil {
+		return x.SharedInput
+	}
+	return 0
 }
 
 // InputManifest describes the input directory. It never changes after the import.
@@ -1039,7 +1048,7 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xa5\x03\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xc8\x03\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1052,7 +1061,8 @@ const file_internal_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x0ereplaced_input\x18\t \x01(\v2\x11.gang.jobfs.EntryR\rreplacedInput\x12*\n" +
 	"\x11is_restored_input\x18\n" +
 	" \x01(\bR\x0fisRestoredInput\x12!\n" +
-	"\fis_inherited\x18< \x01(\bR\visInherited\"\xb5\x01\n" +
+	"\fis_inherited\x18< \x01(\bR\visInherited\x12!\n" +
+	"\fshared_input\x18F \x01(\rR\vsharedInput\"\xb5\x01\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +

@@ -65,11 +65,15 @@ func (c *Core) commitInput(caller string, request *gangpb.CommitCheckpointReques
 	if input.GetId() != 0 || input.GetGeneration().Compare(nil) != 0 || len(input.GetRanks()) > 0 {
 		return status.Errorf(codes.Aborted, "commit input of job %s: expected ID 0, the zero generation and no rank images", j.GetId())
 	}
-	if err := c.validateCopies(j, input); err != nil {
+	if err := cmp.Or(c.validateCopies(j, input), c.checkSharedInputs(j)); err != nil {
 		return status.Errorf(codes.Aborted, "commit input of job %s: %v", j.GetId(), err)
 	}
 	c.setCheckpoint(j, input)
-	c.submitJob(j)
+	if isSharedInput(j.Job) {
+		c.finishSharedInput(j)
+	} else {
+		c.submitJob(j)
+	}
 	return nil
 }
 
@@ -129,7 +133,7 @@ func (c *Core) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 
 // countRequiredCopies lets a cluster of one host run batch jobs.
 func (c *Core) countRequiredCopies(spec *gangpb.JobSpec) int {
-	if spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH && len(c.hosts) == 1 {
+	if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI && len(c.hosts) == 1 {
 		return 1
 	}
 	return requiredCopyCount

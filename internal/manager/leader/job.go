@@ -235,6 +235,9 @@ func mayControl(caller pki.Identity, j *job) bool {
 // findOwnJob is findJob for calls that change the job.
 func (c *Core) findOwnJob(caller pki.Identity, reference string) (*job, error) {
 	j, err := c.findJob(caller, reference)
+	if err == nil && isSharedInput(j.Job) {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is a shared input, which is removed with the last job that has it", j.GetId())
+	}
 	if err == nil && !mayControl(caller, j) {
 		return nil, status.Errorf(codes.PermissionDenied, "job %s belongs to %s, not to %s", j.GetId(), j.GetOwner().GetName(), caller.Name)
 	}

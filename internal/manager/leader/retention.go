@@ -40,7 +40,8 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 // isResultUnconfirmed reports whether no client has seen how the job ended. Its holders then keep its record.
 func isResultUnconfirmed(record *gangpb.Job) bool {
 	delivery := record.GetOutputDelivery()
-	return record.GetHasUnfetchedOutput() || delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed()
+	// Outputs may refer to a shared input.
+	return isSharedInput(record) || record.GetHasUnfetchedOutput() || delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed()
 }
 
 // RemoveJob implements gangpb.ClusterServer.RemoveJob.
@@ -92,6 +93,7 @@ func (c *Core) expireRecords() {
 	c.expireJobs((*job).isBatch)
 	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.isResumable() })
 	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.isResumable() })
+	c.expireSharedInputs()
 	c.expireJoinTokens()
 	for sequences := range slices.Chunk(c.events.trim(c.jobsByID), maxRemovedEventCount) {
 		c.record(&statepb.Change{RemovedEvents: sequences})
@@ -108,7 +110,7 @@ func (j *job) mayExpire() bool {
 func (c *Core) expireJobs(include func(*job) bool) {
 	var finished []*job
 	for _, j := range c.jobs {
-		if j.mayExpire() && include(j) {
+		if j.mayExpire() && !isSharedInput(j.Job) && include(j) {
 			finished = append(finished, j)
 		}
 	}

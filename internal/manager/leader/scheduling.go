@@ -168,7 +168,7 @@ func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
 	// Free room only shrinks during a pass.
 	isFull := map[string]bool{}
 	for _, j := range jobs {
-		if input := j.GetCheckpoint().GetDirectory(); input != nil && !slices.ContainsFunc(listHolderHosts(input), c.isHostLive) {
+		if input := c.findUnreachableInput(j); input != nil {
 			c.keepQueued(j, "waiting for a host that holds the input: "+strings.Join(listHolderHosts(input), ", "))
 			continue
 		}
@@ -207,6 +207,9 @@ func (c *Core) findObstacle(cluster *scheduler.Cluster, j *job) string {
 		if holders := listHolderHosts(image); !slices.ContainsFunc(holders, c.isHostLive) {
 			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
 		}
+	}
+	if input := c.findUnreachableInput(j); input != nil {
+		return "waiting for a host that holds a shared input: " + strings.Join(listHolderHosts(input), ", ")
 	}
 	return c.mentionFullDisks(checkHostCount(cluster))
 }

@@ -28,6 +28,12 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if len(request.GetRequestId()) > maxRequestIDLength {
 		return nil, status.Errorf(codes.InvalidArgument, "request_id has %d bytes, above the limit of %d", len(request.GetRequestId()), maxRequestIDLength)
 	}
+	if err := validateSharedInputs(request.GetSpec()); err != nil {
+		return nil, err
+	}
+	if request.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_SHARED_INPUT {
+		return c.createSharedInput(caller, request.GetSpec())
+	}
 	activeCount := 0
 	for _, j := range c.jobs {
 		if request.GetRequestId() != "" && j.record.GetRequestId() == request.GetRequestId() && j.GetOwner().GetName() == caller.Name {

@@ -26,11 +26,12 @@ func (c *Core) GetJob(caller pki.Identity, reference string) (*gangpb.Job, error
 func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 	var views []*gangpb.Job
 	for _, j := range c.jobs {
-		if activeOnly && j.GetState().IsFinal() {
+		if activeOnly && j.GetState().IsFinal() || isSharedInput(j.Job) {
 			continue
 		}
 		view := c.buildBaseView(j)
 		hideSecrets(view)
+		hideSharedInputs(view)
 		view.RetainedCheckpoint = nil
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
@@ -54,6 +55,9 @@ func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
 		view.NetworkSecret = nil
 	default:
 		hideSecrets(view)
+		if caller.Role != pki.RoleAgent {
+			hideSharedInputs(view)
+		}
 	}
 	return view
 }
@@ -63,6 +67,10 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 	names := slices.Concat(listRankHosts(view), []string{view.GetCoordinator()}, view.GetMigration().ListDestinations())
 	for _, image := range iterateImages(view.GetCheckpoint()) {
 		names = append(names, listHolderHosts(image)...)
+	}
+	view.SharedInputs = c.listSharedInputs(j)
+	for _, input := range view.SharedInputs {
+		names = append(names, listHolderHosts(input.GetImage())...)
 	}
 	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
 	// A suspect of an earlier failure must not rank with a host that is known to be silent now.
@@ -84,7 +92,10 @@ func (c *Core) buildTaskView(j *job) *gangpb.Job {
 	hideSecrets(view)
 	checkpoint := copyShallow(view.GetCheckpoint())
 	checkpoint.Ranks = nil
-	return &gangpb.Job{Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(), Checkpoint: checkpoint, Addresses: view.GetAddresses()}
+	return &gangpb.Job{
+		Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(),
+		Checkpoint: checkpoint, SharedInputs: view.GetSharedInputs(), Addresses: view.GetAddresses(),
+	}
 }
 
 func (c *Core) buildBaseView(j *job) *gangpb.Job {
