@@ -39,3 +39,23 @@ func TestLostRanksDownloadOnSeveralHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeLostRankTakesTheSlotOfItsHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		imageBytes      uint64
+		survivorReplica string
+		expected        []string
+	}{
+		"exchange":             {8 << 30, "host-3", []string{"host-1", "host-3", "host-2"}},
+		"small images":         {1 << 20, "host-3", []string{"host-0", "host-1", "host-2"}},
+		"replica without room": {8 << 30, "host-2", []string{"host-0", "host-1", "host-2"}},
+	} {
+		hosts, err := newUniformCluster(4, 1).Place(Request{
+			RankCount: 3, Demand: unitDemand, ImageBytes: test.imageBytes, PreviousHosts: []string{"crashed", "host-1", "host-2"},
+			Holders: [][]string{{"crashed", "host-1"}, {"host-1", test.survivorReplica}, {"host-2", "host-0"}},
+		})
+		if err != nil || !slices.Equal(hosts, test.expected) {
+			t.Errorf("%s: placement is %v, %v, expected %v", name, hosts, err, test.expected)
+		}
+	}
+}

@@ -126,10 +126,18 @@ func assignRanks(request Request, candidates []candidate) []string {
 	}
 	placement := make([]string, request.RankCount)
 	remaining := request.RankCount
+	maxLevel := maxNoiseLevel
+	takeSlot := func(name string) bool {
+		host := byName[name]
+		if host == nil || host.freeSlots == 0 || host.getNoiseLevel() > maxLevel {
+			return false
+		}
+		host.freeSlots--
+		return true
+	}
 	tryAssign := func(rank int, name string) {
-		if host := byName[name]; placement[rank] == "" && host != nil && host.freeSlots > 0 {
+		if placement[rank] == "" && takeSlot(name) {
 			placement[rank] = name
-			host.freeSlots--
 			remaining--
 		}
 	}
@@ -137,14 +145,13 @@ func assignRanks(request Request, candidates []candidate) []string {
 		tryAssign(rank, name)
 	}
 	// Fetching an image costs less than running on a noisy host and then moving.
-	maxLevel := findSufficientNoiseLevel(candidates, remaining)
+	maxLevel = findSufficientNoiseLevel(candidates, remaining)
 	for rank, holders := range request.Holders {
 		for _, name := range holders {
-			if host := byName[name]; host != nil && host.getNoiseLevel() <= maxLevel {
-				tryAssign(rank, name)
-			}
+			tryAssign(rank, name)
 		}
 	}
+	remaining -= exchangeWithSurvivors(request, placement, takeSlot)
 	slots := packSlots(spreadDownloads(candidates, remaining, request.ImageBytes, maxLevel), remaining)
 	for rank := range placement {
 		if placement[rank] == "" {

@@ -52,6 +52,7 @@ func drawRequest(t *rapid.T) Request {
 	if rapid.Bool().Draw(t, "is restart") {
 		request.PreviousHosts = rapid.SliceOfN(names, request.RankCount, request.RankCount).Draw(t, "previous")
 		request.Holders = rapid.SliceOfN(rapid.SliceOfN(names, 0, 2), request.RankCount, request.RankCount).Draw(t, "holders")
+		request.ImageBytes = rapid.SampledFrom([]uint64{0, minDownloadBytes / 2, minExchangedBytes}).Draw(t, "image size")
 	}
 	return request
 }
@@ -114,7 +115,7 @@ func TestPlacementSucceedsWheneverSomeClassHasRoom(t *testing.T) {
 func TestPlacementUsesFewestHosts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		hosts, request := drawHosts(t), drawRequest(t)
-		request.AvoidHosts, request.PreviousHosts, request.Holders = nil, nil, nil
+		request.AvoidHosts, request.PreviousHosts, request.Holders, request.ImageBytes = nil, nil, nil, 0
 		cluster := NewCluster(hosts)
 		placement, err := cluster.Place(request)
 		if err != nil {
