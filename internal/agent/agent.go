@@ -23,6 +23,7 @@ import (
 	"github.com/gang-cluster/gang/internal/batch"
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/metrics"
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/rank"
 	"github.com/gang-cluster/gang/internal/store"
@@ -57,7 +58,7 @@ type agent struct {
 
 	zones        *zone.Zones
 	store        *store.Store
-	pacingRate   uint64
+	pacer        *pacing.Pacer
 	worker       *worker.Host
 	batch        *batch.Runner
 	coordinators *coordinators
@@ -166,19 +167,15 @@ func (a *agent) openZones() (err error) {
 }
 
 func (a *agent) openStore() (err error) {
-	a.pacingRate = selectPacingRate(a.ctx, a.config)
+	a.pacer = pacing.NewPacer(pacing.Config{Dial: a.newDialer(probeProtocol, transport.NewTimestampedConn), MaxBytesPerSecond: selectMaxRate(a.ctx, a.config)})
+	a.onClose(a.pacer.Close)
 	a.store, err = store.Open(store.Config{
 		Directory: a.getPath(storeDirectoryName),
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := a.dial(ctx, address, storeProtocol)
-			if err != nil {
-				return nil, err
-			}
-			return transport.NewBulkConn(conn, a.pacingRate), nil
-		},
-		PacingBytesPerSecond: a.pacingRate,
-		OnDamage:             a.reportDamage,
-		Logger:               a.config.Logger,
+		Dial:      a.newDialer(storeProtocol, transport.NewBulkConn),
+		Pacer:     a.pacer,
+		Address:   a.getAdvertisedAddress(a.mux.Addr()),
+		OnDamage:  a.reportDamage,
+		Logger:    a.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -210,7 +207,7 @@ func (a *agent) openWorker() error {
 			return err
 		}
 		ranks := &rank.Host{
-			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging,
+			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging, Pacer: a.pacer,
 			HiddenPaths:   a.config.HiddenPaths,
 			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
@@ -239,13 +236,16 @@ func (a *agent) selectAdvertiseHost() (err error) {
 	return err
 }
 
+func (a *agent) getAdvertisedAddress(listening net.Addr) string {
+	return net.JoinHostPort(a.config.AdvertiseHost, fmt.Sprint(listening.(*net.TCPAddr).Port))
+}
+
 func (a *agent) describeHost() error {
-	host, control, stream := a.config.AdvertiseHost, a.mux.Addr().(*net.TCPAddr), a.streams.Addr().(*net.TCPAddr)
 	a.description = &gangpb.HostDescription{
 		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version, ProtocolVersion: gangpb.ClusterProtocolVersion,
 		Address: &gangpb.HostAddress{
-			Control: net.JoinHostPort(host, fmt.Sprint(control.Port)),
-			Stream:  net.JoinHostPort(host, fmt.Sprint(stream.Port)),
+			Control: a.getAdvertisedAddress(a.mux.Addr()),
+			Stream:  a.getAdvertisedAddress(a.streams.Addr()),
 		},
 		InstanceId: rand.Text(), AgentPid: int32(os.Getpid()), CpuClass: vm.GetCPUClass(),
 		ReservedCpuCount: uint32(a.config.ReservedCPUCount), ReservedMemoryBytes: a.config.ReservedMemoryBytes,
@@ -273,9 +273,11 @@ func (a *agent) serve(tasks *errgroup.Group) {
 	workerpb.RegisterSharedServer(server, a.worker)
 	a.onClose(server.Stop)
 	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
+	probes := a.mux.GetListener(probeProtocol)
 	for _, service := range []func() error{
 		func() error { return server.Serve(calls) },
-		func() error { return a.store.Serve(transport.NewBulkListener(blocks, a.pacingRate)) },
+		func() error { return a.store.Serve(transport.AdaptListener(blocks, transport.NewBulkConn)) },
+		func() error { return a.pacer.Serve(transport.AdaptListener(probes, transport.NewTimestampedConn)) },
 		func() error { return a.worker.ServeDirectories(directories) },
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/coordinator"
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -100,10 +101,9 @@ func (s *agentService) CopyImage(ctx context.Context, request *gangpb.CopyImageR
 		return nil, convertStoreError(err)
 	}
 	defer image.Close()
-	image.PaceReads()
 	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
 	storeID := s.store.GetID()
-	if err := image.Pin(ctx, convertGeneration(request.Generation)); err != nil {
+	if err := image.Pin(pacing.WithClass(ctx, pacing.Repair), convertGeneration(request.Generation)); err != nil {
 		return nil, convertStoreError(err)
 	}
 	return &gangpb.Holder{Host: s.config.Name, StoreId: storeID}, nil

@@ -12,13 +12,26 @@ import (
 )
 
 const (
+	// probeProtocol is the transport protocol of the probes for queueing delay.
+	probeProtocol = "gang-probe/1"
 	// pacingPercent of a link leaves its queue empty, and room for packet headers and for ranks.
 	pacingPercent = 90
 	lookupTimeout = 2 * time.Second
 )
 
-// selectPacingRate returns the bytes per second at which the store sends while ranks run, or 0 for no limit.
-func selectPacingRate(ctx context.Context, config Config) uint64 {
+// newDialer returns a function that connects to other agents for protocol, and applies adapt.
+func (a *agent) newDialer(protocol string, adapt func(net.Conn) net.Conn) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := a.dial(ctx, address, protocol)
+		if err != nil {
+			return nil, err
+		}
+		return adapt(conn), nil
+	}
+}
+
+// selectMaxRate returns the most bytes per second that the store sends while ranks run, or 0 for no cap.
+func selectMaxRate(ctx context.Context, config Config) uint64 {
 	return cmp.Or(config.StorageBytesPerSecond, readLinkRate(ctx, config.AdvertiseHost)) / 100 * pacingPercent
 }
 

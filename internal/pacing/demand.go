@@ -1,9 +1,9 @@
-// Package pacing decides when a host sends image data, so that transfers use only the bandwidth that
-// ranks leave.
 package pacing
 
 import (
 	"context"
+	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,28 +17,103 @@ const (
 	Save
 	// Precopy moves a rank that is still running.
 	Precopy
-	// Urgent transfers have ranks waiting for them, as in a blackout or a restore. They are not paced, and
+	// Urgent transfers have ranks waiting for them, as in a blackout or a restore. They have no rate limit, and
 	// pre-empt the other classes. It is the default for reads.
 	Urgent
+)
+
+const (
+	// The bytes of a transfer are due after deadlineShare of the time to its deadline, less commitTime. The
+	// rest is for the syncs and the commit.
+	deadlineShare = 0.85
+	commitTime    = 500 * time.Millisecond
+	// From slightLag, a transfer ignores queueing delay. From severeLag, it also ignores the phases of ranks.
+	slightLag = 1.1
+	severeLag = 1.3
 )
 
 // Demand describes the transfers that are made with one context.
 type Demand struct {
 	Class Class
 	// Deadline, unless it is zero, is when the job would be held. The transfer slows ranks down if it
-	// cannot otherwise send ByteCount bytes by then.
-	Deadline  time.Time
-	ByteCount uint64
+	// cannot otherwise send its expected bytes by then.
+	Deadline time.Time
 }
 
-type demandKey struct{}
+// Transfer is a Demand with its progress. It belongs to one Pacer, whose mutex guards it.
+type Transfer struct {
+	demand Demand
+	// dueTime is when the last byte should have been sent, or zero.
+	dueTime       time.Time
+	expectedBytes atomic.Int64
+	admittedBytes int64
+	// admissionTime is when the latest frame began.
+	startTime, admissionTime time.Time
+}
 
-// WithDemand returns a context whose store operations have demand.
+// NewTransfer returns a transfer that has sent nothing.
+func NewTransfer(demand Demand) *Transfer {
+	now := time.Now()
+	t := &Transfer{demand: demand, startTime: now, admissionTime: now}
+	if !demand.Deadline.IsZero() {
+		t.dueTime = now.Add(time.Duration(deadlineShare*float64(demand.Deadline.Sub(now))) - commitTime)
+	}
+	return t
+}
+
+// GetClass returns the class of the transfer's demand.
+func (t *Transfer) GetClass() Class { return t.demand.Class }
+
+// computeRequiredRate returns the bytes per second with which the transfer ends at its due time.
+func (t *Transfer) computeRequiredRate(now time.Time) float64 {
+	if !now.Before(t.dueTime) {
+		return math.Inf(1)
+	}
+	return float64(max(t.expectedBytes.Load()-t.admittedBytes, 0)) / t.dueTime.Sub(now).Seconds()
+}
+
+// computeLag returns the ratio of the required rate to that at the start, or 0 without a deadline.
+func (t *Transfer) computeLag(now time.Time) float64 {
+	if t.dueTime.IsZero() {
+		return 0
+	}
+	if !now.Before(t.dueTime) {
+		return math.Inf(1)
+	}
+	return t.computeRequiredRate(now) * t.dueTime.Sub(t.startTime).Seconds() / float64(max(t.expectedBytes.Load(), 1))
+}
+
+// computeFloorRate returns the bytes per second with which a late transfer catches up, or 0.
+func (t *Transfer) computeFloorRate(now time.Time) float64 {
+	if t.computeLag(now) <= slightLag {
+		return 0
+	}
+	return slightLag * t.computeRequiredRate(now)
+}
+
+type transferKey struct{}
+
+// WithDemand returns a context whose store operations form one transfer with demand.
 func WithDemand(ctx context.Context, demand Demand) context.Context {
-	return context.WithValue(ctx, demandKey{}, demand)
+	return context.WithValue(ctx, transferKey{}, NewTransfer(demand))
 }
 
 // WithClass is WithDemand without a deadline.
 func WithClass(ctx context.Context, class Class) context.Context {
 	return WithDemand(ctx, Demand{Class: class})
+}
+
+// AddExpectedBytes changes the size of the transfer, unless it is nil. byteCount may be negative.
+func (t *Transfer) AddExpectedBytes(byteCount int64) {
+	if t != nil {
+		t.expectedBytes.Add(byteCount)
+	}
+}
+
+// GetTransfer returns the transfer of ctx, or fallback if it has none.
+func GetTransfer(ctx context.Context, fallback *Transfer) *Transfer {
+	if t, exists := ctx.Value(transferKey{}).(*Transfer); exists {
+		return t
+	}
+	return fallback
 }

@@ -178,6 +178,14 @@ func (r *Rank) captureRunning(ctx context.Context, writer sparse.Writer, capture
 	return &snapshot{state: &rankpb.State{}, libraries: r.libraries, machine: machine}, nil
 }
 
+// GetChangedBytes implements worker.SizedSnapshot.
+func (s *snapshot) GetChangedBytes() uint64 {
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.GetChangedBytes()
+}
+
 func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 	var err error
 	if s.machine != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/liveness"
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/pmi"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/memory"
@@ -31,6 +32,7 @@ type Host struct {
 	Zones       *zone.Zones
 	Network     *vnet.Host
 	Staging     *memory.Pool
+	Pacer       *pacing.Pacer
 	HiddenPaths []string
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)

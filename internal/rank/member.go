@@ -23,6 +23,7 @@ type member struct {
 	rank, localIndex int
 	slot             *zone.Slot
 	timing           *guest.TimingPage
+	stopObserving    func()
 	channels         *channels
 
 	// exited is closed when status is set, and aborted when abortCode is.
@@ -48,7 +49,9 @@ func (r *Rank) addMember(ctx context.Context, rank int) (err error) {
 	}
 	r.members = append(r.members, m)
 	m.slot.LendCPUs()
-	m.timing, err = guest.CreateTimingPage(r.getTimingPath(m), m.slot.IsDedicated())
+	if m.timing, err = guest.CreateTimingPage(r.getTimingPath(m), m.slot.IsDedicated()); err == nil {
+		m.stopObserving = r.group.host.Pacer.ObserveRank(r.group.config.Job.GetId(), m.timing)
+	}
 	return err
 }
 

@@ -248,6 +248,7 @@ func (r *Rank) Close() {
 	for _, m := range r.members {
 		m.slot.Release()
 		if m.timing != nil {
+			m.stopObserving()
 			m.timing.Close()
 		}
 	}

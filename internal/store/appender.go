@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/pacing"
 )
 
 const (
@@ -78,20 +80,21 @@ func (a *appender) flushLocked(ctx context.Context) error {
 	}
 	buffer, batch := a.buffer, a.batch
 	a.buffer, a.batch = nil, pageRun{address: address{batch.segmentID, batch.getEndPage()}}
+	transfer := a.lineage.store.getTransfer(ctx, pacing.Save)
 	return a.group.start(ctx, func(context.Context) error {
 		defer batchBuffers.Put(buffer)
 		runs, data := []pageRun{batch}, buffer[:batch.getLength()]
 		var stream sync.WaitGroup
 		defer stream.Wait()
 		if a.streamAddress != "" && a.streamContext.Err() == nil {
-			stream.Go(func() { a.streamBatch(runs, data) })
+			stream.Go(func() { a.streamBatch(transfer, runs, data) })
 		}
-		return a.lineage.writeSegments(runs, data)
+		return a.lineage.writeSegments(runs, data, a.streamAddress != "" && transfer.GetClass() == pacing.Save)
 	})
 }
 
-func (a *appender) streamBatch(runs []pageRun, data []byte) {
-	err := peer{a.lineage, a.streamAddress}.putRuns(a.streamContext, runs, data, &a.start.page, streamTimeout)
+func (a *appender) streamBatch(transfer *pacing.Transfer, runs []pageRun, data []byte) {
+	err := peer{a.lineage, a.streamAddress}.putRuns(a.streamContext, transfer, runs, data, &a.start.page, streamTimeout)
 	if err != nil && a.streamContext.Err() == nil {
 		a.stopStream()
 		a.lineage.store.logger.Warn("stopped streaming an image", "job", a.lineage.job.id, "error", err)

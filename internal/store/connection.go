@@ -11,18 +11,25 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/pacing"
+	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	// A frame is the lengths of its header and payload (32 bits each), a protobuf header and the payload.
 	framePrefixSize = 8
 	maxHeaderSize   = 64 << 10
 	// writeChunkSize is the progress that a write must make within the connection's timeout.
 	writeChunkSize = 256 << 10
+
+	// keepaliveInterval is well below the shortest timeout of a client.
+	keepaliveInterval = failoverTimeout / 4
 
 	// A read may time out early by this fraction of the timeout.
 	deadlineSlackDivisor = 64
@@ -39,6 +46,8 @@ type connection struct {
 	// timeout bounds the time without progress. Zero means no bound.
 	timeout      time.Duration
 	readDeadline time.Time
+	// readCount is shared by the connections to one address. It is nil for an accepted one.
+	readCount *atomic.Uint64
 }
 
 func newConnection(conn net.Conn) *connection {
@@ -63,7 +72,11 @@ func (c *connection) Read(data []byte) (int, error) {
 		}
 		c.readDeadline = deadline
 	}
-	return c.conn.Read(data)
+	length, err := c.conn.Read(data)
+	if length > 0 && c.readCount != nil {
+		c.readCount.Add(1)
+	}
+	return length, err
 }
 
 // close skips the TLS closure alert, whose write could block on a paused peer.
@@ -75,6 +88,12 @@ func (c *connection) close() {
 }
 
 func (c *connection) send(header proto.Message, payload []byte) error {
+	return c.sendPaced(context.Background(), header, payload, nil)
+}
+
+// sendPaced writes payload as frame allows. The time for which it waits for that is not silence of the peer.
+func (c *connection) sendPaced(ctx context.Context, header proto.Message, payload []byte, frame *pacing.Frame) error {
+	defer frame.End()
 	prefix, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, framePrefixSize), header)
 	if err != nil {
 		return err
@@ -83,7 +102,18 @@ func (c *connection) send(header proto.Message, payload []byte) error {
 	binary.LittleEndian.PutUint32(prefix[4:], uint32(len(payload)))
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()
-	for _, chunk := range slices.AppendSeq([][]byte{prefix}, slices.Chunk(payload, writeChunkSize)) {
+	err = c.write(prefix)
+	for err == nil && len(payload) > 0 {
+		var length int
+		if length, err = frame.WaitForChunk(ctx, c.conn, len(payload)); err == nil {
+			err, payload = c.write(payload[:length]), payload[length:]
+		}
+	}
+	return err
+}
+
+func (c *connection) write(data []byte) error {
+	for chunk := range slices.Chunk(data, writeChunkSize) {
 		if err := c.conn.SetWriteDeadline(c.getDeadline()); err != nil {
 			return err
 		}
@@ -92,6 +122,28 @@ func (c *connection) send(header proto.Message, payload []byte) error {
 		}
 	}
 	return nil
+}
+
+// startKeepalives tells the client that its request is pending, until stop returns.
+func (c *connection) startKeepalives() (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	isStopped := false
+	timer = time.AfterFunc(keepaliveInterval, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if !isStopped && c.send(&storepb.Response{IsPending: true}, nil) == nil {
+			timer.Reset(keepaliveInterval)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		isStopped = true
+		timer.Stop()
+	}
 }
 
 // receiveFrame decodes a frame into header and a prefix of buffer, which it returns.
@@ -126,13 +178,26 @@ type idleConnection struct {
 type connectionPool struct {
 	dial func(ctx context.Context, address string) (net.Conn, error)
 
-	mu       sync.Mutex
-	idle     []*idleConnection // Oldest first.
-	isClosed bool
+	mu         sync.Mutex
+	idle       []*idleConnection // Oldest first.
+	isClosed   bool
+	readCounts map[string]*atomic.Uint64
 }
 
 func newConnectionPool(dial func(ctx context.Context, address string) (net.Conn, error)) *connectionPool {
-	return &connectionPool{dial: dial}
+	return &connectionPool{dial: dial, readCounts: map[string]*atomic.Uint64{}}
+}
+
+// CountAnswers returns a number that grows whenever the store at address sends data to this one.
+func (s *Store) CountAnswers(address string) uint64 { return s.pool.getReadCount(address).Load() }
+
+func (p *connectionPool) getReadCount(address string) *atomic.Uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.readCounts[address] == nil {
+		p.readCounts[address] = new(atomic.Uint64)
+	}
+	return p.readCounts[address]
 }
 
 // runExchange calls exchange with a connection to address that is closed when ctx ends. exchange
@@ -171,7 +236,9 @@ func (p *connectionPool) openConnection(ctx context.Context, address string, tim
 	if err != nil {
 		return nil, err
 	}
-	return newConnection(conn), nil
+	c := newConnection(conn)
+	c.readCount = p.getReadCount(address)
+	return c, nil
 }
 
 func (p *connectionPool) useConnection(ctx context.Context, c *connection, address string, timeout time.Duration, exchange func(*connection) error) error {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/pacing"
 )
 
 const (
@@ -22,13 +24,12 @@ const (
 type source interface {
 	// readBlocks fills data with what the source has for blocks. The caller verifies it. The call
 	// fails if the source is silent for timeout.
-	readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration, isPaced bool) error
+	readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration) error
 }
 
 // sourceSet spreads requests over the sources of an image.
 type sourceSet struct {
 	sources []source
-	isPaced bool
 
 	mu           sync.Mutex
 	requestCount int
@@ -113,7 +114,7 @@ func (i *Image) downloadBlocks(ctx context.Context, blocks []block, data []byte,
 		return err
 	}
 	if writeErr == nil {
-		l.store.writeback.add(l, runs)
+		l.store.writeback.add(l, runs, data, l.store.getTransfer(ctx, pacing.Urgent).GetClass() == pacing.Repair)
 	}
 	return writeErr
 }
@@ -169,17 +170,16 @@ func (l *lineage) removePresent(blocks []block) []block {
 
 // download is a batch of blocks that may come from several sources.
 type download struct {
-	hasher  blockHasher
-	blocks  []block
-	data    []byte
-	isPaced bool
+	hasher blockHasher
+	blocks []block
+	data   []byte
 	// missing holds the indexes of the blocks for which data is not yet verified.
 	missing []int
 }
 
 // readSources asks each source with a short timeout, then the silent ones with a long timeout.
 func (i *Image) readSources(ctx context.Context, blocks []block, data []byte) error {
-	d := download{hasher: i.lineage.hasher, blocks: blocks, data: data, isPaced: i.sources.isPaced, missing: make([]int, len(blocks))}
+	d := download{hasher: i.lineage.hasher, blocks: blocks, data: data, missing: make([]int, len(blocks))}
 	for index := range d.missing {
 		d.missing[index] = index
 	}
@@ -241,7 +241,7 @@ func (d *download) readSource(ctx context.Context, candidate source, timeout tim
 		defer batchBuffers.Put(scratch)
 		received = scratch[:len(d.missing)*pageSize]
 	}
-	if err := candidate.readBlocks(ctx, selectBlocks(d.blocks, d.missing), received, timeout, d.isPaced); err != nil {
+	if err := candidate.readBlocks(ctx, selectBlocks(d.blocks, d.missing), received, timeout); err != nil {
 		return err
 	}
 	var stillMissing []int

@@ -37,6 +37,7 @@ type lineage struct {
 	job    *job
 	id     uint64
 	hasher blockHasher
+	coder  batchCoder
 
 	sweepMu sync.Mutex // Serializes sweeps.
 	syncMu  sync.Mutex // Serializes syncs.

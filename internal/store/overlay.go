@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
@@ -39,9 +40,9 @@ func (i *Image) ReadOverlay(ctx context.Context, extents []sparse.Extent, buffer
 		get.Extents = append(get.Extents, &storepb.Extent{Offset: extent.Offset, Length: extent.Length})
 	}
 	writer := i.sources.sources[0].(peer)
-	request := writer.newRequest()
+	request := writer.newRequest(pacing.Urgent)
 	request.Operation = &storepb.Request_GetOverlay{GetOverlay: get}
-	received, err := writer.call(ctx, request, nil, buffer, sourceTimeout)
+	received, err := writer.read(ctx, request, buffer, sourceTimeout)
 	if err == nil && len(received) != len(buffer) {
 		err = fmt.Errorf("received %d bytes, expected %d: %w", len(received), len(buffer), ErrInvalid)
 	}

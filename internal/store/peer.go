@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
@@ -18,19 +20,25 @@ type peer struct {
 	address string
 }
 
-func (p peer) newRequest() *storepb.Request {
-	return &storepb.Request{ProtocolVersion: protocolVersion, JobId: p.lineage.job.id, LineageId: p.lineage.id}
+func (p peer) newRequest(class pacing.Class) *storepb.Request {
+	return &storepb.Request{
+		ProtocolVersion: protocolVersion, JobId: p.lineage.job.id, LineageId: p.lineage.id,
+		TransferClass: uint32(class), ReplyAddress: p.lineage.store.config.Address,
+	}
 }
 
-// call sends a request, and reads the response's payload into a prefix of buffer, which it returns.
-func (p peer) call(ctx context.Context, request *storepb.Request, payload, buffer []byte, timeout time.Duration) (received []byte, err error) {
+// call sends a request with send, and reads the response's payload into a prefix of buffer, which it returns.
+func (p peer) call(ctx context.Context, send func(*connection) error, buffer []byte, timeout time.Duration) (received []byte, err error) {
 	var response storepb.Response
 	err = p.lineage.store.pool.runExchange(ctx, p.address, timeout, func(c *connection) error {
-		if err := c.send(request, payload); err != nil {
+		if err := send(c); err != nil {
 			return err
 		}
-		received, err = receiveFrame(c.reader, &response, buffer)
-		return err
+		for {
+			if received, err = receiveFrame(c.reader, &response, buffer); err != nil || !response.GetIsPending() {
+				return err
+			}
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -38,29 +46,54 @@ func (p peer) call(ctx context.Context, request *storepb.Request, payload, buffe
 	return received, p.decodeError(&response)
 }
 
-func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration, isPaced bool) error {
-	request := p.newRequest()
-	request.Operation = &storepb.Request_Get{Get: &storepb.Get{Blocks: encodeBlocks(blocks), IsPaced: isPaced}}
-	received, err := p.call(ctx, request, nil, data, timeout)
+// read is call for a request without a payload.
+func (p peer) read(ctx context.Context, request *storepb.Request, buffer []byte, timeout time.Duration) (received []byte, err error) {
+	received, err = p.call(ctx, func(c *connection) error { return c.send(request, nil) }, buffer, timeout)
+	if decodeClass(request) == pacing.Urgent {
+		p.lineage.store.config.Pacer.NoteUrgentFrame(len(received))
+	}
+	return received, err
+}
+
+func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeout time.Duration) error {
+	request := p.newRequest(p.lineage.store.getTransfer(ctx, pacing.Urgent).GetClass())
+	request.Operation = &storepb.Request_Get{Get: &storepb.Get{Blocks: encodeBlocks(blocks)}}
+	received, err := p.read(ctx, request, data, timeout)
 	clear(data[len(received):])
 	return err
 }
 
-func (p peer) putRuns(ctx context.Context, runs []pageRun, data []byte, streamStartPage *uint64, timeout time.Duration) error {
-	if err := p.lineage.store.pacer.waitToSend(ctx, data); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
-	}
+// putRuns takes a connection only once it may send, so a paced transfer uses few.
+func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pageRun, data []byte, streamStartPage *uint64, timeout time.Duration) error {
 	put := &storepb.Put{Checksum: xxh3.Hash(data), StreamStartPage: streamStartPage}
 	for _, run := range runs {
 		put.Runs = append(put.Runs, &storepb.PageRun{SegmentId: run.segmentID, FirstPage: run.page, PageCount: run.pageCount})
 	}
-	request := p.newRequest()
+	request := p.newRequest(transfer.GetClass())
 	request.Operation = &storepb.Request_Put{Put: put}
-	_, err := p.call(ctx, request, data, nil, timeout)
+	pacer, payload := p.lineage.store.config.Pacer, data
+	if transfer.GetClass() == pacing.Save && pacer.IsBacklogged() {
+		buffer := getBatchBuffer()
+		defer batchBuffers.Put(buffer)
+		if coded := p.lineage.coder.encode(buffer, data); coded != nil {
+			payload, put.IsCoded = coded, true
+			transfer.AddExpectedBytes(int64(len(coded) - len(data)))
+		}
+	}
+	frame, err := pacer.Admit(ctx, transfer, p.address, len(payload))
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
+	}
+	defer frame.End()
+	_, err = p.call(ctx, func(c *connection) error { return c.sendPaced(ctx, request, payload, frame) }, nil, timeout)
 	if err == nil {
 		p.lineage.job.transferredBytes.Add(uint64(len(data)))
 	}
 	return err
+}
+
+func decodeClass(request *storepb.Request) pacing.Class {
+	return min(cmp.Or(pacing.Class(request.GetTransferClass()), pacing.Urgent), pacing.Urgent)
 }
 
 // statusErrors lists the errors that keep their identity across a connection.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
@@ -28,7 +29,8 @@ func (i *Image) Replicate(ctx context.Context, address string, generation Genera
 }
 
 func (i *Image) replicate(ctx context.Context, destination peer, generation Generation) (storeID string, err error) {
-	request := destination.newRequest()
+	transfer := i.lineage.store.getTransfer(ctx, pacing.Save)
+	request := destination.newRequest(transfer.GetClass())
 	request.Operation = &storepb.Request_Pin{Pin: &storepb.Pin{Reference: i.GetReference(), Generation: encodeGeneration(generation)}}
 	// A failed demand cancels the group, which closes the connection and so ends the remote Pin.
 	group := newTaskGroup(ctx, i.lineage.store.writeSlots)
@@ -41,12 +43,15 @@ func (i *Image) replicate(ctx context.Context, destination peer, generation Gene
 			if _, err := receiveFrame(c.reader, &response, nil); err != nil {
 				return err
 			}
+			if response.GetIsPending() {
+				continue
+			}
 			demand := response.GetDemand()
 			if demand == nil {
 				group.tasks.Wait() // No demand may use the connection once it is idle.
 				return nil
 			}
-			if err := group.start(ctx, func(ctx context.Context) error { return i.supplyDemand(ctx, c, destination, demand) }); err != nil {
+			if err := group.start(ctx, func(ctx context.Context) error { return i.supplyDemand(ctx, transfer, c, destination, demand) }); err != nil {
 				return err
 			}
 		}
@@ -62,7 +67,7 @@ func (i *Image) replicate(ctx context.Context, destination peer, generation Gene
 	return "", err
 }
 
-func (i *Image) supplyDemand(ctx context.Context, control *connection, destination peer, demand *storepb.Demand) error {
+func (i *Image) supplyDemand(ctx context.Context, transfer *pacing.Transfer, control *connection, destination peer, demand *storepb.Demand) error {
 	blocks, err := decodeBlocks(demand.GetBlocks())
 	if err != nil {
 		return err
@@ -73,7 +78,7 @@ func (i *Image) supplyDemand(ctx context.Context, control *connection, destinati
 	if err := i.readBlocks(ctx, blocks, data, keepIfPossible); err != nil {
 		return err
 	}
-	if err := destination.putRuns(ctx, listRuns(blocks), data, nil, 0); err != nil {
+	if err := destination.putRuns(ctx, transfer, listRuns(blocks), data, nil, 0); err != nil {
 		return err
 	}
 	// The receiving loop reports a broken connection.
@@ -120,7 +125,7 @@ type demandSource struct {
 }
 
 // readBlocks ignores timeout: the sender decides how long to wait, and serverTimeout bounds its silence.
-func (d *demandSource) readBlocks(ctx context.Context, blocks []block, data []byte, _ time.Duration, _ bool) error {
+func (d *demandSource) readBlocks(ctx context.Context, blocks []block, data []byte, _ time.Duration) error {
 	id, result := d.addDemand()
 	if err := d.control.send(&storepb.Response{Demand: &storepb.Demand{Id: id, Blocks: encodeBlocks(blocks)}}, nil); err != nil {
 		return fmt.Errorf("demand blocks: %w: %w", ErrUnavailable, err)

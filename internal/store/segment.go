@@ -102,10 +102,10 @@ func readUnlessHole(file vfs.File, data []byte, offset int64) (length int, err e
 }
 
 // writeSegments stores data at runs, without a sync. It blocks while too much data is dirty.
-func (l *lineage) writeSegments(runs []pageRun, data []byte) error {
+func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy) error {
 	err := l.writeToCache(runs, data)
 	if err == nil {
-		l.store.writeback.add(l, runs)
+		l.store.writeback.add(l, runs, data, policy)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
@@ -60,27 +61,42 @@ func (s *Store) serveConnection(c *connection) {
 func (s *Store) serveRequest(c *connection) error {
 	buffer := getBatchBuffer()
 	defer batchBuffers.Put(buffer)
+	stopKeepalives := c.startKeepalives()
+	defer func() { stopKeepalives() }()
 	var request storepb.Request
 	payload, err := receiveFrame(c.reader, &request, buffer[:])
 	if err != nil {
 		return err
+	}
+	class := decodeClass(&request)
+	if class == pacing.Urgent {
+		s.config.Pacer.NoteUrgentFrame(len(payload))
 	}
 	var responsePayload []byte
 	switch {
 	case request.GetProtocolVersion() != protocolVersion:
 		err = fmt.Errorf("protocol version %d, expected %d: %w", request.GetProtocolVersion(), protocolVersion, ErrInvalid)
 	case request.GetGet() != nil:
+		stopKeepalives() // If the disk hangs, the client must try another source.
 		responsePayload, err = s.serveGet(&request, buffer)
+		stopKeepalives = c.startKeepalives()
 	case request.GetGetOverlay() != nil:
 		responsePayload, err = s.serveGetOverlay(&request, buffer)
 	case request.GetPut() != nil:
-		err = s.servePut(&request, payload)
+		err = s.servePut(&request, buffer, payload)
 	case request.GetPin() != nil:
+		stopKeepalives()
 		return s.servePin(c, &request)
 	default:
 		err = fmt.Errorf("unexpected operation %T: %w", request.GetOperation(), ErrInvalid)
 	}
-	return c.send(encodeError(err), responsePayload)
+	response := encodeError(err)
+	frame, err := s.config.Pacer.Admit(s.ctx, s.defaultTransfers[class], request.GetReplyAddress(), len(responsePayload))
+	if err != nil {
+		return err
+	}
+	stopKeepalives()
+	return c.sendPaced(s.ctx, response, responsePayload, frame)
 }
 
 func (s *Store) serveGet(request *storepb.Request, buffer *batchBuffer) ([]byte, error) {
@@ -100,14 +116,17 @@ func (s *Store) serveGet(request *storepb.Request, buffer *batchBuffer) ([]byte,
 	for _, index := range missing {
 		clear(getPage(data, index))
 	}
-	if request.GetGet().GetIsPaced() {
-		return data, s.pacer.waitToSend(s.ctx, data)
-	}
 	return data, nil
 }
 
-func (s *Store) servePut(request *storepb.Request, data []byte) error {
+// servePut may overwrite buffer, which holds data.
+func (s *Store) servePut(request *storepb.Request, buffer *batchBuffer, data []byte) (err error) {
 	put := request.GetPut()
+	if put.GetIsCoded() {
+		if data, err = decodeBatch(buffer, data); err != nil {
+			return err
+		}
+	}
 	runs, err := decodePut(put, data)
 	if err != nil {
 		return err
@@ -122,7 +141,7 @@ func (s *Store) servePut(request *storepb.Request, data []byte) error {
 		l.streams.renew(address{runs[0].segmentID, put.GetStreamStartPage()}, time.Now())
 		l.mu.Unlock()
 	}
-	return l.writeSegments(runs, data)
+	return l.writeSegments(runs, data, put.StreamStartPage != nil && decodeClass(request) == pacing.Save)
 }
 
 // decodePut returns one or more runs whose total length is that of data.

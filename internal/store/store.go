@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/vfs"
 )
 
@@ -31,8 +32,10 @@ type Config struct {
 	// OnDamage is optional. It is called on its own goroutine when a block of a pinned image fails
 	// verification, and not again for that image until a Pin has repaired it.
 	OnDamage func(jobID string, reference Reference)
-	// PacingBytesPerSecond limits replication, and the reads of images with PaceReads. 0 means no limit.
-	PacingBytesPerSecond uint64
+	// Pacer, unless it is nil, schedules what the store sends, by the pacing.Demand of each operation's context.
+	Pacer *pacing.Pacer
+	// Address is where other hosts reach this one, whose path they probe while it reads from them.
+	Address string
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -50,10 +53,11 @@ type Store struct {
 	nodes            nodeCache
 	writeback        writebackQueue
 	pool             *connectionPool
-	pacer            pacer
 	writeSlots       taskSlots
 	readSlots        taskSlots
 	collectionWakeup chan struct{}
+	// defaultTransfers holds, by class, the transfer of all replies and of all contexts without one.
+	defaultTransfers map[pacing.Class]*pacing.Transfer
 	// deferralCount counts the calls of DeferCollection that are in force.
 	deferralCount atomic.Int64
 	// diskFullTime is the time of the latest write that found the disk full, or nil.
@@ -71,10 +75,13 @@ func Open(config Config) (*Store, error) {
 		fs:               config.FS,
 		logger:           config.Logger,
 		pool:             newConnectionPool(config.Dial),
-		pacer:            newPacer(config.PacingBytesPerSecond),
 		writeSlots:       make(taskSlots, sharedSlotCount),
 		readSlots:        make(taskSlots, sharedSlotCount),
 		collectionWakeup: make(chan struct{}, 1),
+		defaultTransfers: map[pacing.Class]*pacing.Transfer{},
+	}
+	for class := pacing.Repair; class <= pacing.Urgent; class++ {
+		s.defaultTransfers[class] = pacing.NewTransfer(pacing.Demand{Class: class})
 	}
 	if s.fs == nil {
 		s.fs = vfs.OS{}
@@ -169,6 +176,10 @@ func (s *Store) detachJob(jobID, trashPath string) error {
 	}
 	delete(s.jobs, jobID)
 	return nil
+}
+
+func (s *Store) getTransfer(ctx context.Context, defaultClass pacing.Class) *pacing.Transfer {
+	return pacing.GetTransfer(ctx, s.defaultTransfers[defaultClass])
 }
 
 func (s *Store) getPath(names ...string) string {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -179,6 +180,7 @@ func (w *Writer) storePages(ctx context.Context, firstPage uint64, data []byte, 
 		}
 		pages = append(pages, page)
 	}
+	pacing.GetTransfer(ctx, nil).AddExpectedBytes(-int64(pageCount-len(changedIndexes)) * pageSize)
 	addresses, err := w.appender.appendPages(ctx, data, changedIndexes)
 	if err != nil {
 		return nil, err

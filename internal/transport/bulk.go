@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -55,33 +58,50 @@ func (c *batchingConn) sendBatch() error {
 
 type bulkConn struct {
 	*tls.Conn
-	raw     *batchingConn
-	writeMu sync.Mutex
+	raw        *batchingConn
+	socket     syscall.RawConn
+	writeMu    sync.Mutex
+	pacingRate atomic.Uint64
+}
+
+// getSocket returns the socket below a connection from Dial or from a Mux.
+func getSocket(conn net.Conn) syscall.RawConn {
+	socket, _ := conn.(*tls.Conn).NetConn().(*batchingConn).Conn.(syscall.Conn).SyscallConn() // It fails only for nil.
+	return socket
 }
 
 // NewBatchedConn adapts a connection from Dial or from a Mux to large writes: each Write is buffered
 // whole and sent with one system call. After an error of Write, the connection must be closed.
 func NewBatchedConn(conn net.Conn) net.Conn {
 	secure := conn.(*tls.Conn)
-	return &bulkConn{Conn: secure, raw: secure.NetConn().(*batchingConn)}
+	return &bulkConn{Conn: secure, raw: secure.NetConn().(*batchingConn), socket: getSocket(conn)}
 }
 
-// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks. Unless
-// bytesPerSecond is 0, the kernel spaces them at that rate, so that a large write builds no queue.
-func NewBulkConn(conn net.Conn, bytesPerSecond uint64) net.Conn {
-	raw := conn.(*tls.Conn).NetConn().(*batchingConn)
-	if socket, err := raw.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		// The options affect only speed, and one of the first two fails, depending on the address family.
-		_ = socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
-			if bytesPerSecond > 0 {
-				_ = unix.SetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
-			}
+// NewBulkConn is NewBatchedConn for checkpoint traffic, whose packets yield to those of ranks. The result
+// implements pacing.Socket.
+func NewBulkConn(conn net.Conn) net.Conn {
+	// The options affect only speed, and one of the first two fails, depending on the address family.
+	_ = getSocket(conn).Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
+	})
+	return NewBatchedConn(conn)
+}
+
+// SetPacingRate makes the kernel space packets at bytesPerSecond, or lifts that limit if it is 0.
+func (c *bulkConn) SetPacingRate(bytesPerSecond uint64) {
+	if c.pacingRate.Swap(bytesPerSecond) != bytesPerSecond {
+		_ = c.socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(bytesPerSecond, math.MaxUint64))
 		})
 	}
-	return NewBatchedConn(conn)
+}
+
+// GetUnacknowledgedBytes returns the length of the send queue, or 0 if the connection is closed.
+func (c *bulkConn) GetUnacknowledgedBytes() (byteCount int) {
+	_ = c.socket.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return byteCount
 }
 
 func (c *bulkConn) Write(data []byte) (int, error) {
@@ -95,20 +115,20 @@ func (c *bulkConn) Write(data []byte) (int, error) {
 	return length, err
 }
 
-type bulkListener struct {
+type adaptingListener struct {
 	net.Listener
-	bytesPerSecond uint64
+	adapt func(net.Conn) net.Conn
 }
 
-// NewBulkListener applies NewBulkConn to the connections of a listener from a Mux.
-func NewBulkListener(listener net.Listener, bytesPerSecond uint64) net.Listener {
-	return bulkListener{listener, bytesPerSecond}
+// AdaptListener applies a function such as NewBulkConn to the connections of a listener from a Mux.
+func AdaptListener(listener net.Listener, adapt func(net.Conn) net.Conn) net.Listener {
+	return adaptingListener{listener, adapt}
 }
 
-func (l bulkListener) Accept() (net.Conn, error) {
+func (l adaptingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return NewBulkConn(conn, l.bytesPerSecond), nil
+	return l.adapt(conn), nil
 }

@@ -26,7 +26,7 @@ func TestBulkConnectionsCarryDataAtLowPriority(t *testing.T) {
 	mux, err := Listen("127.0.0.1:0", credentials)
 	requireSuccess(err)
 	defer mux.Close()
-	listener, sent := NewBulkListener(mux.GetListener("bulk"), 0), make([]byte, 1<<20+1)
+	listener, sent := AdaptListener(mux.GetListener("bulk"), NewBulkConn), make([]byte, 1<<20+1)
 	rand.Read(sent)
 	served := make(chan error, 1)
 	go func() {
@@ -40,7 +40,7 @@ func TestBulkConnectionsCarryDataAtLowPriority(t *testing.T) {
 
 	conn, err := Dial(t.Context(), credentials, mux.Addr().String(), "bulk")
 	requireSuccess(err)
-	conn = NewBulkConn(conn, 1<<30)
+	conn = NewBulkConn(conn)
 	defer conn.Close()
 	received, err := io.ReadAll(conn)
 	requireSuccess(errors.Join(err, <-served))

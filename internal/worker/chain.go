@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 )
@@ -117,6 +118,9 @@ func (c *chain) adopt(image *store.Image) {
 func (c *chain) writeSnapshot(ctx context.Context, streamTo string) (storedBytes uint64, err error) {
 	defer c.discard()
 	c.streamTo = streamTo
+	if sized, isSized := c.snapshot.(SizedSnapshot); isSized {
+		pacing.GetTransfer(ctx, nil).AddExpectedBytes(int64(sized.GetChangedBytes()))
+	}
 	if err := c.snapshot.WriteTo(ctx, c); err != nil {
 		return 0, fmt.Errorf("write image: %w", err)
 	}

@@ -148,7 +148,6 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 		return err
 	}
 	if !final {
-		opened.PaceReads()
 		var preparation sync.WaitGroup
 		defer preparation.Wait()
 		preparation.Go(func() { opened.PrepareOverlay(ctx) })

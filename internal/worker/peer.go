@@ -17,20 +17,35 @@ import (
 const peerPingInterval = 250 * time.Millisecond
 
 // watchPeer returns a context that ends when host has been silent for timeout, or for the failure
-// timeout if that is 0. A transfer may rightly take minutes, so its own progress cannot tell a slow
-// peer from a paused one. The coordinator does not watch a replica host, and cannot see a partition
+// timeout if that is 0. Both a ping and data from its store end the silence: a transfer may rightly
+// stand still, and a ping may be lost on a full link. The coordinator does not watch a replica host, and cannot see a partition
 // between two other hosts.
 func (c *Config) watchPeer(ctx context.Context, host, address string, timeout time.Duration) (context.Context, context.CancelFunc) {
 	timeout = cmp.Or(timeout, c.FailureTimeout.Get())
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watchdog liveness.Watchdog
 	go c.pingRepeatedly(ctx, address, watchdog.NoteAnswer)
+	go c.watchStore(ctx, address, watchdog.NoteAnswer)
 	go func() {
 		if watchdog.WaitForSilence(ctx, func() time.Duration { return timeout }) {
 			cancel(workerpb.NewLinkFailure(c.Name, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+func (c *Config) watchStore(ctx context.Context, address string, noteAnswer func()) {
+	for {
+		answerCount := c.Store.CountAnswers(address)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(peerPingInterval):
+		}
+		if c.Store.CountAnswers(address) != answerCount {
+			noteAnswer()
+		}
+	}
 }
 
 func (c *Config) pingRepeatedly(ctx context.Context, address string, noteAnswer func()) {

@@ -103,6 +103,11 @@ type Snapshot interface {
 	Discard()
 }
 
+// SizedSnapshot is a Snapshot that knows about how many bytes WriteTo writes.
+type SizedSnapshot interface {
+	GetChangedBytes() uint64
+}
+
 // HostFileUser is a Snapshot that refers to entries of GroupConfig.HostFiles. A cut closes the others.
 type HostFileUser interface {
 	ListHostFiles() []*hostfile.File

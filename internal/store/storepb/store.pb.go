@@ -82,6 +82,10 @@ type Request struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	JobId           string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	LineageId       uint64                 `protobuf:"varint,3,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// The pacing.Class of the payload, in either direction. 0 is urgent.
+	TransferClass uint32 `protobuf:"varint,9,opt,name=transfer_class,json=transferClass,proto3" json:"transfer_class,omitempty"`
+	// The address of the store that dialed.
+	ReplyAddress string `protobuf:"bytes,10,opt,name=reply_address,json=replyAddress,proto3" json:"reply_address,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Get
@@ -143,6 +147,20 @@ func (x *Request) GetLineageId() uint64 {
 		return x.LineageId
 	}
 	return 0
+}
+
+func (x *Request) GetTransferClass() uint32 {
+	if x != nil {
+		return x.TransferClass
+	}
+	return 0
+}
+
+func (x *Request) GetReplyAddress() string {
+	if x != nil {
+		return x.ReplyAddress
+	}
+	return ""
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -236,9 +254,7 @@ func (*Request_GetOverlay) isRequest_Operation() {}
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded block pointers.
-	Blocks []byte `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	// The response is subject to the store's pacing rate.
-	IsPaced       bool `protobuf:"varint,2,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
+	Blocks        []byte `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,13 +294,6 @@ func (x *Get) GetBlocks() []byte {
 		return x.Blocks
 	}
 	return nil
-}
-
-func (x *Get) GetIsPaced() bool {
-	if x != nil {
-		return x.IsPaced
-	}
-	return false
 }
 
 // GetOverlay reads pages that the writer of an image left out of it. The response's payload has the
@@ -402,8 +411,10 @@ type Put struct {
 	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Set by a writer that streams: the first page that it appended to the segment of runs.
 	StreamStartPage *uint64 `protobuf:"varint,3,opt,name=stream_start_page,json=streamStartPage,proto3,oneof" json:"stream_start_page,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The payload is S2 of the byte planes of the pages. The checksum is that of the pages.
+	IsCoded       bool `protobuf:"varint,4,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -455,6 +466,13 @@ func (x *Put) GetStreamStartPage() uint64 {
 		return *x.StreamStartPage
 	}
 	return 0
+}
+
+func (x *Put) GetIsCoded() bool {
+	if x != nil {
+		return x.IsCoded
+	}
+	return false
 }
 
 // PageRun is a range of pages in a segment.
@@ -676,8 +694,10 @@ type Response struct {
 	Status       Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=gang.store.v1.Status" json:"status,omitempty"`
 	ErrorMessage string                 `protobuf:"bytes,2,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// Set in the final response to a Pin.
-	StoreId       string  `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Demand        *Demand `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	StoreId string  `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Demand  *Demand `protobuf:"bytes,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The request is still arriving, or waits for the disk or the link. Another response follows.
+	IsPending     bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +758,13 @@ func (x *Response) GetDemand() *Demand {
 		return x.Demand
 	}
 	return nil
+}
+
+func (x *Response) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 type Generation struct {
@@ -858,33 +885,36 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\rgang.store.v1\"\xf1\x02\n" +
+	"\"internal/store/storepb/store.proto\x12\rgang.store.v1\"\xbd\x03\n" +
 	"\aRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x1d\n" +
 	"\n" +
-	"lineage_id\x18\x03 \x01(\x04R\tlineageId\x12&\n" +
+	"lineage_id\x18\x03 \x01(\x04R\tlineageId\x12%\n" +
+	"\x0etransfer_class\x18\t \x01(\rR\rtransferClass\x12#\n" +
+	"\rreply_address\x18\n" +
+	" \x01(\tR\freplyAddress\x12&\n" +
 	"\x03get\x18\x04 \x01(\v2\x12.gang.store.v1.GetH\x00R\x03get\x12&\n" +
 	"\x03put\x18\x05 \x01(\v2\x12.gang.store.v1.PutH\x00R\x03put\x12&\n" +
 	"\x03pin\x18\x06 \x01(\v2\x12.gang.store.v1.PinH\x00R\x03pin\x12B\n" +
 	"\rdemand_result\x18\a \x01(\v2\x1b.gang.store.v1.DemandResultH\x00R\fdemandResult\x12<\n" +
 	"\vget_overlay\x18\b \x01(\v2\x19.gang.store.v1.GetOverlayH\x00R\n" +
 	"getOverlayB\v\n" +
-	"\toperation\"8\n" +
+	"\toperation\"#\n" +
 	"\x03Get\x12\x16\n" +
-	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12\x19\n" +
-	"\bis_paced\x18\x02 \x01(\bR\aisPaced\"[\n" +
+	"\x06blocks\x18\x01 \x01(\fR\x06blocksJ\x04\b\x02\x10\x03\"[\n" +
 	"\n" +
 	"GetOverlay\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12/\n" +
 	"\aextents\x18\x02 \x03(\v2\x15.gang.store.v1.ExtentR\aextents\"8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"\x94\x01\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\xaf\x01\n" +
 	"\x03Put\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.gang.store.v1.PageRunR\x04runs\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12/\n" +
-	"\x11stream_start_page\x18\x03 \x01(\x04H\x00R\x0fstreamStartPage\x88\x01\x01B\x14\n" +
+	"\x11stream_start_page\x18\x03 \x01(\x04H\x00R\x0fstreamStartPage\x88\x01\x01\x12\x19\n" +
+	"\bis_coded\x18\x04 \x01(\bR\aisCodedB\x14\n" +
 	"\x12_stream_start_page\"f\n" +
 	"\aPageRun\x12\x1d\n" +
 	"\n" +
@@ -902,12 +932,14 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\"\x1e\n" +
 	"\fDemandResult\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa8\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc7\x01\n" +
 	"\bResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.gang.store.v1.StatusR\x06status\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\tR\astoreId\x12-\n" +
-	"\x06demand\x18\x04 \x01(\v2\x15.gang.store.v1.DemandR\x06demand\"L\n" +
+	"\x06demand\x18\x04 \x01(\v2\x15.gang.store.v1.DemandR\x06demand\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPending\"L\n" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +

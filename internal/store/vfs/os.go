@@ -100,8 +100,14 @@ func (f osFile) WaitForWriteback(offset, length int64) error {
 	return wrapError("wait for writeback of", f.Name(), unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }
 
-func (f osFile) DropCache() error {
-	return wrapError("drop cache of", f.Name(), unix.Fadvise(f.descriptor, 0, 0, unix.FADV_DONTNEED))
+func (f osFile) DropCache() error { return f.Evict(0, 0) }
+
+func (f osFile) Evict(offset, length int64) error {
+	return wrapError("drop cache of", f.Name(), unix.Fadvise(f.descriptor, offset, length, unix.FADV_DONTNEED))
+}
+
+func (f osFile) Prefetch(offset, length int64) error {
+	return wrapError("prefetch", f.Name(), unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED))
 }
 
 func (f osFile) PunchHole(offset, length int64) error {

@@ -43,6 +43,10 @@ type File interface {
 	WaitForWriteback(offset, length int64) error
 	// DropCache evicts the file's clean pages from the page cache.
 	DropCache() error
+	// Evict is DropCache for a range.
+	Evict(offset, length int64) error
+	// Prefetch starts reading a range into the page cache.
+	Prefetch(offset, length int64) error
 	// PunchHole frees a range, which then reads as zeros.
 	PunchHole(offset, length int64) error
 	// SeekData returns the first allocated offset at or after offset, or io.EOF.

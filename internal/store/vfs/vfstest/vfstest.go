@@ -337,6 +337,10 @@ func (*file) Allocate(_, _ int64) error         { return nil }
 func (*file) StartWriteback(_, _ int64) error   { return nil }
 func (*file) WaitForWriteback(_, _ int64) error { return nil }
 
+func (*file) Evict(_, _ int64) error { return nil }
+
+func (*file) Prefetch(_, _ int64) error { return nil }
+
 // DropCache discards the changes whose writeback has failed, as Linux does.
 func (f *file) DropCache() error {
 	return f.fs.run("", f.path, func() error {

@@ -1,0 +1,130 @@
+package pacing
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// A path's window is what the rate sends in its base round trip and windowSlack, or at least minWindowBytes.
+	windowSlack    = 4 * time.Millisecond
+	minWindowBytes = 256 << 10
+	// fullWindowBytes is for urgent and late transfers. It fills a link, also across a queue that other
+	// traffic keeps full. More would only overflow the queue, and heartbeats would be lost.
+	fullWindowBytes = 4 << 20
+	// stallTime is how long a socket that gets no acknowledgments holds its part of the window.
+	stallTime = time.Second
+
+	probeInterval = 5 * time.Millisecond
+	// A path is probed until it has been idle for probeLinger.
+	probeLinger     = 300 * time.Millisecond
+	probeRetryDelay = 100 * time.Millisecond
+	// maxIncreasePeriod bounds the growth on the evidence of one probe.
+	maxIncreasePeriod = 4 * probeInterval
+)
+
+// Socket is a connection whose kernel state a Pacer uses. Other connections are paced by their writes alone.
+type Socket interface {
+	// SetPacingRate makes the kernel space packets at bytesPerSecond, or not at all if that is 0.
+	SetPacingRate(bytesPerSecond uint64)
+	// GetUnacknowledgedBytes returns 0 for a closed connection.
+	GetUnacknowledgedBytes() int
+}
+
+// path is the way to one other host. The mutex of the Pacer guards it.
+type path struct {
+	address string
+	filter  delayFilter
+	// sockets holds the time of the latest write to each socket that may have unacknowledged bytes.
+	sockets map[Socket]time.Time
+	// grantedBytes are not yet written.
+	grantedBytes  int
+	grantTime     time.Time
+	isProbed      bool
+	preemptionEnd time.Time
+}
+
+func (p *Pacer) getPathLocked(address string) *path {
+	if p.paths[address] == nil {
+		p.paths[address] = &path{address: address, sockets: map[Socket]time.Time{}}
+	}
+	return p.paths[address]
+}
+
+// computeWindowBytes returns the bound on the bytes in flight. It stops the sender within a round trip when
+// the link stalls, long before a probe returns.
+func (p *path) computeWindowBytes(rate float64) int {
+	return max(int(rate*(p.filter.getBaseRoundTrip().Seconds()+windowSlack.Seconds())), minWindowBytes)
+}
+
+// countBusyBytes returns the bytes that are granted or unacknowledged.
+func (p *path) countBusyBytes(now time.Time) int {
+	byteCount := p.grantedBytes
+	for socket, writeTime := range p.sockets {
+		unacknowledgedBytes := socket.GetUnacknowledgedBytes()
+		if unacknowledgedBytes == 0 || now.Sub(writeTime) > stallTime {
+			delete(p.sockets, socket)
+		}
+		byteCount += unacknowledgedBytes
+	}
+	return byteCount
+}
+
+func (p *Pacer) startProbingLocked(target *path, now time.Time) {
+	target.grantTime = now
+	if !target.isProbed && p.ctx.Err() == nil {
+		target.isProbed = true
+		p.probedPathCount++
+		p.goroutines.Go(func() { p.probeWhileUsed(target) })
+	}
+}
+
+// probeWhileUsed ignores failures: they leave the rate as it is, and the transfers report a dead host.
+func (p *Pacer) probeWhileUsed(target *path) {
+	client := probeClient{dial: p.config.Dial, address: target.address}
+	defer client.close()
+	for p.continueProbing(target) {
+		delay := probeRetryDelay
+		if result, err := client.probe(p.ctx); err == nil {
+			p.applyProbe(target, time.Now(), result)
+			delay = probeInterval - result.roundTrip
+		}
+		sleep(p.ctx, delay)
+	}
+}
+
+func (p *Pacer) continueProbing(target *path) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	target.isProbed = p.ctx.Err() == nil && time.Since(target.grantTime) < probeLinger
+	if !target.isProbed {
+		p.probedPathCount--
+	}
+	return target.isProbed
+}
+
+func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	target.filter.addRoundTrip(now, result.roundTrip)
+	if result.isPreempted {
+		target.preemptionEnd = now.Add(preemptionTime + result.roundTrip)
+	}
+	// The queue of an urgent transfer, or of an idle path, says nothing about the rate.
+	if result.isPreempted || now.Before(p.preemptionEnd) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
+		return
+	}
+	if excess := target.filter.measureDelay(result.roundTrip) - target.filter.computeTargetDelay(p.controller.rate); excess > 0 {
+		p.controller.decrease(excess)
+	} else if p.limitTime.After(p.increaseTime) && p.windowTime.Before(p.increaseTime) {
+		p.controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
+	}
+	p.increaseTime = now
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
