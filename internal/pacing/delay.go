@@ -1,36 +1,50 @@
 package pacing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// A path is congested above minTargetDelay plus jitterFactor times its jitter. Congestion that lasts looks
-	// like jitter, so that part is at most maxBaseFactor times the base round trip.
+	// A path is congested above minTargetDelay plus jitterFactor times its jitter.
 	minTargetDelay = 150 * time.Microsecond
 	jitterFactor   = 6
-	maxBaseFactor  = 12
 	// The target also has the time of ownQueueBytes at the rate, so the fastest sender on a link yields first.
 	ownQueueBytes = 4 << 10
+	// On a path with more than noisyJitter, such as a tunnel in user space, any load delays messages, and a
+	// slower transfer costs the ranks more in all (journal/background-transfers.md). Its target only keeps
+	// the queue from overflowing.
+	noisyJitter      = 200 * time.Microsecond
+	noisyTargetDelay = 15 * time.Millisecond
 	// A delay counts once it has lasted for recentSampleCount probes. Single probes are late for many reasons.
 	recentSampleCount = 4
-	// The jitter is the lower quartile of the delays of historySampleCount probes.
-	historySampleCount = 128
-	// On a path with more than noisyJitter, any load delays messages, as behind a tunnel in user space.
-	noisyJitter = 200 * time.Microsecond
-	// A path's base round trip is the least of the last one or two periods, so that it follows a new route.
-	basePeriod = 10 * time.Minute
+	// The jitter is the least that the lower quartile of historySampleCount probes has been above the base.
+	historySampleCount = 64
+	// A minimum is that of the last one or two periods, so that it follows a new route.
+	minimumPeriod = 10 * time.Minute
 )
+
+// recentMinimum is the least of the recent positive values, or 0 if there is none.
+type recentMinimum struct {
+	current, previous time.Duration
+	periodStart       time.Time
+}
+
+func (m *recentMinimum) add(now time.Time, value time.Duration) {
+	if now.Sub(m.periodStart) > minimumPeriod {
+		*m = recentMinimum{value, cmp.Or(m.current, value), now}
+	}
+	m.current = min(m.current, value)
+}
+
+func (m *recentMinimum) get() time.Duration { return min(m.current, m.previous) }
 
 // delayFilter turns the round trips of one path into its queueing delay.
 type delayFilter struct {
-	// minimums are those of the current and the previous period.
-	minimums    [2]time.Duration
-	periodStart time.Time
+	base, quartile recentMinimum
 	// history holds the latest round trips, and recent those that were measured beside data.
 	history, recent []time.Duration
-	jitter          time.Duration
 }
 
 func appendBounded(durations []time.Duration, newest time.Duration, maxCount int) []time.Duration {
@@ -42,26 +56,25 @@ func computeQuantile(durations []time.Duration, fraction float64) time.Duration 
 }
 
 func (f *delayFilter) addRoundTrip(now time.Time, roundTrip time.Duration) {
-	if f.periodStart.IsZero() {
-		f.minimums, f.periodStart = [2]time.Duration{roundTrip, roundTrip}, now
-	} else if now.Sub(f.periodStart) > basePeriod {
-		f.minimums, f.periodStart = [2]time.Duration{roundTrip, f.minimums[0]}, now
+	f.base.add(now, roundTrip)
+	if f.history = appendBounded(f.history, roundTrip, historySampleCount); len(f.history) == historySampleCount {
+		f.quartile.add(now, computeQuantile(f.history, 0.25))
 	}
-	f.minimums[0] = min(f.minimums[0], roundTrip)
-	f.history = appendBounded(f.history, roundTrip, historySampleCount)
-	f.jitter = min(max(computeQuantile(f.history, 0.25)-f.getBaseRoundTrip(), 0), f.getBaseRoundTrip()*maxBaseFactor/jitterFactor)
 }
 
 // measureDelay takes a round trip beside data, and returns the delay that has lasted.
 func (f *delayFilter) measureDelay(roundTrip time.Duration) time.Duration {
 	f.recent = appendBounded(f.recent, roundTrip, recentSampleCount)
-	return slices.Min(f.recent) - f.getBaseRoundTrip()
+	return slices.Min(f.recent) - f.base.get()
 }
 
-func (f *delayFilter) getBaseRoundTrip() time.Duration { return min(f.minimums[0], f.minimums[1]) }
+func (f *delayFilter) getJitter() time.Duration { return max(f.quartile.get()-f.base.get(), 0) }
+
+func (f *delayFilter) isNoisy() bool { return f.getJitter() > noisyJitter }
 
 func (f *delayFilter) computeTargetDelay(rate float64) time.Duration {
-	return minTargetDelay + jitterFactor*f.jitter + time.Duration(ownQueueBytes/rate*float64(time.Second))
+	if f.isNoisy() {
+		return noisyTargetDelay
+	}
+	return minTargetDelay + jitterFactor*f.getJitter() + time.Duration(ownQueueBytes/rate*float64(time.Second))
 }
-
-func (f *delayFilter) isNoisy() bool { return f.jitter > noisyJitter }

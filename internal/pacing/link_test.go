@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ type testLink struct {
 	receiver *Pacer
 	// foreignDelay is the queue of other traffic.
 	foreignDelay atomic.Int64
+	// maxJitter bounds a random delay of each probe.
+	maxJitter time.Duration
 
 	mu   sync.Mutex
 	rate float64
@@ -65,7 +68,7 @@ func (l *testLink) addSender(maxBytesPerSecond uint64) *Pacer {
 	p := NewPacer(Config{MaxBytesPerSecond: maxBytesPerSecond, Dial: func(context.Context, string) (net.Conn, error) {
 		client, server := net.Pipe()
 		l.receiver.goroutines.Go(func() { l.receiver.answerProbes(server) })
-		return probeConn{client, l}, nil
+		return probeConn{client, l, rand.New(rand.NewPCG(1, 1))}, nil
 	}})
 	l.t.Cleanup(p.Close)
 	return p
@@ -73,11 +76,12 @@ func (l *testLink) addSender(maxBytesPerSecond uint64) *Pacer {
 
 type probeConn struct {
 	net.Conn
-	link *testLink
+	link   *testLink
+	random *rand.Rand
 }
 
 func (c probeConn) Write(data []byte) (int, error) {
-	time.Sleep(time.Until(c.link.enqueue(len(data))))
+	time.Sleep(time.Until(c.link.enqueue(len(data))) + time.Duration(c.random.Float64()*float64(c.link.maxJitter)))
 	return c.Conn.Write(data)
 }
 

@@ -31,6 +31,20 @@ func TestSaveFindsTheRateOfALinkAndLeavesNoQueue(t *testing.T) {
 	})
 }
 
+func TestJitterDoesNotSlowASave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newTestLink(t, linkRate)
+		link.maxJitter = 8 * time.Millisecond
+		save := link.startTransfer(link.addSender(0), Demand{Class: Save}, 0)
+		time.Sleep(3 * time.Second)
+		var delay time.Duration
+		checkRate(t, "the save", measureRates(func() { delay = link.measureMeanDelay(4 * time.Second) }, save)[0], 0.9*linkRate, 1.01*linkRate)
+		if delay > noisyTargetDelay {
+			t.Errorf("messages wait for %v, expected at most %v", delay, noisyTargetDelay)
+		}
+	})
+}
+
 func TestEightHostsShareALinkFairly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(t, linkRate)
@@ -58,7 +72,7 @@ func TestOnlyADeadlineMakesASaveJoinAStandingQueue(t *testing.T) {
 		deadline := time.Now().Add(20 * time.Second)
 		withDeadline := link.startTransfer(link.addSender(0), Demand{Class: Save, Deadline: deadline}, 500*mebibyte)
 		withoutDeadline := link.startTransfer(link.addSender(0), Demand{Class: Save}, 0)
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(400 * time.Millisecond)
 		link.foreignDelay.Store(int64(30 * time.Millisecond))
 		checkRate(t, "the save without a deadline", measureRates(withDeadline.senders.Wait, withoutDeadline)[0], 0.5*minRate, 3*minRate)
 		if early := time.Until(deadline); early < time.Second || early > 6*time.Second {

@@ -54,7 +54,7 @@ func (p *Pacer) getPathLocked(address string) *path {
 // computeWindowBytes returns the bound on the bytes in flight. It stops the sender within a round trip when
 // the link stalls, long before a probe returns.
 func (p *path) computeWindowBytes(rate float64) int {
-	return max(int(rate*(p.filter.getBaseRoundTrip().Seconds()+windowSlack.Seconds())), minWindowBytes)
+	return max(int(rate*(p.filter.base.get().Seconds()+windowSlack.Seconds())), minWindowBytes)
 }
 
 // countBusyBytes returns the bytes that are granted or unacknowledged.

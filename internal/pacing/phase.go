@@ -13,7 +13,7 @@ const (
 	// Transfers keep to the phases of computation only while those fill minComputingShare of the time, or
 	// minNoisyComputingShare on a noisy path, on average over sharePeriod.
 	minComputingShare      = 0.75
-	minNoisyComputingShare = 0.08
+	minNoisyComputingShare = 0.3
 	sharePeriod            = time.Second
 	// The median of phaseSampleCount phases predicts the end of the next. Sending stops a phaseMarginShare of
 	// its length earlier, or at most maxPhaseMargin, so that the data has left when the messages begin.
