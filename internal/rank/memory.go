@@ -27,6 +27,9 @@ func (r *Rank) prepareForCaptures(m *member, pid int) {
 	defer func() { host.stagingDemand.Add(-peakBytes) }()
 	for interval := minMemoryInterval; ; interval = min(2*interval, maxMemoryInterval) {
 		usedBytes, checkpointCount := proctree.CountAnonymousBytes(pid), r.checkpointCount.Load()
+		if m.localIndex == 0 {
+			usedBytes += r.getMachine().CountTemporaryBytes()
+		}
 		isGrowing := usedBytes >= peakBytes+minGrowthBytes
 		if usedBytes > peakBytes {
 			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))

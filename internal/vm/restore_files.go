@@ -15,6 +15,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/vm/fileview"
+	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 	"github.com/gang-cluster/gang/internal/vm/vmpb"
 )
@@ -222,19 +223,9 @@ func fillRegularFile(ctx context.Context, image sparse.Reader, file handle, slot
 	if err != nil {
 		return err
 	}
-	buffer := make([]byte, min(size, fileChunkSize))
-	for _, extent := range intersectExtents(extents, []sparse.Extent{{Offset: slot.Offset, Length: size}}) {
-		for offset := extent.Offset; offset < extent.End(); {
-			chunk := buffer[:min(extent.End()-offset, fileChunkSize)]
-			if err := image.ReadAt(ctx, chunk, offset); err != nil {
-				return err
-			}
-			count, err := unix.Pwrite(int(file), chunk, int64(offset-slot.Offset))
-			if err != nil {
-				return os.NewSyscallError("pwrite", err)
-			}
-			offset += uint64(count)
-		}
+	extents = intersectExtents(extents, []sparse.Extent{{Offset: slot.Offset, Length: size}})
+	if err := memory.LoadFile(ctx, int(file), image, extents, slot.Offset); err != nil {
+		return err
 	}
 	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(file), int64(size)))
 }

@@ -17,6 +17,27 @@ import (
 // maxAttributeBytes is the kernel's limit on the value of an extended attribute, and on the list of names.
 const maxAttributeBytes = 64 << 10
 
+// CountTemporaryBytes returns the size of the data in /tmp and /dev/shm, which a snapshot stages whole.
+func (vm *VM) CountTemporaryBytes() (total uint64) {
+	root, err := openGuestRoot(vm.pid)
+	if err != nil {
+		return 0
+	}
+	defer root.close()
+	for _, path := range temporaryDirectories {
+		if class, _ := vm.paths.classify(path); class != classTemporary {
+			continue
+		}
+		if directory, err := root.openBelow(path, unix.O_PATH, 0); err == nil {
+			var usage unix.Statfs_t
+			_ = unix.Fstatfs(int(directory), &usage) // The VM may have exited.
+			total += (usage.Blocks - usage.Bfree) * uint64(usage.Bsize)
+			directory.close()
+		}
+	}
+	return total
+}
+
 // listNames returns the entries of a directory in the kernel's order, and leaves its access time alone.
 func listNames(path string) ([]string, error) {
 	directory, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOATIME, 0)

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -46,3 +47,24 @@ func (s *FileSnapshot) WriteTo(ctx context.Context, writer sparse.Writer) error 
 
 // Release frees the staging memory. Further calls do nothing.
 func (s *FileSnapshot) Release() { s.releaseBlocks() }
+
+// LoadFile writes extents of image, which are sorted and disjoint, to a file whose start is at imageOffset.
+func LoadFile(ctx context.Context, descriptor int, image sparse.Reader, extents []sparse.Extent, imageOffset uint64) error {
+	pieces := slices.Collect(pageSet(extents).split(loadBatchSize))
+	return runInParallel(ctx, sparse.ParallelReadCount, len(pieces), func(ctx context.Context, index int) error {
+		data := loadBuffers.Get().(*[loadBatchSize]byte)
+		defer loadBuffers.Put(data)
+		piece := pieces[index]
+		if err := image.ReadAt(ctx, data[:piece.Length], piece.Offset); err != nil {
+			return err
+		}
+		for position := uint64(0); position < piece.Length; {
+			count, err := unix.Pwrite(descriptor, data[position:piece.Length], int64(piece.Offset-imageOffset+position))
+			if err != nil {
+				return os.NewSyscallError("pwrite", err)
+			}
+			position += uint64(count)
+		}
+		return nil
+	})
+}
