@@ -11,11 +11,13 @@ package blockmap
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -161,33 +163,39 @@ func (f *File) WriteAt(ctx context.Context, backing *Backing, data []byte, offse
 	return nil
 }
 
+// writeChunk stores data, which lies within one chunk. A page that target lacks is written whole.
 func (f *File) writeChunk(ctx context.Context, backing *Backing, target *chunk, data []byte, offset uint64) error {
-	end := offset + uint64(len(data))
-	for _, boundary := range [...]uint64{offset, end} {
-		if boundary%sparse.PageSize != 0 && !target.hasPage(boundary) {
-			if err := f.copyPage(ctx, backing, target, roundDown(boundary)); err != nil {
-				return err
-			}
-		}
+	start, end := offset, offset+uint64(len(data))
+	if !target.hasPage(start) {
+		start = roundDown(start)
 	}
-	if err := backing.Scratch.writeAt(data, target.scratchOffset+offset%chunkSize); err != nil {
+	if !target.hasPage(end - 1) {
+		end = roundDown(end + sparse.PageSize - 1)
+	}
+	if end-start > uint64(len(data)) {
+		// One system call for the padded data costs less than one for each partial page.
+		padded := wire.NewBuffer(int(end - start))
+		defer padded.Release()
+		head, tail := padded.Bytes()[:offset-start], padded.Bytes()[offset-start+uint64(len(data)):]
+		if err := errors.Join(f.readAt(ctx, backing, head, start), f.readAt(ctx, backing, tail, end-uint64(len(tail)))); err != nil {
+			return err
+		}
+		copy(padded.Bytes()[len(head):], data)
+		data = padded.Bytes()
+	}
+	if err := backing.Scratch.writeAt(data, target.scratchOffset+start%chunkSize); err != nil {
 		return err
 	}
-	target.markPages(offset, end, true)
+	target.markPages(start, end, true)
 	return nil
 }
 
-// copyPage copies the current contents of the page at offset into target.
-func (f *File) copyPage(ctx context.Context, backing *Backing, target *chunk, offset uint64) error {
-	page := make([]byte, sparse.PageSize)
-	imageReads, err := f.ReadLayers(backing.Scratch, page, offset)
+func (f *File) readAt(ctx context.Context, backing *Backing, buffer []byte, offset uint64) error {
+	imageReads, err := f.ReadLayers(backing.Scratch, buffer, offset)
 	if err != nil {
 		return err
 	}
-	if err := ReadImage(ctx, backing.Image, imageReads); err != nil {
-		return err
-	}
-	return f.writeChunk(ctx, backing, target, page, offset)
+	return ReadImage(ctx, backing.Image, imageReads)
 }
 
 // Truncate makes every byte at or after size read as zero.
