@@ -56,3 +56,23 @@ func TestStableMemoryBeyondStagingMemoryIsSavedBeforeThePause(t *testing.T) {
 		t.Errorf("checkpoints are %+v, expected the second to presave most of the memory", started)
 	}
 }
+
+func TestDrainSpreadsRanksOverHostsInOneFreeze(t *testing.T) {
+	t.Parallel()
+	f, mpi := newFixture(t, defaultOptions), mpitest.FindMPICH(t)
+	actual := f.start(jobName, newModel(getExamples(t, mpi), 6, 400), "--mitigation", "off", "--memory-per-rank", "512MiB")
+	f.check(actual.WaitForStdout(f.ctx, "step 2 "))
+	// Three hosts are full. A move to the fourth leaves one slot free on each of two hosts.
+	status := f.waitForState(jobName, "running")
+	source := status.Ranks[0].Host
+	if source == status.Coordinator {
+		source = status.Ranks[4].Host
+	}
+	f.run("migrate", jobName, "2")
+	f.run("drain", source)
+	moves := f.listEvents(jobName, gangpb.EventMigrationCompleted)
+	if len(moves) != 3 || moves[1].Host == moves[2].Host || !moves[1].Time.Equal(moves[2].Time) {
+		t.Errorf("moves are %+v, expected the last two at once and to different hosts", moves)
+	}
+	f.expectSameResult(actual, f.startReference(mpi, actual.workload))
+}

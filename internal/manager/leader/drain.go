@@ -168,12 +168,18 @@ func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
 	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}, nil
 }
 
-// planEvacuation returns the request that moves as many ranks from source as one host takes.
+// planEvacuation returns the request that moves all ranks from source in one freeze, to as few hosts as
+// take even shares of them, or else as many as one host takes.
 func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, error) {
 	var ranks []uint32
 	for rank, placement := range j.GetRanks() {
 		if placement.GetHost() == source {
 			ranks = append(ranks, uint32(rank))
+		}
+	}
+	for hostCount := uint32(1); int(hostCount) <= len(ranks); hostCount++ {
+		if _, err := c.selectDestinations(j, ranks, "", &gangpb.ReserveMigrationRequest{MaxDestinationCount: hostCount}); err == nil {
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...), MaxDestinationCount: hostCount}, nil
 		}
 	}
 	for {
