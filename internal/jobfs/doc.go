@@ -1,9 +1,11 @@
 // Package jobfs implements the job directory: one coherent POSIX directory that all ranks of a job
 // share, and that is part of every checkpoint.
 //
-// One Server per job owns the tree, the file contents and the locks. Each host has one Client, with
-// one FUSE Mount per rank. PackInput and ImportInput create the first image from the user's
-// directory; ExportChanges and ApplyChanges bring the job's changes back.
+// One Server per job owns the tree, the locks and each file's extent map. Each host has one Client, with
+// one FUSE Mount per rank, and one Volume. A range of a file is in an object of some host's volume, in a
+// shared input, or else in the file's slot in the server's image. PackInput and ImportInput create the
+// first image from the user's directory; MergeVolumes, ExportChanges and ApplyChanges bring the job's
+// changes back.
 //
 // The kernel caches no names, attributes or file contents, except for memory mappings, which the
 // server invalidates. A Client caches them under leases, which the server recalls before it applies a
@@ -15,8 +17,12 @@
 //   - A client queues a one-way request under the same lock that it checks the lease with, and the
 //     server applies one-way requests in order. So the acknowledgement of a recall follows every
 //     request that relied on the lease.
-//   - Small writes under an exclusive lease collect in one batch for each file. Every batch is queued
-//     before any request that is not such a write, and before any response is applied.
+//   - Leased ranges of different clients are disjoint. While a client has any, no other client has a
+//     lease on the whole inode.
+//   - A client writes to its volume only under an exclusive or a range lease. It reports all such writes
+//     before any request that could reveal them, and before it applies any response.
+//   - An object is deleted only after the server has reported it unused, and the server reports none
+//     during its snapshot. So the volumes' snapshots of a cut have every object that the tree names.
 //   - Leases do not expire. If a client is unreachable, conflicting operations wait until the job
 //     restarts. Time only decides whether a new lease is granted.
 //   - A guest sees only the errors that a local file system would return. After any other failure
@@ -24,9 +30,9 @@
 //   - Only lock waits are interruptible, because every other request may already have been applied.
 //   - Inode numbers are never reused, and are the same on all mounts and after a restart.
 //
-// Lock order: Client.mu, the FUSE device's read lock, Mount.mu, connection.mu. Server.mu is
-// independent of these. Neither Server.mu nor connection.mu is held during network I/O on a
-// job-directory connection.
+// Lock order: Client.mu, the FUSE device's read lock, Mount.mu, localFile.writeMu, connection.mu, object.mu,
+// Volume.mu. Server.mu is independent of these, and is held during no I/O. connection.mu is not held
+// during network I/O on a job-directory connection.
 //
 // The process that serves a mount must not access files in it: if it were killed during such an
 // access, it could never exit.
