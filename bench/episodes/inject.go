@@ -81,7 +81,7 @@ func (r *runner) inject(ctx context.Context, i *injection) error {
 		for _, name := range names {
 			// One instance submits all batch jobs, so that it learns when each began.
 			if i.IsCommodity && !r.isNoiseOnly || !i.IsCommodity && (r.host == "" || r.host == name) {
-				r.startLoads(ctx, &loads, r.hosts[name], i.episode, start, start.Add(sliceDuration))
+				r.startLoads(ctx, &loads, r.sortCPUs(r.hosts[name], job), i.episode, start, start.Add(sliceDuration))
 			}
 		}
 	}
@@ -90,6 +90,26 @@ func (r *runner) inject(ctx context.Context, i *injection) error {
 		i.Start, i.Duration = loads.start, i.getEnd().Sub(loads.start)
 	}
 	return err
+}
+
+// sortCPUs returns host with the CPUs of the job's ranks first, because a re-pin changes them.
+func (r *runner) sortCPUs(host harness.Host, job harness.Job) harness.Host {
+	var rankCPUs, otherCPUs []int
+	for _, cpu := range host.CPUs {
+		hasRank := false
+		for _, placement := range job.Ranks {
+			var cpus unix.CPUSet
+			isLocal := placement.Host == host.Name && (r.host == "" || r.host == host.Name)
+			hasRank = hasRank || isLocal && unix.SchedGetaffinity(placement.PID, &cpus) == nil && cpus.IsSet(cpu)
+		}
+		if hasRank {
+			rankCPUs = append(rankCPUs, cpu)
+		} else {
+			otherCPUs = append(otherCPUs, cpu)
+		}
+	}
+	host.CPUs = append(rankCPUs, otherCPUs...)
+	return host
 }
 
 // injectOnRank disturbs the CPU of one rank of the attached job, if that rank is on this host.
