@@ -52,7 +52,7 @@ func computeLoad(n detection.Neighbor) float64 { return n.CPUs + n.DiskBytesPerS
 // before an older one, and then the heaviest user of the resource in question.
 func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor detection.Neighbor, exists bool) {
 	cause := host.episode.worst.Cause
-	if cause == detection.CauseSlowHost || cause == detection.CauseCPU && m.detector.GetSignals(host.name).GetCommodityConfined() {
+	if cause == detection.CauseCPU && m.detector.GetSignals(host.name).GetCommodityConfined() {
 		return neighbor, false
 	}
 	candidates := slices.DeleteFunc(slices.Clone(m.detector.ListNeighbors(host.name)), func(n detection.Neighbor) bool {

@@ -77,7 +77,8 @@ func (r *rankHistory) compareWithFasterHosts(rates usage, b baseline) (cause Cau
 	case r.recent[steal]-b.steal >= minStealRise:
 		return CauseCPU, limitToSteal(rates.getWork()/b.work, r.recent[steal]-b.steal)
 	case r.host.computeSlowness(b) >= minHostSlowness && r.ageSeconds >= minPeerComparisonSeconds:
-		return CauseSlowHost, max(1, min(rates.getWork()/b.work, r.host.computeSlowness(b)))
+		// The rank's history must be slow too. A new loss has another cause.
+		return CauseSlowHost, max(1, min(rates.getWork()/b.work, r.quiet.getRates().getWork()/b.work, r.host.computeSlowness(b)))
 	case b.probeSeconds > 0 && r.measures.probeSeconds >= minPeerProbeRatio*b.probeSeconds && r.ageSeconds >= minPeerComparisonSeconds:
 		return CauseMemory, b.limitToProbe(rates.getWork()/b.work, r.measures.probeSeconds/b.probeSeconds)
 	}
