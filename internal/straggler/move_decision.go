@@ -21,10 +21,11 @@ const (
 	// minNoiseLimit is the noise that a destination may always have.
 	minNoiseLimit = 0.1
 
-	// Once moves have cost more than moveCostRate of the time, one waits until its noise has cost
-	// minStallRatio times as much as it will.
-	moveCostRate  = 0.005
-	minStallRatio = 2
+	// Once moves have cost moveCostAllowance more than moveCostRate of the time, one waits until its
+	// noise has cost minStallRatio times as much as it will.
+	moveCostAllowance = 500 * time.Millisecond
+	moveCostRate      = 0.005
+	minStallRatio     = 2
 	// After a move without effect, a loss must be minStallRatio times as large, at first for ineffectiveDelay.
 	ineffectiveDelay = time.Minute
 )
@@ -40,6 +41,10 @@ type moveLimits struct {
 
 func (l *moveLimits) addCost(now time.Time, cost time.Duration) {
 	l.amortizedTime = now.Add(max(0, l.amortizedTime.Sub(now)) + scaleDuration(cost, 1/moveCostRate))
+}
+
+func (l *moveLimits) isExceeded(now time.Time) bool {
+	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > moveCostAllowance
 }
 
 // moveBenefit is what a job expects from leaving a host.
@@ -139,7 +144,7 @@ func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Actio
 	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
-		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || now.Before(m.limits.amortizedTime) && !isPaidFor):
+		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now) && !isPaidFor):
 		return ErrTooCostly.Error()
 	}
 	return ""
