@@ -16,12 +16,16 @@ import (
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/timedcall"
 	"github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // eventFlushTimeout bounds the wait that lets a caller find its task's events when the task returns.
 const eventFlushTimeout = time.Second
+
+// copyStallTimeout ends a repair or verification that moves no data.
+const copyStallTimeout = time.Minute
 
 // A requested migration is repeated if it finds a rank in a state that cannot be saved for a moment.
 const (
@@ -95,7 +99,20 @@ func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnatio
 	}
 }
 
+// CopyImage also returns if the disk hangs, so that the leader tries another host.
 func (s *agentService) CopyImage(ctx context.Context, request *gangpb.CopyImageRequest) (*gangpb.Holder, error) {
+	var holder *gangpb.Holder
+	err := timedcall.RunWhileAdvancing(ctx, copyStallTimeout, func() uint64 { return s.store.GetTransferredBytes(request.JobId) }, func(ctx context.Context) (err error) {
+		holder, err = s.copyImage(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return holder, nil
+}
+
+func (s *agentService) copyImage(ctx context.Context, request *gangpb.CopyImageRequest) (*gangpb.Holder, error) {
 	image, err := worker.OpenSavedImage(ctx, s.store, &gangpb.Job{Id: request.JobId, Addresses: request.Addresses}, request.Image)
 	if err != nil {
 		return nil, convertStoreError(err)

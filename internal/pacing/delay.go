@@ -68,7 +68,10 @@ func (f *delayFilter) measureDelay(roundTrip time.Duration) time.Duration {
 	return slices.Min(f.recent) - f.base.get()
 }
 
-func (f *delayFilter) getJitter() time.Duration { return max(f.quartile.get()-f.base.get(), 0) }
+// getJitter is at most the base, because on a short path more is a queue that has not drained yet.
+func (f *delayFilter) getJitter() time.Duration {
+	return min(max(f.quartile.get()-f.base.get(), 0), f.base.get())
+}
 
 func (f *delayFilter) isNoisy() bool { return f.getJitter() > noisyJitter }
 

@@ -253,8 +253,8 @@ func (j *job) buildRecord() (record *storepb.PinRecord, version uint64) {
 	return record, j.version
 }
 
-// GetTransferredBytes returns how many bytes of the job's images this store has written or sent to
-// other stores since it was opened. It tells a slow save from one that hangs.
+// GetTransferredBytes returns how many bytes of the job's images this store has written, verified or sent
+// to other stores since it was opened. It tells a slow save or repair from one that hangs.
 func (s *Store) GetTransferredBytes(jobID string) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

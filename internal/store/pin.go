@@ -110,7 +110,11 @@ func (i *Image) verifyPages(ctx context.Context, pages []block) error {
 	}
 	buffer := getBatchBuffer()
 	defer batchBuffers.Put(buffer)
-	return i.readBlocks(ctx, pages, buffer[:len(pages)*pageSize], keepOrFail)
+	err := i.readBlocks(ctx, pages, buffer[:len(pages)*pageSize], keepOrFail)
+	if err == nil {
+		i.lineage.job.transferredBytes.Add(uint64(len(pages)) * pageSize)
+	}
+	return err
 }
 
 // Pin fetches what is missing, syncs every block of the image and records a durable pin, which lasts

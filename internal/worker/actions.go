@@ -89,7 +89,8 @@ func (j *job) getDemandLocked(action *sequencer.Action) pacing.Demand {
 		return pacing.Demand{Class: pacing.Precopy}
 	}
 	demand, now := pacing.Demand{Class: pacing.Save}, time.Now()
-	if _, remaining, hasRanks := j.sequencer.GetWorkAtRisk(now); hasRanks {
+	if workAtRisk, remaining, hasRanks := j.sequencer.GetWorkAtRisk(now); hasRanks {
+		remaining = min(remaining, (workAtRisk+remaining)/2) // The next save must end in this cut's interval too.
 		if action.Kind == sequencer.PresaveImages {
 			remaining /= 2 // The save follows.
 		}

@@ -22,9 +22,10 @@ const (
 	repairRetryDelay = time.Second
 	// failedCopyAvoidance is how long repairs prefer other hosts after one failed to take a copy.
 	failedCopyAvoidance = 30 * time.Second
-	// A copy may take minCopyTimeout plus its size at minCopyBytesPerSecond.
+	// A copy may take minCopyTimeout plus its size at minCopyBytesPerSecond. That is only a backstop, and less
+	// than a pre-empted repair gets: its destination ends a copy that does not advance.
 	minCopyTimeout        = time.Minute
-	minCopyBytesPerSecond = 5 << 20
+	minCopyBytesPerSecond = 256 << 10
 )
 
 // imageCopy is an outstanding repair or verification.
