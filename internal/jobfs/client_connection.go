@@ -47,6 +47,8 @@ type connection struct {
 	guestGrants                 map[uint64][]*guestGrant // By inode.
 	// pendingRemovalCount is the number of pending requests that may delete an inode.
 	pendingRemovalCount int
+	// pendingNameChangeCount also includes those that add a name.
+	pendingNameChangeCount int
 }
 
 func startConnection(conn net.Conn, config ClientConfig, onFailure func(error)) *connection {
@@ -129,9 +131,13 @@ func (c *connection) queueLocked(request *jobfspb.Request, payload *wire.Buffer,
 		if mayDeleteInode(request) {
 			c.pendingRemovalCount++
 		}
+		if changesNames(request) {
+			c.pendingNameChangeCount++
+		}
 	}
 	// A recall's acknowledgement follows these, so no other client can observe that they are late.
-	if request.OneWay && (request.GetOpen() != nil || request.GetRecordWrites() != nil || request.GetRelease() != 0) {
+	if request.OneWay && (request.GetOpen() != nil || request.GetRecordWrites() != nil || request.GetRelease() != 0 ||
+		request.GetCreate() != nil || request.GetSetAttributes() != nil) {
 		c.queue.PushDelayed(request)
 	} else {
 		c.queue.Push(request, payload)
@@ -208,6 +214,9 @@ func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 		delete(c.pending, response.Id)
 		if mayDeleteInode(pending.request) {
 			c.pendingRemovalCount--
+		}
+		if changesNames(pending.request) {
+			c.pendingNameChangeCount--
 		}
 		if inode := pending.request.Inode; mayChangeContents(pending.request) {
 			c.localFiles[inode].changeCount--

@@ -17,6 +17,8 @@ type leasedInode struct {
 	hasWritableMapping bool
 	// entries maps the names that were looked up in a directory to inode numbers, or to 0 if absent.
 	entries map[string]uint64
+	// hasAllEntries is set for a delegated directory, in which any other name is absent.
+	hasAllEntries bool
 }
 
 // leaseCache is the metadata that a client may use without asking the server.
@@ -24,6 +26,8 @@ type leaseCache struct {
 	inodes map[uint64]*leasedInode
 	size   int
 	names  nameCache
+	// The client may give spareInodeCount numbers, from nextInode, to new files.
+	nextInode, spareInodeCount uint64
 	// unconfirmedWrites maps an inode to the request ID of its last one-way write.
 	unconfirmedWrites map[uint64]uint64
 }
@@ -46,7 +50,9 @@ func (l *leaseCache) storeResponse(request *jobfspb.Request, response *jobfspb.R
 	}
 	maps.DeleteFunc(l.unconfirmedWrites, func(_, requestID uint64) bool { return requestID <= response.LastReceivedId })
 	l.names.storeResponse(request, response, l.storeState(response.Inode) != nil)
-	if directory := l.storeState(response.Directory); directory != nil {
+	if directory := l.storeState(response.Directory); directory != nil && response.FirstDelegatedInode != 0 {
+		l.storeDelegation(directory, response)
+	} else if directory != nil {
 		if directory.entries == nil {
 			directory.entries = map[string]uint64{}
 		}
@@ -101,7 +107,7 @@ func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser boo
 	if child := c.leases.inodes[inode]; child != nil {
 		return child.attributes, true
 	}
-	return nil, isKnown && inode == 0
+	return nil, (isKnown || parent.hasAllEntries && isValidName(name)) && inode == 0
 }
 
 // openLeased sends an open request one-way if a lease guarantees that it succeeds. An unlinked

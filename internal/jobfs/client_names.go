@@ -14,6 +14,8 @@ const namespaceInode = math.MaxUint64
 // namespaceInode. Unless it is a directory's, it also needs the lease on its file, which a removal
 // or renaming recalls.
 type nameCache struct {
+	// isLeased says that the client has the lease on namespaceInode.
+	isLeased bool
 	// entries has the attributes at the time of the lookup.
 	entries map[entryKey]*jobfspb.Attributes
 	// fileKeys has the key of each file in entries.
@@ -42,10 +44,15 @@ func (n *nameCache) storeResponse(request *jobfspb.Request, response *jobfspb.Re
 	if !response.HasNamespaceLease || attributes == nil || !isLeased && !isDirectory(attributes.Mode) {
 		return
 	}
+	n.isLeased = true
+	n.storeEntry(entryKey{request.Inode, string(name)}, attributes)
+}
+
+func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 	if len(n.entries) >= maxLeaseCacheSize {
-		*n = newNameCache()
+		clear(n.entries)
+		clear(n.fileKeys)
 	}
-	key := entryKey{request.Inode, string(name)}
 	if !isDirectory(attributes.Mode) {
 		n.dropLease(attributes.Inode)
 		n.fileKeys[attributes.Inode] = key

@@ -75,6 +75,9 @@ func (m *Mount) getHandle(id uint64) *fileHandle {
 	return m.handles[id]
 }
 
+// mayUseDelegation reports whether the mount may change files before the server knows.
+func (m *Mount) mayUseDelegation() bool { return m.isActive.Load() && !m.config.RunsDuringCuts }
+
 func (m *Mount) createFile(request fusedev.Request, message []byte) {
 	if m.rejectExcessHandle(request) {
 		return
@@ -86,10 +89,16 @@ func (m *Mount) createFile(request fusedev.Request, message []byte) {
 		Name: name, Mode: unix.S_IFREG | input.Mode&^unix.S_IFMT,
 		Open: convertOpenFlags(input.Flags), AllowExisting: input.Flags&unix.O_EXCL == 0,
 	}}
-	m.forwardRequest(request, remote, func(response *jobfspb.Response) {
-		entry := m.convertEntry(response.Inode.GetAttributes())
-		fusedev.Reply(request, &fuse.CreateOut{EntryOut: entry, OpenOut: m.addHandle(request, entry.NodeId, input.Flags)})
-	})
+	replyCreated := func(attributes *jobfspb.Attributes) {
+		fusedev.Reply(request, &fuse.CreateOut{EntryOut: m.convertEntry(attributes), OpenOut: m.addHandle(request, attributes.GetInode(), input.Flags)})
+	}
+	if m.mayUseDelegation() {
+		if attributes := m.connection.createLeased(remote); attributes != nil {
+			replyCreated(attributes)
+			return
+		}
+	}
+	m.forwardRequest(request, remote, func(response *jobfspb.Response) { replyCreated(response.Inode.GetAttributes()) })
 }
 
 func (m *Mount) openInode(request fusedev.Request, message []byte) {
@@ -100,6 +109,9 @@ func (m *Mount) openInode(request fusedev.Request, message []byte) {
 	open := convertOpenFlags(input.Flags)
 	if m.isReopening(request) {
 		open.RequiredAccess = 0
+	}
+	if open.Truncate && m.mayUseDelegation() && m.connection.resizeLeased(m.id, request.NodeId, 0, open.RequiredAccess) != nil {
+		open.Truncate = false
 	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Open{Open: open}

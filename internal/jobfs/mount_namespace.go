@@ -151,6 +151,12 @@ func (m *Mount) setAttributes(request fusedev.Request, message []byte) {
 	if modificationTime, ok := input.GetMTime(); ok {
 		change.ModificationTime = joinTime(modificationTime)
 	}
+	if change.Size != nil && change.Mode == nil && change.AccessTime == nil && m.mayUseDelegation() { // The time of a truncation is now.
+		if attributes := m.connection.resizeLeased(m.id, request.NodeId, *change.Size, change.RequiredAccess); attributes != nil {
+			fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(attributes)})
+			return
+		}
+	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_SetAttributes{SetAttributes: change}
 	m.forwardRequest(request, remote, func(response *jobfspb.Response) {

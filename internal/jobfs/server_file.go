@@ -144,8 +144,10 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
-	if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {
-		return err
+	if !c.request.OneWay { // Otherwise the client has an exclusive lease, and has updated its own cache.
+		if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {
+			return err
+		}
 	}
 	if change.Size != nil {
 		if err := s.resizeFile(c, node, *change.Size); err != nil {
@@ -163,6 +165,10 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	}
 	if change.ModificationTime != nil {
 		node.modificationTime = *change.ModificationTime
+	}
+	if c.request.OneWay {
+		node.markChanged(node.modificationTime)
+		return nil
 	}
 	node.markChanged(time.Now().UnixNano())
 	return s.describeInode(c, node)

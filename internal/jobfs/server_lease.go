@@ -21,6 +21,10 @@ type sharingState struct {
 	recallCount    int
 	contendedUntil time.Time
 
+	// creator has created the last creationCount files of a directory, since its last delegation.
+	creator       *session
+	creationCount int
+
 	opens map[*attachment]*openState
 	// inheritedRanks had the inode open in a mount that no longer exists.
 	inheritedRanks []uint32

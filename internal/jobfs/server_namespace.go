@@ -26,6 +26,9 @@ func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*lin
 	case !isValidName(name):
 		return nil, guestError(unix.EINVAL)
 	}
+	if err := prepareRead(c, parent); err != nil {
+		return nil, err
+	}
 	return parent.children.byName[string(name)], nil
 }
 
@@ -73,6 +76,9 @@ func (s *Server) lookUpName(c *call, name []byte) error {
 }
 
 func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
+	if c.request.OneWay {
+		return s.applyDelegatedCreation(c, create)
+	}
 	existing, err := findEntry(c, c.node, create.Name, unix.X_OK)
 	if err != nil {
 		return err
@@ -101,6 +107,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if isRegular(node.mode) {
 		markContentsChanged(c, node, now)
 		if create.Open != nil {
+			s.delegateDirectory(c)
 			return s.openInode(c, node, &jobfspb.Open{Truncate: true})
 		}
 	}
@@ -231,6 +238,9 @@ func (s *Server) checkRename(c *call, rename *jobfspb.Rename, moved, newParent, 
 func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 	if c.node.children == nil {
 		return guestError(unix.ENOTDIR)
+	}
+	if err := prepareRead(c, c.node); err != nil {
+		return err
 	}
 	remainingBytes := min(int(request.Length), 128<<10)
 	addEntry := func(name string, node *inode, cookie uint64) bool {

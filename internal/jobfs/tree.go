@@ -82,8 +82,12 @@ func (t *tree) hasCapacity() bool { return t.metadataBytes < maxMetadataBytes }
 
 func (t *tree) createInode(mode uint32, symlinkTarget []byte, now int64) *inode {
 	t.lastInode++
+	return t.createNumberedInode(t.lastInode, mode, symlinkTarget, now)
+}
+
+func (t *tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []byte, now int64) *inode {
 	node := &inode{
-		number: t.lastInode, mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
+		number: number, mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
 		accessTime: now, modificationTime: now, changeTime: now,
 	}
 	if isRegular(mode) {

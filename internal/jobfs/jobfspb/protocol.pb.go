@@ -1231,6 +1231,9 @@ type Create struct {
 	// Also opens the file.
 	Open          *Open `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
 	AllowExisting bool  `protobuf:"varint,5,opt,name=allow_existing,json=allowExisting,proto3" json:"allow_existing,omitempty"`
+	// Chosen by the client for a one-way request, in a directory that was delegated to it.
+	Inode         uint64 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
+	Time          int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1301,20 @@ func (x *Create) GetAllowExisting() bool {
 		return x.AllowExisting
 	}
 	return false
+}
+
+func (x *Create) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Create) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type CreateLink struct {
@@ -2027,6 +2044,8 @@ type Response struct {
 	OutdatedInodes []uint64 `protobuf:"varint,14,rep,packed,name=outdated_inodes,json=outdatedInodes,proto3" json:"outdated_inodes,omitempty"`
 	// For lookup and create: the client has a lease on the names and modes of all directories.
 	HasNamespaceLease bool `protobuf:"varint,30,opt,name=has_namespace_lease,json=hasNamespaceLease,proto3" json:"has_namespace_lease,omitempty"`
+	// For create: directory is delegated, entries is complete, and the client may use inode numbers from this one.
+	FirstDelegatedInode uint64 `protobuf:"varint,31,opt,name=first_delegated_inode,json=firstDelegatedInode,proto3" json:"first_delegated_inode,omitempty"`
 	// For read: the ranges that are in volumes. The payload holds the others, one after the other.
 	// For lease_ranges: the ranges that the client may now write.
 	Extents *ExtentList `protobuf:"bytes,15,opt,name=extents,proto3" json:"extents,omitempty"`
@@ -2173,6 +2192,13 @@ func (x *Response) GetHasNamespaceLease() bool {
 	return false
 }
 
+func (x *Response) GetFirstDelegatedInode() uint64 {
+	if x != nil {
+		return x.FirstDelegatedInode
+	}
+	return 0
+}
+
 func (x *Response) GetExtents() *ExtentList {
 	if x != nil {
 		return x.Extents
@@ -2284,13 +2310,15 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x12_modification_time\"K\n" +
 	"\x04Open\x12'\n" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
-	"\btruncate\x18\x02 \x01(\bR\btruncate\"\xa4\x01\n" +
+	"\btruncate\x18\x02 \x01(\bR\btruncate\"\xce\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12%\n" +
 	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\x12$\n" +
 	"\x04open\x18\x04 \x01(\v2\x10.gang.jobfs.OpenR\x04open\x12%\n" +
-	"\x0eallow_existing\x18\x05 \x01(\bR\rallowExisting\"8\n" +
+	"\x0eallow_existing\x18\x05 \x01(\bR\rallowExisting\x12\x14\n" +
+	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\"8\n" +
 	"\n" +
 	"CreateLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
@@ -2347,7 +2375,7 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\":\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x04R\x05mount\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x85\a\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xb9\a\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x1f\n" +
 	"\vprobe_mount\x18\x02 \x01(\x04R\n" +
@@ -2365,7 +2393,8 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\afailure\x18\f \x01(\tR\afailure\x12<\n" +
 	"\finvalidation\x18\r \x01(\v2\x18.gang.jobfs.InvalidationR\finvalidation\x12'\n" +
 	"\x0foutdated_inodes\x18\x0e \x03(\x04R\x0eoutdatedInodes\x12.\n" +
-	"\x13has_namespace_lease\x18\x1e \x01(\bR\x11hasNamespaceLease\x120\n" +
+	"\x13has_namespace_lease\x18\x1e \x01(\bR\x11hasNamespaceLease\x122\n" +
+	"\x15first_delegated_inode\x18\x1f \x01(\x04R\x13firstDelegatedInode\x120\n" +
 	"\aextents\x18\x0f \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12T\n" +
 	"\x10volume_addresses\x18\x10 \x03(\v2).gang.jobfs.Response.VolumeAddressesEntryR\x0fvolumeAddresses\x12:\n" +
 	"\runused_object\x18\x11 \x01(\v2\x15.gang.jobfs.ObjectKeyR\funusedObject\x1aB\n" +
