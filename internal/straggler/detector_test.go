@@ -215,6 +215,15 @@ func TestHostSlowFromTheStartIsFound(t *testing.T) {
 	}
 }
 
+func TestHostsThatTakeTurnsAtBeingSlowAreNotSlowByNature(t *testing.T) {
+	s := newSimulation(5, 2, 1, false)
+	s.getWork = func(rank, step int) float64 { return 0.05 + 0.01*float64((step/60+rank)%2) }
+	s.signals["host-0"].ComputeSpeed, s.signals["host-1"].ComputeSpeed = 1e9, 1.3e9
+	if s.run(5 * time.Minute); len(s.events) > 0 {
+		t.Errorf("%d events, expected none; the first is %v", len(s.events), s.events[0])
+	}
+}
+
 func TestLongStartUpDoesNotDelayDetection(t *testing.T) {
 	const startUpTime = 20 * time.Second
 	s := newSimulation(5, 4, 1, false)

@@ -14,9 +14,9 @@ const (
 type baseline struct {
 	// contention is that of the quieter ranks. Up to contentionFence, it is within the hosts' usual spread.
 	contention, contentionFence float64
-	// work, steal and probeSeconds are absolute. workRatio is to each rank's quiet history.
-	work, steal, probeSeconds float64
-	workRatio                 float64
+	// work, longTermWork, steal and probeSeconds are absolute. workRatio is to each rank's quiet history.
+	work, longTermWork, steal, probeSeconds float64
+	workRatio                               float64
 	// memorySensitivity is the job's slowdown for each slowdown of the memory probe.
 	memorySensitivity float64
 	// isMemoryBound: that has been measured, and is not negligible.
@@ -59,6 +59,7 @@ func computeBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseli
 	}
 	if len(byHost) > 1 {
 		b.work = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.work })
+		b.longTermWork = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.longTermWork })
 		b.steal = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.recent[steal] })
 		b.probeSeconds = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.probeSeconds })
 		// Of two hosts, the negation selects the faster.

@@ -27,6 +27,9 @@ const (
 	// long start-up or a stall would keep the spans long, and detection slow, for a minute.
 	minFastSpanRatio = 3
 
+	// A host is slow by nature only over longTermSeconds. Equal machines differ for seconds at a time.
+	longTermSeconds = 30
+
 	// Contention is unusual for a rank at minDeviations mean deviations above its history. On shared
 	// CPUs, where it always waits for other ranks, the factor stays within limits, so that a few
 	// outliers cannot hide a lasting rise.
@@ -57,6 +60,8 @@ type rankHistory struct {
 	measures        measures
 	// progress is the decayed sum of all spans, and quiet of those in which nothing disturbed the rank.
 	progress, quiet usage
+	// longTerm is like progress, with the time constant longTermSeconds.
+	longTerm usage
 	// deviation is the decayed sum of the distance of contention from quiet, and its weight.
 	deviation, deviationWeight float64
 
@@ -73,7 +78,7 @@ type rankHistory struct {
 }
 
 // measures is what a baseline compares.
-type measures struct{ contention, work, workRatio, probeSeconds float64 }
+type measures struct{ contention, work, longTermWork, workRatio, probeSeconds float64 }
 
 // suspicion is the spans since both tests were last at zero. They join the quiet history only if
 // they end without a loss. Leaving all of them out would bias that history toward fast spans.
@@ -108,13 +113,14 @@ func (r *rankHistory) closeSpan(nominalSeconds float64, sensitivity *memorySensi
 	if nominalSeconds > minSpanSeconds && r.spans[0][stepCount] >= minFastSpanRatio*spanSteps*max(1, r.spans[0][elapsed]/nominalSeconds) {
 		r.progress = r.spans[0]
 	}
+	r.longTerm = r.longTerm.accumulate(r.spans[0], longTermSeconds)
 	if r.quiet[elapsed] == 0 {
 		r.quiet = r.spans[0]
 	}
 	r.recent = r.sumSpans(windowSpanCount).getRates()
 	r.measures = measures{
 		contention: r.recent.getContention(), work: r.recent.getWork(), workRatio: r.recent.getWorkRatio(r.quiet.getRates()),
-		probeSeconds: r.recent.getProbeSeconds(),
+		longTermWork: r.longTerm.getRates().getWork(), probeSeconds: r.recent.getProbeSeconds(),
 	}
 	if r.spanCount%windowSpanCount == 0 {
 		sensitivity.add(r.earlier, r.recent)
