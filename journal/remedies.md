@@ -110,3 +110,100 @@ cost grows with the hosts, and a restart must be twice as cheap. The crawling so
 
 A migration still waits for a cut that is being saved. Aborting the cut would rarely help, because cuts start just in time and the job would then be held. Running both at once needs an image
 that two operations share.
+
+# The ladder of remedies
+
+The sections above are about the policy of 31b3b2c. This one replaced it in 32d92cb.
+
+## Problem
+
+A rank of 8 GiB was named in 1 s and freed after 167 s, with five idle cores beside it. Of 14 moves of memory-bound jobs, 3 helped. The policy had three
+budgets, four back-offs and trial moves, and it judged a rank, not the job.
+
+## What the recordings showed
+
+Three runs of `night` with mitigation off were recorded on separate virtual machines of 8 cores: **A**, `small` with one episode of each kind (227 s);
+**B**, 4 ranks of 512 MiB (112 s); **C**, `small` with 1 ms of arithmetic in a step and no noise (about 7 minutes).
+
+- The job's pace wandered between 680 and 990 calls a second in A's quiet times. The old detector named 35, 25 and 78 stragglers in the whole runs.
+- Two threads of cache or memory load on the CPUs without ranks cost A up to 15%, and the old detector named no rank for the outside ones.
+- A save took 0.3 CPUs more on each host and cut the pace to a tenth. To a test of the pace, that looks exactly like such a neighbor.
+
+So the detector now records the pace, in one series for the times with a transfer and one for the others. Each remedy is judged by it.
+
+## Throttles
+
+| Option | Result |
+|---|---|
+| Cut the whole zone to 2% for 4 to 64 s (the old policy) | In the model below, batch jobs got 59% |
+| Cut one job to 5%, and stay there | 74%, with 34 moves |
+| Then correct its share by half of the error in each period | Chosen: 81%, with 24 moves |
+| Take the pace of one period at 5% as the controller's reference | One sample was 4% low, and the simulated job then lost 7% instead of 3%. The reference now moves a quarter of the way |
+| Only the proportional step | After the harm had ended, a strong neighbor needed about 30 s to get its share back. A period without loss now raises it by at least 30% |
+
+An ineffective throttle removes the evidence of its own episode, which then ended, and the next neighbor waited for a new detection. The episode now lasts as long as a trial.
+
+## Each rule by itself
+
+Each row removes one rule. *Traces* are the moves that would start on A, B and C if moves were free; the right answer is 1, 0, 0, or 2 for A, whose outside memory noise was
+real. *Named* is the stragglers named in time in `bench/episodes/testdata`. The *model* is `fullnight --hosts 300 --jobs 10 --crashes 0 --duration 2h --episode-gap 10m` as of
+32d92cb, before it charged for saves: goodput and the batch jobs' share. *Simulation* is the tests of package straggler that then fail. Saves were marked in the traces afterwards, as 8 or
+12 s after each pause. The traces predate spare cores and the usage of single batch jobs, so they cannot show a re-pin or a throttle. One seed each.
+
+| Removed | Traces | Named | Model | Simulation | Kept |
+|---|---|---|---|---|---|
+| Nothing | 1, 0, 0 | 69 | 0.9762, 81% | | |
+| Re-pin | | | 0.9748, 81% | | Yes |
+| The wait of 1.2 s before a move | 1, 0, **1** | | | Bursts move ranks | Yes |
+| The pace must confirm a loss | **5, 7, 18** | | | The memory-bound hour | Yes |
+| The source must be visible | 1, **1**, 0 | | | The memory-bound hour | Yes |
+| CPU noise counts without a baseline | **0**, 0, 0 | | | Noise from the start stays | Yes |
+| Any loss counts after a minute | | | 0.9725, 76% | A slow host is never left | Yes |
+| Noise lasts at least 15 s more | | | No change; with ranks of 1 GB 0.9959 against 0.9962 | A 20% slowdown waits | Yes; 45 s gained nothing more |
+| Ranks leave a throttled batch job | | | 0.9784, 77%; with ranks of 1 GB 0.9950, 83% against 0.9962, 93% | | Yes, for the batch jobs |
+| The limit on the cost of moves | | | 0.9748, 84% | Bursts cost over 1% | Yes |
+| The back-off after an ineffective move | | | | 80 jittery hosts lose over 1% | Yes |
+| No move while most hosts are noisy | | | | Moves that cannot help | Yes |
+| The newest batch job is tried first | | | | A harmless job is throttled first | Yes |
+| A useless throttle makes the work normal | | | | Imbalance is throttled again and again | Yes |
+| No new throttle while a share rises | | | | | **No** |
+| A remedy counts as effective if another host hides its gain | | | | | **No** |
+| A separate pace for transfers | **0, 1, 1** | | | Saves are noise | Yes |
+| A loss must be twice the jitter | 2, 0, 0 | | | | Yes, see below |
+| New load against the job's pace | | | | Noise that slows only the network stays | Yes |
+| Disk queues | | **43** | | | Yes |
+| Busy neighbors beside a memory-bound job | | 69, or **54** of 73 once the next three were gone | | | Yes |
+| A probe that slows more than other hosts' | | **73** | | | **No** |
+| Busy neighbors with a probe 8% slower | | | | | **No** |
+| A busy commodity zone beside a memory-bound job | | | | | **No** |
+| A busy commodity zone beside any job | | | | Once the previous one was gone, slow onsets | Yes |
+| A rise in steal time | | | | A job on one host | Yes |
+| Steal, or the probe, against other hosts | 1, 0, **1** without the probe | | | A host that is slow from the start | Yes |
+| Output phases | | | | Output is noise | Yes |
+| The regression on the memory probe | | 5 false | | Imbalance is noise | Yes |
+| Outliers among 8 hosts or more | | | | 363 detections against 112 | Yes |
+| The agent's own CPU time | | 68 | | | Yes |
+| No comparison in the first 15 spans | | | | | Yes: the scoring starts after that time, and cannot see it |
+
+An empty cell is no change. The jitter rule costs one true detection on these traces and prevents no false one. It stays because A's quiet pace varies by more than the 8% that
+would otherwise count, whenever a harmless batch job starts, and these traces have only four such starts. That is a judgement, not a measurement.
+
+The old budgets (credit, proof and waste), the trial moves, the back-off for each rank, the correction factor of the cost and the doubling throttles went with the rewrite, and were not
+removed one by one. The old policy gives 0.9776 and 59% in the model, which had no spare core then, and 0.9958 and 88% with ranks of 1 GB.
+
+The policy has 37 named constants instead of 48, one budget instead of three, and two more remedies, in about as many lines. Detection has 49 instead of 40, because of the pace. So the
+whole is hardly smaller: most rules turned out to gain something.
+
+## Wrong guesses, found on real clusters
+
+- The detector's span follows the step time with a time constant of 20 spans. A rank of 7 GiB initializes for 20 s, which made spans of 2 s, and CPU noise was named after 7.5 s. A span with
+  many steps now replaces the estimate, and spans do not grow during a save.
+- A host was called slow when its speed probes and its ranks' current work were slower. Probes of equal machines differ by up to 37%, and two hosts were named in turn every few seconds. The work
+  must now be slower on average over 30 s.
+- Without an allowance, the limit on the cost of moves held back moves of 0.07 s: it refused at first in 18 of 69 episodes, and 20% slowdowns lasted 3.7 s.
+
+## Lost time
+
+The old account charged pauses and the detector's estimate. In A it reported 0.977 where the steps gave 0.914, and in C 0.978 against 0.952. The account now compares the MPI calls of each
+disturbance with the quiet rate around it. A decaying quiet rate was not built, because the first save comes before any quiet time and must be charged afterwards. So productive time can
+decrease, and the clock of signals needed a field of its own.
