@@ -122,8 +122,8 @@ budgets, four back-offs and trial moves, and it judged a rank, not the job.
 
 ## What the recordings showed
 
-Three runs of `night` with mitigation off were recorded on separate virtual machines of 8 cores: **A**, `small` with one episode of each kind (227 s);
-**B**, 4 ranks of 512 MiB (112 s); **C**, `small` with 1 ms of arithmetic in a step and no noise (about 7 minutes).
+Three runs of `night` with mitigation off were recorded on separate virtual machines of 8 cores: **A**, `small` with one episode of each kind (288 s);
+**B**, 4 ranks of 512 MiB (112 s); **C**, `small` with 1 ms of arithmetic in a step and no noise (its first 437 s).
 
 - The job's pace wandered between 680 and 990 calls a second in A's quiet times. The old detector named 35, 25 and 78 stragglers in the whole runs.
 - Two threads of cache or memory load on the CPUs without ranks cost A up to 15%, and the old detector named no rank for the outside ones.
