@@ -41,6 +41,8 @@ type loadMonitor struct {
 	// noisyTimes is when each CPU last had minCoreNoise in noiseByCPU.
 	noisyTimes                                  map[int]time.Time
 	averageNoise, neighborCPUs, diskQueueLength float64
+	// foreignCPUs is neighborCPUs without the commodity zone.
+	foreignCPUs float64
 }
 
 // GetLoad returns the host's load, without the fields about the store.
@@ -152,6 +154,7 @@ func (m *loadMonitor) addReadingLocked(current loadReading) {
 	m.diskQueueLength = smooth(m.diskQueueLength, max(0, float64(current.diskRequests-previous.diskRequests)/float64(elapsed)), noiseTimeConstant)
 	if len(current.lentCPUs) == 0 {
 		m.neighborCPUs = smooth(m.neighborCPUs, neighborCPUs, noiseTimeConstant)
+		m.foreignCPUs = smooth(m.foreignCPUs, neighborCPUs-float64(current.commodity-previous.commodity)/float64(elapsed), noiseTimeConstant)
 	}
 }
 

@@ -13,6 +13,9 @@ const (
 	// A busy process takes half of a CPU, and passes both thresholds within 0.3 s.
 	minCompetingRecentNoise = 0.3
 	minCompetingNoise       = 0.15
+	// Many processes of one session or cgroup share one weight, and so take less from each rank. They
+	// show by filling this share of the commodity zone's CPUs as well.
+	minOverflowShare = 0.8
 	// A raised weight hides the competition, so it ends after a time that doubles whenever the
 	// competition is back within minRaiseDuration.
 	minRaiseDuration = 4 * time.Second
@@ -65,12 +68,14 @@ func (z *Zones) updateWeights(now time.Time, hasCompetition func(cpus []int) boo
 	}
 }
 
-// hasCompetition reports whether other work takes a large part of one of cpus.
+// hasCompetition reports whether other work takes a large part of one of cpus, or overflows onto it.
 func (m *loadMonitor) hasCompetition(cpus []int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	isOverflowing := m.foreignCPUs >= minOverflowShare*float64(len(m.zones.home.commodity))
 	for _, cpu := range cpus {
-		if m.recentNoise[cpu] >= minCompetingRecentNoise && m.noiseByCPU[cpu] >= minCompetingNoise {
+		recent, sustained := m.recentNoise[cpu], m.noiseByCPU[cpu]
+		if recent >= minCompetingRecentNoise && sustained >= minCompetingNoise || isOverflowing && recent >= minCoreNoise {
 			return true
 		}
 	}

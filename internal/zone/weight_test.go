@@ -18,3 +18,20 @@ func TestWeightIsRaisedForLongerWhileCompetitionReturns(t *testing.T) {
 		t.Errorf("the weight is raised in seconds %v, expected %v", raisedSeconds, expected)
 	}
 }
+
+func TestLittleNoiseIsCompetitionOnlyIfForeignWorkFillsTheCommodityCPUs(t *testing.T) {
+	config := newConfig(t)
+	config.CPUs = []int{0, 1}
+	for commodityShare, expected := range map[time.Duration]bool{0: true, 1: false} {
+		monitor := loadMonitor{zones: mustOpen(t, config, nil)}
+		for second := range time.Duration(5) {
+			// CPU 0 has 15% of noise, and CPU 1 is never idle.
+			monitor.addReadingLocked(loadReading{hostReading: hostReading{
+				time: time.Unix(int64(second), 0), cpus: map[int]cpuTimes{0: {idle: second * 850 * time.Millisecond}, 1: {}}, commodity: commodityShare * second * time.Second,
+			}})
+		}
+		if actual := monitor.hasCompetition([]int{0}); actual != expected {
+			t.Errorf("with a commodity share of %d on CPU 1, hasCompetition is %t, expected %t", commodityShare, actual, expected)
+		}
+	}
+}
