@@ -87,6 +87,7 @@ type applier struct {
 	finalModes map[string]fs.FileMode
 	// unsyncedPaths has the local paths whose entries or attributes changed since the last syncChanges.
 	unsyncedPaths map[string]bool
+	unsyncedFiles []*os.File
 	syncs         errgroup.Group
 	buffer        []byte
 }

@@ -11,8 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxConcurrentSyncCount lets many files share one commit of the file system's journal.
-const maxConcurrentSyncCount = 64
+const (
+	// maxUnsyncedFileCount files are written before any is synced, so that they share one commit of the
+	// file system's journal, and creating them waits for none.
+	maxUnsyncedFileCount = 512
+	// maxConcurrentSyncCount lets many files share one flush of the disk's cache.
+	maxConcurrentSyncCount = 64
+)
 
 // syncAndClose tolerates a file system that cannot sync directories.
 func syncAndClose(file *os.File) error {
@@ -49,7 +54,17 @@ func createDirectoryDurably(directory string) error {
 
 // startSync syncs and closes file in the background. syncChanges reports the result.
 func (a *applier) startSync(file *os.File) {
-	a.syncs.Go(func() error { return syncAndClose(file) })
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The sync reports any error.
+	if a.unsyncedFiles = append(a.unsyncedFiles, file); len(a.unsyncedFiles) == maxUnsyncedFileCount {
+		a.startQueuedSyncs()
+	}
+}
+
+func (a *applier) startQueuedSyncs() {
+	for _, file := range a.unsyncedFiles {
+		a.syncs.Go(func() error { return syncAndClose(file) })
+	}
+	a.unsyncedFiles = nil
 }
 
 // syncChanges sets modes, by local path, and returns once all changes so far are durable.
@@ -72,5 +87,6 @@ func (a *applier) syncChanges(modes map[string]fs.FileMode) error {
 			errs = append(errs, err)
 		}
 	}
+	a.startQueuedSyncs()
 	return errors.Join(append(errs, a.syncs.Wait())...)
 }
