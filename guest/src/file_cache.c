@@ -20,7 +20,7 @@
 #include "kernel_amd64.h"
 
 // Mirrored in layout.go of package guestcache.
-enum { SLOT_COUNT = 16, BLOCK_BYTES = 16 << 10, BLOCK_COUNT = 64, RING_BYTES = BLOCK_BYTES * BLOCK_COUNT, CONTROL_BYTES = 32 << 10 };
+enum { SLOT_COUNT = 64, BLOCK_BYTES = 16 << 10, BLOCK_COUNT = 64, RING_BYTES = BLOCK_BYTES * BLOCK_COUNT, CONTROL_BYTES = 128 << 10 };
 enum { GRANTED = 1, LOCKED = 2, DIRTY = 4, PENDING = 8, WRITABLE = 16, LOG = 32, SIZE_SHIFT = 8 };
 #define MAX_FILE_SIZE (1ull << 42)
 

@@ -108,7 +108,7 @@ func (c *connection) send(request *jobfspb.Request, payload *wire.Buffer, handle
 
 func (c *connection) sendLocked(request *jobfspb.Request, payload *wire.Buffer, handler responseHandler) (requestID uint64) {
 	queue := func() {
-		c.collectAllWritesLocked()
+		c.collectRevealedWritesLocked(request)
 		c.reportWritesLocked()
 		requestID = c.queueLocked(request, payload, handler)
 	}
@@ -189,7 +189,7 @@ func (c *connection) applyResponse(response *jobfspb.Response) responseHandler {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.revokeDowngradedLocked(response.Inode)
-	c.collectAllWritesLocked()
+	c.collectWritesLocked(response.Inode.GetAttributes().GetInode())
 	// The report gets a request ID, which shows that response does not reflect the writes.
 	c.reportWritesLocked()
 	if response.UnusedObject != nil {

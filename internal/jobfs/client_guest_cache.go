@@ -9,7 +9,7 @@ import (
 )
 
 // A grant lends part of the client's lease to a guest. The guest's writes are like unreported ones:
-// the client collects them before it uses the file's state, sends a request or applies a response.
+// the client collects them before it uses the file's state, and before a request that may concern the file.
 
 // guestCache is the cache of one mount. connection.mu guards it.
 type guestCache struct {
@@ -129,7 +129,12 @@ func (c *connection) collectWritesLocked(inode uint64) {
 	})
 }
 
-func (c *connection) collectAllWritesLocked() {
+// collectRevealedWritesLocked stores the writes that the server needs for request.
+func (c *connection) collectRevealedWritesLocked(request *jobfspb.Request) {
+	if request.Inode != 0 && request.GetLookup() == nil && !changesNames(request) {
+		c.collectWritesLocked(request.Inode)
+		return
+	}
 	for inode := range c.guestGrants {
 		c.collectWritesLocked(inode)
 	}

@@ -25,7 +25,7 @@ func (m *Mount) createGuestCache() error {
 }
 
 // GetLockedCacheSlots returns the only state of the guest cache that a frozen VM needs for its restore.
-func (m *Mount) GetLockedCacheSlots() (slotMask uint32, err error) {
+func (m *Mount) GetLockedCacheSlots() (slotMask uint64, err error) {
 	m.connection.mu.Lock()
 	defer m.connection.mu.Unlock()
 	if m.guestCache.isClosed {
@@ -35,7 +35,7 @@ func (m *Mount) GetLockedCacheSlots() (slotMask uint32, err error) {
 }
 
 // SetLockedCacheSlots restores the result of GetLockedCacheSlots. Call it before FinishRestore.
-func (m *Mount) SetLockedCacheSlots(slotMask uint32) error {
+func (m *Mount) SetLockedCacheSlots(slotMask uint64) error {
 	m.connection.mu.Lock()
 	defer m.connection.mu.Unlock()
 	if m.guestCache.isClosed {

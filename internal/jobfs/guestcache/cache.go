@@ -212,7 +212,7 @@ func readLog(log []byte, modificationTime int64, handle WriteHandler) {
 }
 
 // GetLockedSlots returns a bit for each slot that a call of the frozen guest is using.
-func (c *Cache) GetLockedSlots() (slotMask uint32, err error) {
+func (c *Cache) GetLockedSlots() (slotMask uint64, err error) {
 	defer recoverFault(debug.SetPanicOnFault(true), &err)
 	for index := range c.layout.slots {
 		if c.layout.slots[index].state.Load()&flagLocked != 0 {
@@ -223,7 +223,7 @@ func (c *Cache) GetLockedSlots() (slotMask uint32, err error) {
 }
 
 // SetLockedSlots keeps the slots of GetLockedSlots from being granted until the restored calls end.
-func (c *Cache) SetLockedSlots(slotMask uint32) (err error) {
+func (c *Cache) SetLockedSlots(slotMask uint64) (err error) {
 	defer recoverFault(debug.SetPanicOnFault(true), &err)
 	for index := range c.layout.slots {
 		if slotMask&(1<<index) != 0 {

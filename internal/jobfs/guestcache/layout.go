@@ -5,11 +5,12 @@ import (
 	"unsafe"
 )
 
-// This file mirrors guest/src/file_cache.c.
+// This file mirrors guest/src/file_cache.c. A saved rank keeps its guest library, so another
+// layout needs another path in the VM.
 
 const (
 	// SlotCount is the number of files that a Cache holds at a time.
-	SlotCount = 16
+	SlotCount = 64
 	// MaxWriteBytes is the size of the largest write that the guest makes in the cache.
 	MaxWriteBytes = 64 << 10
 
@@ -18,8 +19,8 @@ const (
 	ringBytes  = blockBytes * blockCount
 	// recordHeaderBytes holds the offset and the length of a log record, which its data follow.
 	recordHeaderBytes = 16
-	// controlBytes is the size of controlLayout, rounded up to pages.
-	controlBytes = 32 << 10
+	// controlBytes is the size of controlLayout, rounded up to a power of 2.
+	controlBytes = 128 << 10
 	fileBytes    = int(unsafe.Sizeof(fileLayout{}))
 )
 

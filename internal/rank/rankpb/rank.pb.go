@@ -42,7 +42,7 @@ type State struct {
 	// Fields 3 to 7 describe the VM's first rank. These have the same fields for its other ranks.
 	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks,proto3" json:"other_ranks,omitempty"`
 	// A bit for each slot of the guest's file cache that a frozen call was using.
-	LockedCacheSlots uint32 `protobuf:"varint,12,opt,name=locked_cache_slots,json=lockedCacheSlots,proto3" json:"locked_cache_slots,omitempty"`
+	LockedCacheSlots uint64 `protobuf:"varint,12,opt,name=locked_cache_slots,json=lockedCacheSlots,proto3" json:"locked_cache_slots,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -133,7 +133,7 @@ func (x *State) GetOtherRanks() []*State {
 	return nil
 }
 
-func (x *State) GetLockedCacheSlots() uint32 {
+func (x *State) GetLockedCacheSlots() uint64 {
 	if x != nil {
 		return x.LockedCacheSlots
 	}
@@ -208,7 +208,7 @@ const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\texit_code\x18\a \x01(\x05H\x00R\bexitCode\x88\x01\x01\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
 	"otherRanks\x12,\n" +
-	"\x12locked_cache_slots\x18\f \x01(\rR\x10lockedCacheSlotsB\f\n" +
+	"\x12locked_cache_slots\x18\f \x01(\x04R\x10lockedCacheSlotsB\f\n" +
 	"\n" +
 	"_exit_code\"7\n" +
 	"\tLibraries\x12\x18\n" +
