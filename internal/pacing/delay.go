@@ -9,17 +9,18 @@ import (
 const (
 	// A path is congested above minTargetDelay plus jitterFactor times its jitter.
 	minTargetDelay = 150 * time.Microsecond
-	jitterFactor   = 6
+	jitterFactor   = 3
 	// The target also has the time of ownQueueBytes at the rate, so the fastest sender on a link yields first.
 	ownQueueBytes = 4 << 10
-	// On a path with more than noisyJitter, such as a tunnel in user space, any load delays messages, and a
-	// slower transfer costs the ranks more in all (journal/background-transfers.md). Its target only keeps
-	// the queue from overflowing.
+	// On a path beyond noisyRoundTrip and noisyJitter, such as a tunnel in user space, any load delays
+	// messages, and a slower transfer costs the ranks more in all (journal/background-transfers.md).
+	// Its target only keeps the queue from overflowing.
+	noisyRoundTrip   = 500 * time.Microsecond
 	noisyJitter      = 200 * time.Microsecond
-	noisyTargetDelay = 15 * time.Millisecond
+	noisyTargetDelay = 20 * time.Millisecond
 	// A delay counts once it has lasted for recentSampleCount probes. Single probes are late for many reasons.
 	recentSampleCount = 4
-	// The jitter is the least that the lower quartile of historySampleCount probes has been above the base.
+	// The jitter is the least that the median of historySampleCount probes has been above the base.
 	historySampleCount = 64
 	// A minimum is that of the last one or two periods, so that it follows a new route.
 	minimumPeriod = 10 * time.Minute
@@ -42,23 +43,25 @@ func (m *recentMinimum) get() time.Duration { return min(m.current, m.previous) 
 
 // delayFilter turns the round trips of one path into its queueing delay.
 type delayFilter struct {
-	base, quartile recentMinimum
+	base, median recentMinimum
 	// history holds the latest round trips, and recent those that were measured beside data.
 	history, recent []time.Duration
+	// isPresumedNoisy stands in for the jitter until that is known.
+	isPresumedNoisy bool
 }
 
 func appendBounded(durations []time.Duration, newest time.Duration, maxCount int) []time.Duration {
 	return append(durations[max(len(durations)+1-maxCount, 0):], newest)
 }
 
-func computeQuantile(durations []time.Duration, fraction float64) time.Duration {
-	return slices.Sorted(slices.Values(durations))[int(fraction*float64(len(durations)))]
+func computeMedian(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
 }
 
 func (f *delayFilter) addRoundTrip(now time.Time, roundTrip time.Duration) {
 	f.base.add(now, roundTrip)
 	if f.history = appendBounded(f.history, roundTrip, historySampleCount); len(f.history) == historySampleCount {
-		f.quartile.add(now, computeQuantile(f.history, 0.25))
+		f.median.add(now, computeMedian(f.history))
 	}
 }
 
@@ -70,14 +73,16 @@ func (f *delayFilter) measureDelay(roundTrip time.Duration) time.Duration {
 
 // getJitter is at most the base, because on a short path more is a queue that has not drained yet.
 func (f *delayFilter) getJitter() time.Duration {
-	return min(max(f.quartile.get()-f.base.get(), 0), f.base.get())
+	return min(max(f.median.get()-f.base.get(), 0), f.base.get())
 }
 
-func (f *delayFilter) isNoisy() bool { return f.getJitter() > noisyJitter }
+func (f *delayFilter) isNoisy() bool {
+	return f.base.get() > noisyRoundTrip && (f.getJitter() > noisyJitter || f.isPresumedNoisy && len(f.history) < historySampleCount)
+}
 
 func (f *delayFilter) computeTargetDelay(rate float64) time.Duration {
 	if f.isNoisy() {
 		return noisyTargetDelay
 	}
-	return minTargetDelay + jitterFactor*f.getJitter() + time.Duration(ownQueueBytes/rate*float64(time.Second))
+	return minTargetDelay + jitterFactor*min(f.getJitter(), noisyJitter) + time.Duration(ownQueueBytes/rate*float64(time.Second))
 }

@@ -194,7 +194,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		if _, isKnown := busyBytes[f.path]; !isKnown {
 			busyBytes[f.path] = f.path.countBusyBytes(now)
 		}
-		windowBytes := f.path.computeWindowBytes(rate / float64(max(p.probedPathCount, 1)))
+		windowBytes := f.path.computeWindowBytes(rate/float64(max(p.probedPathCount, 1)), p.keepsToPhasesLocked(now, f))
 		if f.transfer.GetClass() == Urgent || now.Before(p.preemptionEnd) || rate > p.controller.rate {
 			windowBytes = fullWindowBytes
 		}

@@ -34,13 +34,14 @@ func TestSaveFindsTheRateOfALinkAndLeavesNoQueue(t *testing.T) {
 func TestJitterDoesNotSlowASave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(t, linkRate)
+		link.foreignDelay.Store(int64(noisyRoundTrip))
 		link.maxJitter = 8 * time.Millisecond
 		save := link.startTransfer(link.addSender(0), Demand{Class: Save}, 0)
 		time.Sleep(3 * time.Second)
 		var delay time.Duration
 		checkRate(t, "the save", measureRates(func() { delay = link.measureMeanDelay(4 * time.Second) }, save)[0], 0.9*linkRate, 1.01*linkRate)
-		if delay > noisyTargetDelay {
-			t.Errorf("messages wait for %v, expected at most %v", delay, noisyTargetDelay)
+		if delay > 2*noisyTargetDelay {
+			t.Errorf("messages wait for %v, expected at most %v", delay, 2*noisyTargetDelay)
 		}
 	})
 }

@@ -2,6 +2,8 @@ package pacing
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -46,15 +48,20 @@ type path struct {
 
 func (p *Pacer) getPathLocked(address string) *path {
 	if p.paths[address] == nil {
-		p.paths[address] = &path{address: address, sockets: map[Socket]time.Time{}}
+		isNoisy := slices.ContainsFunc(slices.Collect(maps.Values(p.paths)), func(other *path) bool { return other.filter.isNoisy() })
+		p.paths[address] = &path{address: address, filter: delayFilter{isPresumedNoisy: isNoisy}, sockets: map[Socket]time.Time{}}
 	}
 	return p.paths[address]
 }
 
 // computeWindowBytes returns the bound on the bytes in flight. It stops the sender within a round trip when
 // the link stalls, long before a probe returns.
-func (p *path) computeWindowBytes(rate float64) int {
-	return max(int(rate*(p.filter.base.get().Seconds()+windowSlack.Seconds())), minWindowBytes)
+func (p *path) computeWindowBytes(rate float64, keepsToPhases bool) int {
+	slack := windowSlack
+	if p.filter.isNoisy() && !keepsToPhases {
+		slack = noisyTargetDelay
+	}
+	return max(int(rate*(p.filter.base.get()+slack).Seconds()), minWindowBytes)
 }
 
 // countBusyBytes returns the bytes that are granted or unacknowledged.

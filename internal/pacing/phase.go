@@ -120,6 +120,6 @@ func (j *observedJob) isCommunicating(now time.Time) bool {
 	if len(j.phaseLengths) == 0 {
 		return false
 	}
-	expectedLength := computeQuantile(j.phaseLengths, 0.5)
+	expectedLength := computeMedian(j.phaseLengths)
 	return (length - expectedLength).Abs() < min(time.Duration(phaseMarginShare*float64(expectedLength)), maxPhaseMargin)
 }
