@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"debug/elf"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -92,9 +93,27 @@ func sampleUntil(t *testing.T, job *exec.Cmd, pages []*TimingPage, condition fun
 	}
 }
 
+// shortenSpin makes ranks on dedicated CPUs block within a wait of 50 ms.
+func shortenSpin(t *testing.T, pages []*TimingPage) {
+	for _, page := range pages {
+		if _, err := page.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(2*time.Millisecond)), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestRankOnDedicatedCPUsPollsThroughAShortWait(t *testing.T) {
+	mpi := mpitest.FindMPICH(t)
+	job, pages := newTimedJob(t, mpi, 2, true, mpi.Compile(t, "testdata/wait.c"), "100000", "20")
+	sampleUntil(t, job, pages, func(samples []*stragglerpb.RankSample) bool {
+		return samples[0].CallCount >= 20 && 4*samples[0].BlockedNanoseconds < samples[0].MpiNanoseconds
+	})
+}
+
 func TestWaitingRankBlocksInsideMPI(t *testing.T) {
 	forEachImplementation(t, func(t *testing.T, mpi mpitest.Implementation) {
 		job, pages := newTimedJob(t, mpi, 2, true, mpi.Compile(t, "testdata/wait.c"), "100000", "50")
+		shortenSpin(t, pages)
 		// Load on the machine delays these conditions, but cannot make a wrong library meet them.
 		sampleUntil(t, job, pages, func(samples []*stragglerpb.RankSample) bool {
 			waiter, sleeper := samples[0], samples[1]
@@ -203,6 +222,7 @@ while True:
     time.sleep(0.05 * MPI.COMM_WORLD.rank)
     assert MPI.COMM_WORLD.allreduce(1) == 2`
 	job, pages := newTimedJob(t, mpitest.FindMPICH(t), 2, true, python, "-c", program)
+	shortenSpin(t, pages)
 	job.Env = append(job.Env, "FLUX_JOB_ID=1", "FLUX_PMI_LIBRARY_PATH="+filepath.Join(installLibraries(t), pmiLibraryName),
 		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=tcp,self", "OMPI_MCA_btl_tcp_if_include=lo", "TMPDIR="+t.TempDir())
 	sampleUntil(t, job, pages, func(samples []*stragglerpb.RankSample) bool {

@@ -21,9 +21,9 @@ const (
 	gapBucketCount = 64
 	probeCountBits = 16
 	maxGapBucket   = 35 // up to about 25 s
-	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. Waking from a
-	// block adds about 50 µs, which is at most 2.5% of a wait this long.
-	dedicatedSpin = 2 * time.Millisecond
+	// dedicatedSpin is how long a rank with its own CPUs polls before it blocks. On a busy hypervisor,
+	// waking an idle CPU takes milliseconds, and each hop of a collective pays that (journal/quiet-step-time.md).
+	dedicatedSpin = 100 * time.Millisecond
 	// gapWeightDecay is applied at every sample, so that start-up code is soon forgotten.
 	gapWeightDecay = 0.95
 )

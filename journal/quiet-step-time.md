@@ -52,3 +52,29 @@ These were prototypes of a few lines in a preloaded library, outside the reposit
 
 `bench/speed quiet step` gives 1.04 for MPICH 4, above the 1.02 of the second column; the parts sum to 1.03. Runs that shared a machine
 with two 256-rank jobs gave 1.03, 1.07 and 1.08 (12 launches each). The target is missed by about 0.3 to 0.7 µs for each exchange.
+
+## On separate machines: the cost of blocking
+
+A quiet step of 256 ranks had taken 1.14 times that of MPI over TCP, and one of 24 ranks 1.12. Consecutive runs could not confirm that: on four
+separate virtual machines, plain MPI's own step wandered between 64 and 100 ms from one 10 s run to the next. The 24 ranks of a prototype outside the repository
+therefore took turns by the wall clock, one second each: under `mpirun`, under `gang` blocking after 2 ms of waiting, and in the same job polling
+throughout. A step had 8 halo exchanges, 7 Allreduces and fixed arithmetic, and took 148 ms under `mpirun`.
+
+| Under `gang` | Ratio to `mpirun`, with its standard error, over 26 rounds |
+|---|---|
+| Blocking after 2 ms | 1.30 +- 0.04 |
+| Polling | 0.98 +- 0.04 |
+
+The 2 ms came from a wake-up of 50 µs, measured on one machine. With round trips of 2 to 3 ms most waits exceed it. The likely cause of the rest is that the virtual CPU halts, and a
+busy hypervisor takes milliseconds to run it again; we could not observe the hypervisor. Each hop of a collective pays that, so the loss should grow with the rank count. A rank on dedicated CPUs now polls for 100 ms.
+
+Wrong guesses on the way:
+
+- Four consecutive pairs of runs showed no gain from polling (131, 111, 88, 84 ms against 118, 114, 88, 91). Drift hid it, and that build gave ranks the
+  top CPU weight, which delayed the machines' network tunnel (zones.md).
+- Other hosts than `mpirun`'s: the gap stayed with no spare hosts.
+- The agent: it took 3 to 5% of a core outside the reserved zone. It ran in `mpirun`'s turns too, so this method does not measure it.
+
+`connect` tests every descriptor number with `kcmp`, to find duplicates and epoll registrations. A scan of 1,024 numbers with 523 open took 2.6 ms on a loaded machine. With
+255 connections a rank and tables half as full on average, six ranks should cost their agent up to 2 s of CPU, once. A hint from the guest library would avoid it, but would make a
+socket's correctness depend on that library, so the scan stays.
