@@ -13,7 +13,8 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// runFileJob runs examples/file_speed, and prints its figures and the time to fetch the files that it leaves.
+// runFileJob runs examples/file_speed, and prints its figures, the time to fetch the files that it
+// leaves, and the pauses of its cuts.
 func (g *gangNode) runFileJob(ctx context.Context) error {
 	if !g.isControl() {
 		return nil
@@ -39,5 +40,11 @@ func (g *gangNode) runFileJob(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("fetch of %d files of %s MiB: %.2f s\n", g.rankCount, sizes[0], time.Since(startTime).Seconds())
-	return nil
+	events, err := g.client.SaveEvents(ctx, g.getResultPath(g.run, "events.json"))
+	for _, event := range events {
+		if event.Type == "checkpoint_committed" {
+			fmt.Printf("checkpoint of %.0f MiB: pause %.3f s\n", event.StoredBytes/mebibyte, event.PauseSeconds)
+		}
+	}
+	return err
 }
