@@ -30,6 +30,9 @@ const (
 	// From slightLag, a transfer ignores queueing delay. From severeLag, it also ignores the phases of ranks.
 	slightLag = 1.1
 	severeLag = 1.3
+	// The floor is at most maxFloorFactor times the rate needed at the start. If the link cannot carry that,
+	// more would only overflow its queue.
+	maxFloorFactor = 2
 )
 
 // Demand describes the transfers that are made with one context.
@@ -88,7 +91,8 @@ func (t *Transfer) computeFloorRate(now time.Time) float64 {
 	if t.computeLag(now) <= slightLag {
 		return 0
 	}
-	return slightLag * t.computeRequiredRate(now)
+	initialRate := float64(t.expectedBytes.Load()) / max(t.dueTime.Sub(t.startTime), commitTime).Seconds()
+	return min(slightLag*t.computeRequiredRate(now), maxFloorFactor*initialRate)
 }
 
 type transferKey struct{}

@@ -195,8 +195,10 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 			busyBytes[f.path] = f.path.countBusyBytes(now)
 		}
 		windowBytes := f.path.computeWindowBytes(rate/float64(max(p.probedPathCount, 1)), p.keepsToPhasesLocked(now, f))
-		if f.transfer.GetClass() == Urgent || now.Before(p.preemptionEnd) || rate > p.controller.rate {
+		if f.transfer.GetClass() == Urgent || now.Before(p.preemptionEnd) {
 			windowBytes = fullWindowBytes
+		} else if rate > p.controller.rate {
+			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)
 		}
 		if busyBytes[f.path] < windowBytes {
 			selected = f

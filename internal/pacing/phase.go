@@ -106,7 +106,7 @@ func (j *observedJob) isCommunicating(now time.Time) bool {
 		if isKnown && callCount != rank.callCount {
 			rank.callCount, j.activityTime, isComputing = callCount, now, false
 		}
-		isComputing = isComputing && !(isKnown && isInsideMPI)
+		isComputing = isComputing && (!isKnown || !isInsideMPI)
 	}
 	length := now.Sub(j.phaseStart)
 	if !isComputing {

@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
@@ -191,6 +192,24 @@ func newConnectionPool(dial func(ctx context.Context, address string) (net.Conn,
 // CountAnswers returns a number that grows whenever the store at address sends data to this one.
 func (s *Store) CountAnswers(address string) uint64 { return s.pool.getReadCount(address).Load() }
 
+// waitForSilence returns true once address has sent nothing for timeout, or false when ctx ends.
+func (p *connectionPool) waitForSilence(ctx context.Context, address string, timeout time.Duration) bool {
+	readCount := p.getReadCount(address)
+	lastCount, clock := readCount.Load(), liveness.NewClock(time.Now())
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(keepaliveInterval / 2):
+		}
+		if count := readCount.Load(); count != lastCount {
+			lastCount, clock = count, liveness.NewClock(time.Now())
+		} else if clock.Advance(time.Now()) >= timeout {
+			return true
+		}
+	}
+}
+
 func (p *connectionPool) getReadCount(address string) *atomic.Uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -219,6 +238,9 @@ func (p *connectionPool) runExchange(ctx context.Context, address string, timeou
 	}
 	if ctx.Err() != nil {
 		err = ctx.Err()
+		if cause := context.Cause(ctx); errors.Is(cause, os.ErrDeadlineExceeded) {
+			err = cause
+		}
 	}
 	return fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
 }

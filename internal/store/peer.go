@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -63,7 +64,8 @@ func (p peer) readBlocks(ctx context.Context, blocks []block, data []byte, timeo
 	return err
 }
 
-// putRuns takes a connection only once it may send, so a paced transfer uses few.
+// putRuns takes a connection only once it may send, so a paced transfer uses few. Unless timeout is 0, it
+// fails if the peer is silent for that long.
 func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pageRun, data []byte, streamStartPage *uint64, timeout time.Duration) error {
 	put := &storepb.Put{Checksum: xxh3.Hash(data), StreamStartPage: streamStartPage}
 	for _, run := range runs {
@@ -85,11 +87,29 @@ func (p peer) putRuns(ctx context.Context, transfer *pacing.Transfer, runs []pag
 		return fmt.Errorf("%w: %s: %w", ErrUnavailable, p.address, err)
 	}
 	defer frame.End()
+	if timeout > 0 {
+		var stopWatching func()
+		ctx, stopWatching = p.watchAnswers(ctx, timeout)
+		defer stopWatching()
+		timeout = serverTimeout
+	}
 	_, err = p.call(ctx, func(c *connection) error { return c.sendPaced(ctx, request, payload, frame) }, nil, timeout)
 	if err == nil {
 		p.lineage.job.transferredBytes.Add(uint64(len(data)))
 	}
 	return err
+}
+
+// watchAnswers returns a context that ends when the peer has been silent for timeout on all connections. On a
+// full link, a single one can wait for longer.
+func (p peer) watchAnswers(ctx context.Context, timeout time.Duration) (watched context.Context, stop func()) {
+	watched, cancel := context.WithCancelCause(ctx)
+	go func() {
+		if p.lineage.store.pool.waitForSilence(watched, p.address, timeout) {
+			cancel(fmt.Errorf("no answer for %v: %w", timeout, os.ErrDeadlineExceeded))
+		}
+	}()
+	return watched, func() { cancel(nil) }
 }
 
 func decodeClass(request *storepb.Request) pacing.Class {

@@ -19,12 +19,9 @@ const (
 // cachePolicy says whether written pages stay in the page cache once the disk has them.
 type cachePolicy bool
 
-const (
-	keepCached cachePolicy = false
-	// evictPages is for checkpoints, which only a restart reads. Their cache would displace that of other
-	// work, and allocating it takes most of the CPU time of a save (journal/background-transfers.md).
-	evictPages cachePolicy = true
-)
+// evictPages is for checkpoints, which only a restart reads. Their cache would displace that of other work,
+// and allocating it takes most of the CPU time of a save (journal/background-transfers.md).
+const evictPages cachePolicy = true
 
 // dirtyRange is a range of a segment file that encloses dirtyBytes of written data.
 type dirtyRange struct {
