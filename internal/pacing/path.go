@@ -61,7 +61,7 @@ func (p *path) computeWindowBytes(rate float64, keepsToPhases bool) int {
 	if p.filter.isNoisy() && !keepsToPhases {
 		slack = noisyTargetDelay
 	}
-	return max(int(rate*(p.filter.base.get()+slack).Seconds()), minWindowBytes)
+	return min(max(int(rate*(p.filter.base.get()+slack).Seconds()), minWindowBytes), fullWindowBytes)
 }
 
 // countBusyBytes returns the bytes that are granted or unacknowledged.
@@ -122,6 +122,9 @@ func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
 		return
 	}
 	if excess := target.filter.measureDelay(result.roundTrip) - target.filter.computeTargetDelay(p.controller.rate); excess > 0 {
+		if target.filter.isNoisy() {
+			excess = 0 // Most of it is a stall of the path, and the window already bounds the queue.
+		}
 		p.controller.decrease(excess)
 	} else if p.limitTime.After(p.increaseTime) && p.windowTime.Before(p.increaseTime) {
 		p.controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
