@@ -24,15 +24,15 @@ larger ones, and kernel pacing made no difference there. The job is inside MPI f
 
 | Controller | MiB/s a host | Slowdown during the save | Lost, ms per MiB of a host |
 |---|---|---|---|
-| None (31b3b2c), 4 saves | 116-150 | 73-89% | 6.0-6.9 |
-| Fixed rate, 9 saves | 69-77 | 34-39% | 4.5-5.4 |
-| Fixed rate, 1 save | 49 | 24% | 4.9 |
-| Delay, with a target of 3 times the base, 1 save, with a hold | 30 | 21% | 7.1 |
-| Delay, with a target and window of 20 ms, 3 saves | 70-96 | 52-59% | 6.1-8.1 |
-| Window alone, 4 to 25 ms at 400 MiB/s, 3 saves | 100-135 | 59-76% | 4.6-7.5 |
-| Phases, while half of the host's ranks compute, 1 save | 57 | 34% | 5.9 |
-| Phases, while all compute, at a fixed 300 MiB/s, 3 saves | 51-56 | 16-24% | 3.0-4.4 |
-| Phases and delay (dae40b6), 9 saves | 20-50 | 9-27% | 3.2-8.0 |
+| None (31b3b2c), 4 saves | 116-150 | 73-89% | 5.9-6.7 |
+| Fixed rate, 9 saves | 69-77 | 34-39% | 4.4-5.3 |
+| Fixed rate, 1 save | 49 | 24% | 4.8 |
+| Delay, with a target of 3 times the base, 1 save, with a hold | 30 | 21% | 6.9 |
+| Delay, with a target and window of 20 ms, 3 saves | 70-96 | 52-59% | 6.0-8.0 |
+| Window alone, 4 to 25 ms at 400 MiB/s, 3 saves | 100-135 | 59-76% | 4.5-7.3 |
+| Phases, while half of the host's ranks compute, 1 save | 57 | 34% | 5.8 |
+| Phases, while all compute, at a fixed 300 MiB/s, 3 saves | 51-56 | 16-24% | 2.9-4.3 |
+| Phases and delay (dae40b6), the 9 saves that kept to phases | 20-42 | 9-27% | 3.2-7.9 |
 
 The loss per byte hardly depends on the rate. The guess that a rate below the link's would be free was wrong on this network: it spreads the same loss over more time.
 For that reason, a controller that lowers the rate until the step time is within 5% was not built. It would end near 10 MiB/s, and hold the job.
@@ -45,7 +45,7 @@ computation fell, and phases stayed off. One host in that state cost the job as 
 at nearly the full rate, which keeps the work at risk short. A whole run with a window of 4 ms had a disturbed ratio of 0.74 against 0.81 for 31b3b2c, at an interval of 40 s: the
 slowest host was limited by its window, and there were six saves instead of four. That is why the window is 20 ms there.
 
-On a plain queue the delay controller alone suffices: in the first trial, at 1 Gbit/s, saves had 97% or more of the roofline and two of them cost nothing measurable.
+On a plain queue the delay controller alone suffices: in the first trial, on a loaded machine at 1 Gbit/s, saves had 97% or more of the roofline and two of them cost nothing measurable.
 
 ## What failed on the way
 
