@@ -39,10 +39,20 @@ type episode struct {
 	namedRanks []int
 	// stall is the job time lost so far.
 	stall time.Duration
+	// isHostSlow: detection.CauseSlowHost has been the cause at some time.
+	isHostSlow bool
 	// lacksDestination: no single host was quiet and had room for the ranks.
 	lacksDestination bool
 	// refusals are the reasons for not moving that have been reported.
 	refusals []string
+}
+
+// getTimeout is longer for a slow host, whose small loss is hidden during each save.
+func (e *episode) getTimeout() time.Duration {
+	if e.isHostSlow {
+		return moveHorizon
+	}
+	return episodeTimeout
 }
 
 // hostState is the history of stragglers and remedies on one host.
@@ -105,7 +115,7 @@ func (m *Mitigator) updateEpisodes(now time.Time, interval time.Duration, findin
 			}
 		case len(byHost[name]) > 0:
 			host.episode.lossTime = now
-		case host.attempt == nil && now.Sub(host.episode.lossTime) > max(episodeTimeout, m.detector.GetWindow()):
+		case host.attempt == nil && now.Sub(host.episode.lossTime) > max(host.episode.getTimeout(), m.detector.GetWindow()):
 			m.endEpisode(now, host)
 		}
 	}
@@ -119,6 +129,7 @@ func (m *Mitigator) extendEpisode(now time.Time, interval time.Duration, host *h
 	}
 	e := host.episode
 	e.findings, e.worst, e.lossTime, host.noiseTime = findings, worst, now, now
+	e.isHostSlow = e.isHostSlow || worst.Cause == detection.CauseSlowHost
 	e.stall += scaleDuration(interval, worst.StallShare)
 	for _, f := range findings {
 		limiter := m.sharedNaming

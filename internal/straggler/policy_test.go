@@ -195,6 +195,32 @@ func TestHostThatIsSlowerByNatureIsLeft(t *testing.T) {
 	}
 }
 
+func TestSavesDoNotHideASlowHost(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.getWork = func(rank, _ int) float64 {
+		if s.ranks[rank].host == "host-2" {
+			return 0.06
+		}
+		return 0.05
+	}
+	for name, signals := range s.signals {
+		if signals.ComputeSpeed = 1e9; name == "host-2" {
+			signals.ComputeSpeed /= 1.2
+		}
+	}
+	for range 4 {
+		s.getDisturbance = func(time.Duration, int, string) disturbance { return disturbance{} }
+		s.run(40 * time.Second)
+		s.setSaving(true)
+		s.getDisturbance = func(time.Duration, int, string) disturbance { return disturbance{network: 5} }
+		s.run(5 * time.Second)
+		s.setSaving(false)
+	}
+	if len(s.listDetections()) != 1 || len(s.listActions(Migrate)) != 1 {
+		t.Errorf("detections are %v and actions %v, expected one and a migration", s.listDetections(), s.actions)
+	}
+}
+
 // Other tenants of a server slow its memory for seconds at a time.
 func TestHourOfAMemoryBoundJobMakesAtMostOneMove(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
