@@ -77,8 +77,8 @@ func (c *Coordinator) estimateCutDuration() time.Duration {
 func (c *Coordinator) scheduleCut(savedTime time.Time) {
 	c.schedule.savedTime = savedTime
 	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.schedule.history.EstimateRequiredTime(c.getInterval())
-	// A cut right after a commit would save almost no work.
-	earliest := c.now.Add(c.getInterval() / 10)
+	// A cut right after the previous one would save almost no work.
+	earliest := getLatest(c.now, savedTime.Add(c.getInterval()/10))
 	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))
 	if !deadline.After(earliest) {
 		return

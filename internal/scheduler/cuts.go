@@ -47,12 +47,13 @@ func (h *CutHistory) EstimateRequiredTime(interval time.Duration) time.Duration 
 }
 
 // ComputeWaitMargin returns the time before its deadline at which a cut waits for others no longer.
-// The shortest recent cut is the one that met the least contention.
+// The shortest recent cut is the one that met the least contention. Those that have waited in vain all
+// start together, so it gets half as much again. See journal/staggering.md.
 func (h *CutHistory) ComputeWaitMargin(interval time.Duration) time.Duration {
 	if len(h.durations) == 0 {
-		return interval / 3
+		return interval / 2
 	}
-	return max(interval/8, slices.Min(h.durations))
+	return max(interval/8, slices.Min(h.durations)*3/2)
 }
 
 // Cut is the time from a job's freeze to its commit, and what it uses of each host meanwhile.

@@ -159,3 +159,16 @@ func TestFirstTwoCutsGetHalfOfTheInterval(t *testing.T) {
 		history.Add(2 * time.Second)
 	}
 }
+
+func TestWaitingLeavesSlackForCutsThatStartTogether(t *testing.T) {
+	for duration, expected := range map[time.Duration]time.Duration{0: 30 * time.Second, time.Second: 7500 * time.Millisecond, 14 * time.Second: 21 * time.Second} {
+		var history CutHistory
+		if duration > 0 {
+			history.Add(duration)
+			history.Add(2 * duration)
+		}
+		if actual := history.ComputeWaitMargin(modelInterval); actual != expected {
+			t.Errorf("after a shortest cut of %v, the margin is %v, expected %v", duration, actual, expected)
+		}
+	}
+}
