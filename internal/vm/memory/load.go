@@ -16,6 +16,10 @@ import (
 // loadBatchSize keeps a batch in a core's cache from its arrival until it is in the process.
 const loadBatchSize = sparse.MaxOverlayBytes
 
+// A load advances through loadStripeCount parts of the memory at once. In a rollback, the wait for changed
+// pages from the disk then overlaps the page faults for the kept ones.
+const loadStripeCount = 8
+
 var loadBuffers = sync.Pool{New: func() any { return new([loadBatchSize]byte) }}
 
 // Load copies the pages at the addresses in extents from a region of image into the private
@@ -49,7 +53,7 @@ func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Co
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}
 	defer space.close()
-	batches := pages.splitIntoBatches(loadBatchSize)
+	batches := interleaveBatches(pages.splitIntoBatches(loadBatchSize))
 	loadBatch := func(ctx context.Context, index int) error {
 		data := loadBuffers.Get().(*[loadBatchSize]byte)
 		defer loadBuffers.Put(data)
@@ -76,4 +80,15 @@ func loadPages(ctx context.Context, pid int, pages pageSet, read func(context.Co
 		return fmt.Errorf("load memory of PID %d: %w", pid, err)
 	}
 	return nil
+}
+
+// interleaveBatches returns batches in an order that takes one from each stripe in turn.
+func interleaveBatches(batches []pageSet) []pageSet {
+	interleaved, stripeLength := make([]pageSet, 0, len(batches)), (len(batches)+loadStripeCount-1)/loadStripeCount
+	for position := range stripeLength {
+		for index := position; index < len(batches); index += stripeLength {
+			interleaved = append(interleaved, batches[index])
+		}
+	}
+	return interleaved
 }
