@@ -25,10 +25,10 @@ type costs struct {
 }
 
 var defaultCosts = costs{
-	fixedPause: 50 * time.Millisecond, pausePerGiB: 125 * time.Millisecond, saveEfficiency: 0.7, saveSlowdown: 0.05,
+	fixedPause: 50 * time.Millisecond, pausePerGiB: 125 * time.Millisecond, saveEfficiency: 0.7, saveSlowdown: 0.035,
 	repinPause: 50 * time.Millisecond, throttleDelay: 100 * time.Millisecond,
 	probeTime: 300 * time.Millisecond, movePause: 100 * time.Millisecond, blackoutFactor: 1.2,
-	detectionTime: 3 * time.Second, restartPause: 500 * time.Millisecond, loadPerGiB: 500 * time.Millisecond,
+	detectionTime: 3 * time.Second, restartPause: 500 * time.Millisecond, loadPerGiB: 350 * time.Millisecond,
 }
 
 func (c *costs) addFlags(flags *pflag.FlagSet) {
