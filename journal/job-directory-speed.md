@@ -17,6 +17,8 @@ A C server that discards its writes, in µs for each write, on two KVM guests un
 
 ## Options
 
+[small-file-calls.md](small-file-calls.md) later built and measured the first four, and chose the third.
+
 | Option | Assessment |
 |---|---|
 | The kernel's writeback cache under an exclusive lease | Not built. It is chosen for the whole mount, makes the kernel trust its own file sizes, and an open file cannot leave it when the lease is recalled |

@@ -12,11 +12,11 @@ func TestOwnFileReopensWithoutTheServerWhileOthersChangeItsDirectory(t *testing.
 	owner.writeText("output/log", "a")
 	other.writeText("output/other", "")
 	other.writeText("other", "")
-	inspectServer(job, func(*Server) error { // The server answers nothing meanwhile.
+	check(inspectServer(job, func(*Server) error { // The server answers nothing meanwhile.
 		descriptor := owner.open("output/log", unix.O_WRONLY|unix.O_APPEND)
 		must(unix.Write(descriptor, []byte("b")))
 		return unix.Close(descriptor)
-	})
+	}))
 	expectEqual(t, "contents", other.readText("output/log"), "ab")
 }
 

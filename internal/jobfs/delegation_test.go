@@ -15,11 +15,11 @@ func createDelegated(job *testJob, mount testMount, name string) {
 	for index := range 4 {
 		mount.writeText(fmt.Sprint(name, ".", index), "")
 	}
-	inspectServer(job, func(*Server) error {
+	check(inspectServer(job, func(*Server) error {
 		mount.writeText(name, "replaced")
 		mount.writeText(name, "contents")
 		return unix.Truncate(mount.getPath(name), 3)
-	})
+	}))
 }
 
 func TestOtherHostsSeeDelegatedCreations(t *testing.T) {
