@@ -41,3 +41,8 @@ A window of 512 MiB that changes little, with two ranks and two agents on one vi
 | Also with staging memory made resident for it, and a parallel load | 107, 132 ms | 59-62 ms | 2.9, 0.8, 1.6 s |
 
 The next checkpoints stored 0.4 MiB each. A move builds the files in its blackout, because each load creates them anew. Pre-copying them is the remaining gain for programs with large windows.
+
+## On a noisy night
+
+[performance.md](../docs/performance.md#several-ranks-in-a-vm) has the figures. Six ranks in a VM won on the step, and lost on saves and recovery. The likely cause is that a VM is one image, with one
+replica and one destination, while six images use several hosts' links. The short night's noise was too mild to cause a move, so the price of larger moves is not measured.
