@@ -27,10 +27,14 @@ blackout moved 3.01 GB, after one round.
 | | A cut | 91.7 | 26.7 | 47.9 |
 | The same, and urgent transfers pre-empt saves (7fba651) | A save | 26.0 | 15.4 | 61.8 |
 | | A cut | 18.0 | 17.3 | 41.8 |
+| | A save | 23.4 | 21.9 | 35.5 |
 
-Without pre-emption, the probe's fresh connections lost to those of the save, and the blackout's did not for long. With it, one prediction of two is
+Without pre-emption, the probe's fresh connections lost to those of the save, and the blackout's did not for long. With it, one prediction of three is
 still 1.7 times too high, although that save had ended. The cause was not found; these machines' slowest link varied from 49 to 246 MiB/s between
 runs. All large errors are on the high side, which can refuse a move that would pay.
+
+Three cuts that came within 9 s of a rank's arrival on a host paused for 1.5 to 2.6 s, and two others for 0.21 and 0.38 s. Staging memory that is not yet resident
+is the probable cause; it was not examined.
 
 The prediction leaves out the rank's temporary files, shared segments and the host's files of the job directory.
 
