@@ -60,10 +60,12 @@ separate virtual machines, plain MPI's own step wandered between 64 and 100 ms f
 therefore took turns by the wall clock, one second each: under `mpirun`, under `gang` blocking after 2 ms of waiting, and in the same job polling
 throughout. A step had 8 halo exchanges, 7 Allreduces and fixed arithmetic, and took 148 ms under `mpirun`.
 
-| Under `gang` | Ratio to `mpirun`, with its standard error, over 26 rounds |
-|---|---|
-| Blocking after 2 ms | 1.30 +- 0.04 |
-| Polling | 0.98 +- 0.04 |
+| Ratio to `mpirun`, with its standard error | 26 rounds | 23 later rounds in the opposite order, at 111 ms |
+|---|---|---|
+| Blocking after 2 ms | 1.30 +- 0.04 | 1.12 +- 0.04 |
+| Polling | 0.98 +- 0.04 | 0.99 +- 0.03 |
+
+The other job's turns would have looked like noise, so remedies and the raised CPU weight were off.
 
 The 2 ms came from a wake-up of 50 µs, measured on one machine. With round trips of 2 to 3 ms most waits exceed it. The likely cause of the rest is that the virtual CPU halts, and a
 busy hypervisor takes milliseconds to run it again; we could not observe the hypervisor. Each hop of a collective pays that, so the loss should grow with the rank count. A rank on dedicated CPUs now polls for 100 ms.
