@@ -207,3 +207,13 @@ whole is hardly smaller: most rules turned out to gain something.
 The old account charged pauses and the detector's estimate. In A it reported 0.977 where the steps gave 0.914, and in C 0.978 against 0.952. The account now compares the MPI calls of each
 disturbance with the quiet rate around it. A decaying quiet rate was not built, because the first save comes before any quiet time and must be charged afterwards. So productive time can
 decrease, and the clock of signals needed a field of its own.
+
+## Open
+
+- Earlier episodes are part of the pace's history. With noise for 70% of the time, 27 of 70 episodes got no move, and only 4 had a refusal, for lack of a destination. The likely cause is that they were not significant against
+  that history. Leaving disturbed times out of it was not tried: a job that is always disturbed would then have no baseline.
+- The allowance for cheap moves ended their refusals (0 of 70 episodes), and the median 20% slowdown was then restored after 2.4 s.
+- On a run of `small`, one host was about 9% slower than the others. Each save hid that loss and ended its episode, so it never lasted for a minute, and the host's ranks were named 76 times in a replay.
+  Such an episode now stays open for 15 s, which gives 34.
+- That run reported a goodput of 0.873 where the steps gave 0.957. The steps during injected noise were faster than the quiet ones, which an account without negative losses cannot follow. And quiet time is by
+  definition time without a named straggler, so the machines' own slow periods count as a loss.
