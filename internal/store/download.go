@@ -147,6 +147,10 @@ func (l *lineage) beginDownload(ctx context.Context, blocks []block) (finish fun
 		}
 	}
 	defer l.mu.Unlock()
+	if l.store.getTransfer(ctx, pacing.Urgent).GetClass() == pacing.Repair {
+		// A restore of the same image pre-empts this download, so it must not wait for it.
+		return func() {}, nil
+	}
 	done := make(chan struct{})
 	for _, b := range blocks {
 		l.downloads[b.address] = done
