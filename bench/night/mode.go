@@ -19,6 +19,7 @@ const runsUsage = "comma-separated `list`" + ` of MODE or MODE@BINARY, after a f
   idle      gang with only its checkpoints
   zones     gang under noise, with neither remedies nor periodic checkpoints
   episodes  gang under each kind of noise in turn, from outside and from a batch job
+  moves     gang under real-time load on all CPUs of one host after the other
   files     gang running file_speed, from the model's directory, in place of the model`
 
 type noisePattern int
@@ -27,6 +28,7 @@ const (
 	noNoise noisePattern = iota
 	nightNoise
 	episodeSeries
+	moveSeries
 )
 
 // mode is what a run has of the night.
@@ -48,6 +50,7 @@ var modes = map[string]mode{
 	"zones":    {noise: nightNoise, hasOnlyZones: true},
 	"files":    {measuresFiles: true},
 	"episodes": {noise: episodeSeries},
+	"moves":    {noise: moveSeries},
 }
 
 // runSpec is one run of all jobs.

@@ -33,6 +33,8 @@ type episodeResult struct {
 	// IsComplete is false if the jobs ended first.
 	IsComplete      bool
 	ReceivedSeconds float64
+	// LoadStart is when the load began, or zero if it failed.
+	LoadStart time.Time
 }
 
 // loadRunner generates load on this node.
@@ -70,7 +72,7 @@ func (n *node) startNoise(ctx context.Context, pattern noisePattern, s schedule,
 			defer started.mu.Unlock()
 			started.results = append(started.results, episodeResult{
 				Load: load, Host: getHostName(n.nodeIndex), IsCommodity: e.IsCommodity, HadRanks: len(rankCPUs)+len(n.listRankCPUs()) > 0,
-				IsComplete: ctx.Err() == nil, ReceivedSeconds: outcome.ReceivedSeconds,
+				IsComplete: ctx.Err() == nil, ReceivedSeconds: outcome.ReceivedSeconds, LoadStart: outcome.Start,
 			})
 			return err
 		})

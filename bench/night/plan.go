@@ -31,6 +31,8 @@ func (o options) listEpisodes(pattern noisePattern) []episode {
 		return removeOverlaps(o.newNight().DrawEpisodes(horizonFactor * o.duration))
 	case episodeSeries:
 		return o.listEpisodeSeries()
+	case moveSeries:
+		return o.listMoveSeries()
 	default:
 		return nil
 	}
@@ -47,6 +49,19 @@ func (o options) listEpisodeSeries() (episodes []episode) {
 				HostIndex: (int(o.seed) + len(episodes)) % o.hostCount, IsCommodity: isCommodity, Kind: kind, Slowdown: 1, Start: start, End: start + length,
 			})
 		}
+	}
+	return episodes
+}
+
+// listMoveSeries has four episodes that only a move can end, each after a quiet time of half its length.
+func (o options) listMoveSeries() (episodes []episode) {
+	const episodeCount = 4
+	period := o.duration / episodeCount
+	for index := range episodeCount {
+		start := time.Duration(index) * period
+		episodes = append(episodes, episode{
+			HostIndex: (int(o.seed) + index) % o.hostCount, Kind: harness.KindAllCPUs, Slowdown: 1, Start: start + period/3, End: start + period,
+		})
 	}
 	return episodes
 }

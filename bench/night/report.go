@@ -101,6 +101,9 @@ func (r jobReport) printEpisode(e episodeResult) {
 	if restoreTime, isRestored := r.job.findRestoreTime(within, restoredFactor*r.quietSeconds); isRestored {
 		fmt.Printf(", within 5%% after %.1f s", restoreTime.Sub(e.Start).Seconds())
 	}
+	if e.IsCommodity && e.IsComplete && !e.LoadStart.IsZero() {
+		fmt.Printf("; it started after %.1f s and got %.0f%% of its demand", e.LoadStart.Sub(e.Start).Seconds(), 100*e.ReceivedSeconds/(e.GetShare()*seconds))
+	}
 	fmt.Println()
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/machine"
 )
 
 // The values of Load.Kind.
@@ -18,6 +20,8 @@ const (
 	KindCache  = "cache"
 	KindMemory = "memory"
 	KindIO     = "io"
+	// KindAllCPUs is KindCPU on every CPU of the process, so that no re-pin escapes it.
+	KindAllCPUs = "all-cpus"
 )
 
 // Kinds and Slowdowns are the noise that the benchmarks draw from.
@@ -46,9 +50,11 @@ type Load struct {
 	Start, End time.Time
 }
 
+func (l Load) isRealTime() bool { return l.Kind == KindCPU || l.Kind == KindAllCPUs }
+
 // GetShare returns the share of a CPU, or of diskBytesPerSecond, that each of the load's threads asks for.
 func (l Load) GetShare() float64 {
-	if l.Kind == KindCPU {
+	if l.isRealTime() {
 		return l.Slowdown / (1 + l.Slowdown)
 	}
 	return 2 * l.Slowdown / (1 + l.Slowdown)
@@ -67,6 +73,10 @@ func (l Load) Run(ctx context.Context) (result LoadResult, err error) {
 	switch {
 	case l.Kind == KindCPU:
 		cpus = []int{l.CPU}
+	case l.Kind == KindAllCPUs:
+		if cpus, err = machine.ListCPUs(); err != nil {
+			return result, err
+		}
 	case len(cpus) == 0:
 		return result, fmt.Errorf("%s load has no OtherCPUs, expected at least one", l.Kind)
 	case l.Kind == KindIO:
@@ -97,7 +107,7 @@ func (l Load) runThread(ctx context.Context, cpu int) (time.Duration, error) {
 	runtime.LockOSThread() // The thread ends with the goroutine, and its settings with it.
 	var cpus unix.CPUSet
 	cpus.Set(cpu)
-	if unix.SchedSetaffinity(0, &cpus) == nil && l.Kind == KindCPU {
+	if unix.SchedSetaffinity(0, &cpus) == nil && l.isRealTime() {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) // Otherwise it gets a fair share at most.
 	}
 	work, err := newLoadWork(l.Kind)

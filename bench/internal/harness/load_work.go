@@ -33,7 +33,7 @@ type loadWork struct {
 
 func newLoadWork(kind string) (loadWork, error) {
 	switch kind {
-	case KindCPU:
+	case KindCPU, KindAllCPUs:
 		return newArithmeticWork(), nil
 	case KindCache:
 		return newSweepWork(cacheBytes)
