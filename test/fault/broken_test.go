@@ -20,6 +20,8 @@ type defect struct {
 	substitutions []mutation.Substitution
 	inject        func(*injection)
 	promise       Promise
+	// prepare, unless it is nil, changes the cluster before the job starts.
+	prepare func(*cluster)
 }
 
 var defects = []defect{
@@ -28,11 +30,11 @@ var defects = []defect{
 		{File: "internal/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
 		{File: "internal/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
 		{File: "internal/manager/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
-		{File: "internal/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) copyImage("},
+		{File: "internal/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.replaceDisk(i.getLastRankHost())
-	}, PromiseSaved},
+	}, PromiseSaved, nil},
 
 	{"commit without fsync", []mutation.Substitution{
 		{File: "internal/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
@@ -41,7 +43,7 @@ var defects = []defect{
 		i.requestOperation(OperationCheckpoint)
 		i.cutPower(i.listNodes()...)
 		i.blameHosts(i.hosts...)
-	}, PromiseOutput},
+	}, PromiseOutput, nil},
 
 	{"drop in-flight bytes", []mutation.Substitution{
 		{File: "internal/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
@@ -53,7 +55,7 @@ var defects = []defect{
 			}
 			time.Sleep(300 * time.Millisecond)
 		}
-	}, PromiseOutput},
+	}, PromiseOutput, nil},
 
 	{"forget dirty pages on abort", []mutation.Substitution{
 		{File: "internal/vm/memory/snapshot.go", Old: "Discard() { s.finish(false) }", New: "Discard() { s.finish(true) }"},
@@ -66,7 +68,7 @@ var defects = []defect{
 		release()
 		i.requestOperation(OperationCheckpoint)
 		i.requestOperation(OperationRestart)
-	}, PromiseOutput},
+	}, PromiseOutput, (*cluster).separateScratchFromStores},
 
 	{"no hold", []mutation.Substitution{
 		{File: "internal/worker/guard/hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},
@@ -75,34 +77,34 @@ var defects = []defect{
 		i.managers[1].kill()
 		time.Sleep(4 * time.Second)
 		i.getLastRankHost().kill()
-	}, PromiseLostWork},
+	}, PromiseLostWork, nil},
 
 	{"job directory not rolled back", []mutation.Substitution{
 		{File: "internal/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
 			time.Sleep(300 * time.Millisecond)
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
 			replica := step.Plan.DirectoryReplica`},
-	}, restartAfterMoreSteps, PromiseOutput},
+	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"replayed output printed twice", []mutation.Substitution{
 		{File: "internal/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)", New: "data, hasDiverged, _ := record.Data, false, reportRevision"},
-	}, restartAfterMoreSteps, PromiseOutput},
+	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"restart from the input", []mutation.Substitution{
 		{File: "internal/worker/start.go", Old: "if len(description.Checkpoint.GetRanks()) == 0 {", New: "if true {"},
 		{File: "internal/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
-	}, restartAfterMoreSteps, PromiseSaved},
+	}, restartAfterMoreSteps, PromiseSaved, nil},
 
 	{"one slot too many", []mutation.Substitution{
 		{File: "internal/daemon/agent.go", Old: "int(a.ReservedCPUCount),\n", New: "int(a.ReservedCPUCount) + 1,\n"},
-	}, func(*injection) {}, PromiseCapacity},
+	}, func(*injection) {}, PromiseCapacity, nil},
 
 	{"restart after a short pause", []mutation.Substitution{
 		{File: "internal/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
 		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))
-	}, PromiseIsolation},
+	}, PromiseIsolation, nil},
 }
 
 func restartAfterMoreSteps(i *injection) {
@@ -122,11 +124,10 @@ func TestBrokenBuilds(t *testing.T) {
 		t.Run(d.name, func(t *testing.T) {
 			t.Parallel()
 			t.Run("unmodified", func(t *testing.T) {
-				report, _ := runScenario(t, gangPath, scenarioShape, d.inject)
-				requireNoViolations(t, report)
+				requireNoViolations(t, d.runScenario(t, gangPath))
 			})
 			t.Run("broken", func(t *testing.T) {
-				report, _ := runScenario(t, d.prepareExecutable(t), scenarioShape, d.inject)
+				report := d.runScenario(t, d.prepareExecutable(t))
 				index := slices.IndexFunc(report.Violations, func(v Violation) bool { return v.Promise == d.promise })
 				if index < 0 {
 					t.Fatalf("the violations are %v, expected one of %s", report.Violations, d.promise)
@@ -135,6 +136,15 @@ func TestBrokenBuilds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (d defect) runScenario(t *testing.T, gangPath string) *Report {
+	c := startCluster(t, gangPath, 1, []Shape{scenarioShape})
+	if d.prepare != nil {
+		d.prepare(c)
+	}
+	report, _ := c.runScenario(d.inject)
+	return report
 }
 
 func (d defect) getPath(directory string) string {

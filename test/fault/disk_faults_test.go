@@ -61,6 +61,16 @@ func fillDisk(victim *node) (release func()) {
 	}
 }
 
+// separateScratchFromStores moves each idle host's job directories off its disk. A full disk then
+// fails only saves; a failed write to the job directory would roll the job back.
+func (c *cluster) separateScratchFromStores() {
+	for _, host := range c.hosts {
+		requireSuccess(c.t, os.Mkdir(host.getPath("scratch"), 0o700))
+		requireSuccess(c.t, os.RemoveAll(host.getDiskPath("scratch")))
+		requireSuccess(c.t, os.Symlink(host.getPath("scratch"), host.getDiskPath("scratch")))
+	}
+}
+
 // stallDiskThenCrash blocks all writes of one host for longer than any interval, so that its jobs
 // cannot commit, and then crashes it.
 func (i *injection) stallDiskThenCrash() {

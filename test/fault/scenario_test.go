@@ -17,12 +17,15 @@ var scenarioShape = Shape{RankCount: 3, Seed: 5, StepCount: 250, StepDuration: 2
 
 // runScenario injects one fault into a cluster that runs one job, and judges the history.
 func runScenario(t *testing.T, gangPath string, shape Shape, inject func(*injection)) (*Report, *Exit) {
-	c := startCluster(t, gangPath, 1, []Shape{shape})
+	return startCluster(t, gangPath, 1, []Shape{shape}).runScenario(inject)
+}
+
+func (c *cluster) runScenario(inject func(*injection)) (*Report, *Exit) {
 	exits := make(chan *Exit, 1)
 	c.tasks.Go(func() {
 		exit, err := c.workload.RunJob(c.ctx, c.shapes[0])
 		if err != nil {
-			t.Error(err)
+			c.t.Error(err)
 		}
 		exits <- exit
 	})
