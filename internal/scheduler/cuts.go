@@ -62,11 +62,16 @@ type Cut struct {
 	Duration time.Duration
 	// Shares maps a host's name to the part of its checkpoint budget, from 0 to 1, that the cut uses.
 	Shares map[string]float64
+	// Loss is the job time that such a cut has cost, or 0 if that is unknown.
+	Loss time.Duration
 }
 
 // computeLatestDelay returns how long the cut can wait and still commit within deadline. The slack
 // covers variance in the duration, the hosts' early hold, and a late timer. It is small because a
 // late commit only holds the job for the excess, whereas every early cut costs a whole pause.
+//
+// The more of its duration a cut costs, the more an early one wastes and the less a hold adds. A cut that
+// has its hosts to itself then gives up part of the slack (journal/cut-slack.md).
 //
 // A disk completes a sync only after the writes before it, so a short cut that meets a long one takes
 // as long. It therefore allows for the longest of the booked cuts on its hosts, up to a third of deadline.
@@ -77,7 +82,11 @@ func (c Cut) computeLatestDelay(deadline time.Duration, booked []Cut) time.Durat
 			blocking = max(blocking, time.Duration(other.Shares[host]*float64(other.Duration)))
 		}
 	}
-	slack := c.Duration/2 + deadline/40 + 50*time.Millisecond
+	variance := c.Duration / 2
+	if blocking == 0 {
+		variance = max(variance-c.Loss, c.Duration/8)
+	}
+	slack := variance + deadline/40 + 50*time.Millisecond
 	return max(deadline-max(c.Duration, min(blocking, deadline/3))-slack, 0)
 }
 

@@ -172,3 +172,22 @@ func TestWaitingLeavesSlackForCutsThatStartTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestCostlyCutStartsLaterUnlessItSharesAHost(t *testing.T) {
+	const deadline, duration, fixedSlack = 60 * time.Second, 16 * time.Second, 1550 * time.Millisecond
+	now, shares := time.Unix(0, 0), map[string]float64{"a": 0.5}
+	for _, c := range []struct {
+		loss, expectedSlack time.Duration
+		booked              []Cut
+	}{
+		{0, 8 * time.Second, nil},
+		{3 * time.Second, 5 * time.Second, nil},
+		{12 * time.Second, 2 * time.Second, nil},
+		{12 * time.Second, 8 * time.Second, []Cut{{Start: now, Duration: time.Second, Shares: shares}}},
+	} {
+		actual := ScheduleCut(now, deadline, deadline, Cut{Duration: duration, Shares: shares, Loss: c.loss}, c.booked)
+		if expected := deadline - duration - c.expectedSlack - fixedSlack; actual != expected {
+			t.Errorf("a cut that costs %v starts after %v beside %d others, expected %v", c.loss, actual, len(c.booked), expected)
+		}
+	}
+}

@@ -132,7 +132,7 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 			booked = append(booked, *other.cut)
 		}
 	}
-	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration)}
+	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration), Loss: j.measureCutCost().MeanLoss}
 	if request.GetCanWait() && cut.MustWait(c.now, booked) {
 		j.cut = nil
 		return scheduler.GetRetryDelay(interval)
@@ -145,15 +145,18 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 	return delay
 }
 
-func (c *Core) computeCutPeriod(j *job) time.Duration {
-	var cost scheduler.CutCost
+func (j *job) measureCutCost() (cost scheduler.CutCost) {
 	if previous := j.GetCheckpoint(); len(previous.GetRanks()) > 0 {
 		cost = scheduler.CutCost{Pause: previous.GetPause().AsDuration(), Duration: previous.GetCommitTime().AsTime().Sub(previous.GetCutTime().AsTime())}
 		// The account ends at the cut, so it covers the earlier checkpoints.
 		cost.MeanLoss = time.Duration(previous.GetTimeAccount().GetCheckpointSeconds() * float64(time.Second) / float64(max(previous.GetId(), 2)-1))
 	}
+	return cost
+}
+
+func (c *Core) computeCutPeriod(j *job) time.Duration {
 	history := scheduler.FailureHistory{HostCount: len(c.hosts), FailureCount: c.hostFailureCount, ObservedTime: c.uptime}
-	return scheduler.ComputeCutPeriod(j.GetSpec().GetCheckpointInterval().AsDuration(), cost, len(countNames(listRankHosts(j.Job))), history)
+	return scheduler.ComputeCutPeriod(j.GetSpec().GetCheckpointInterval().AsDuration(), j.measureCutCost(), len(countNames(listRankHosts(j.Job))), history)
 }
 
 // estimateShares returns the part of each host's budget that a cut like the job's last one uses: of

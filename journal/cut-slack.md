@@ -1,0 +1,17 @@
+# How early a costly cut starts
+
+## Problem
+
+A cut starts its longest recent duration, and half as much again, before the job would be held. That slack assumed that an early cut wastes only
+its pause. On the separate machines a save of 256 ranks takes 12 to 18 s and costs the job 35 to 52% of that, whatever its rate
+([background-transfers.md](background-transfers.md)). With a 60 s interval, cuts came every 32 to 37 s, and the disturbed ratio was 0.81.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Keep half a duration | A second of slack costs loss/period, here 0.2 s at every cut. A second of lateness costs only the 0.55 s that the job would still have got |
+| No slack | Best by that arithmetic, but about one cut in four would hold the job, and jobs that share a link must not be held |
+| Take the measured loss off the slack, down to an eighth of the duration, for a cut that shares no host with another job's | Chosen. A cheap save, as on a link with a plain queue, keeps its slack |
+
+[performance.md](../docs/performance.md#goodput) has the runs with it. It was not measured alone, because other changes came between the runs.
