@@ -6,7 +6,7 @@ export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
 
 # Debian packages that the examples need, and the further ones that tests need.
 EXAMPLE_PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
-PACKAGES := nftables iproute2 e2fsprogs chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev libnetcdf-mpi-dev libpnetcdf-dev pkgconf
+PACKAGES := tcsh nftables iproute2 e2fsprogs chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev libnetcdf-mpi-dev libpnetcdf-dev pkgconf
 QEMU_PACKAGES := qemu-system-x86 busybox-static cpio kmod debootstrap
 SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 # Packages whose goroutines share state. End-to-end tests are too slow under the race detector.

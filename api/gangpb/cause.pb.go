@@ -136,16 +136,16 @@ func (CauseKind) EnumDescriptor() ([]byte, []int) {
 // Cause is why a job restarts or has ended. Programs decide by it, and never by the text of a reason.
 type Cause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  CauseKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.v1.CauseKind" json:"kind,omitempty"`
+	Kind  CauseKind              `protobuf:"varint,1,opt,name=kind,enum=gang.v1.CauseKind" json:"kind,omitempty"`
 	// The host at fault, if one is known.
-	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,2,opt,name=host" json:"host,omitempty"`
 	// For CAUSE_KIND_IMAGE_LOST: the image of the job's checkpoint that could not be restored, such as
 	// "rank 3". It is empty if a host lost blocks of an image that is not committed.
-	Image string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	Image string `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
 	// With image: the ID of its checkpoint.
-	CheckpointId uint64 `protobuf:"varint,4,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	CheckpointId uint64 `protobuf:"varint,4,opt,name=checkpoint_id,json=checkpointId" json:"checkpoint_id,omitempty"`
 	// With image: the images of that checkpoint that ended the directly preceding incarnations.
-	EarlierImages []string `protobuf:"bytes,5,rep,name=earlier_images,json=earlierImages,proto3" json:"earlier_images,omitempty"`
+	EarlierImages []string `protobuf:"bytes,5,rep,name=earlier_images,json=earlierImages" json:"earlier_images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,7 +246,7 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
 	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1b\n" +
 	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12 \n" +
-	"\x1cCAUSE_KIND_DEPENDENCY_FAILED\x10<B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x1cCAUSE_KIND_DEPENDENCY_FAILED\x10<B0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_cause_proto_rawDescOnce sync.Once

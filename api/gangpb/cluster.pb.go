@@ -26,9 +26,9 @@ const (
 
 type ConfirmOutputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// The checkpoint that the client has stored. The call does nothing unless it is the job's last.
-	CheckpointId  uint64 `protobuf:"varint,2,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	CheckpointId  uint64 `protobuf:"varint,2,opt,name=checkpoint_id,json=checkpointId" json:"checkpoint_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,11 +79,11 @@ func (x *ConfirmOutputRequest) GetCheckpointId() uint64 {
 
 type CreateJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec" json:"spec,omitempty"`
 	// Random. A repeated request with the same value returns the same job.
-	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	// Validate and test admission without recording a job.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,9 +141,9 @@ func (x *CreateJobRequest) GetDryRun() bool {
 
 type CreateJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// In order of preference. Their addresses are in job.addresses.
-	UploadHosts   []string `protobuf:"bytes,2,rep,name=upload_hosts,json=uploadHosts,proto3" json:"upload_hosts,omitempty"`
+	UploadHosts   []string `protobuf:"bytes,2,rep,name=upload_hosts,json=uploadHosts" json:"upload_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,7 +195,7 @@ func (x *CreateJobResponse) GetUploadHosts() []string {
 type JobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID, or a name. A name selects the newest job that has it.
-	Job           string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job           string `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,13 +240,13 @@ func (x *JobRequest) GetJob() string {
 // UpdateJobRequest leaves the settings that it does not set as they are.
 type UpdateJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// It includes the running time so far. Zero removes the limit.
-	TimeLimit *durationpb.Duration `protobuf:"bytes,2,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"`
-	Priority  *int32               `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	TimeLimit *durationpb.Duration `protobuf:"bytes,2,opt,name=time_limit,json=timeLimit" json:"time_limit,omitempty"`
+	Priority  *int32               `protobuf:"varint,3,opt,name=priority" json:"priority,omitempty"`
 	// Only for a job that holds no hosts.
-	MemoryBytesPerRank *uint64 `protobuf:"varint,4,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank,proto3,oneof" json:"memory_bytes_per_rank,omitempty"`
-	Resume             bool    `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	MemoryBytesPerRank *uint64 `protobuf:"varint,4,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank" json:"memory_bytes_per_rank,omitempty"`
+	Resume             bool    `protobuf:"varint,5,opt,name=resume" json:"resume,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -318,7 +318,7 @@ func (x *UpdateJobRequest) GetResume() bool {
 
 type ListJobsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ActiveOnly    bool                   `protobuf:"varint,1,opt,name=active_only,json=activeOnly,proto3" json:"active_only,omitempty"`
+	ActiveOnly    bool                   `protobuf:"varint,1,opt,name=active_only,json=activeOnly" json:"active_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,7 +362,7 @@ func (x *ListJobsRequest) GetActiveOnly() bool {
 
 type ListJobsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,10 +406,10 @@ func (x *ListJobsResponse) GetJobs() []*Job {
 
 type MigrateRankRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Rank  uint32                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	Job   string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Rank  uint32                 `protobuf:"varint,2,opt,name=rank" json:"rank,omitempty"`
 	// Empty lets the scheduler choose.
-	Destination   string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination   string `protobuf:"bytes,3,opt,name=destination" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,10 +467,10 @@ func (x *MigrateRankRequest) GetDestination() string {
 
 type SignalJobRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Job    string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Signal int32                  `protobuf:"varint,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	Job    string                 `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Signal int32                  `protobuf:"varint,2,opt,name=signal" json:"signal,omitempty"`
 	// Random. A repeated request with the same value sends no second signal.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,7 +528,7 @@ func (x *SignalJobRequest) GetRequestId() string {
 
 type HostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,7 +572,7 @@ func (x *HostRequest) GetHost() string {
 
 type ListHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,11 +617,11 @@ func (x *ListHostsResponse) GetHosts() []*Host {
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID or a name. Empty selects all events.
-	Job           string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Follow        bool   `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
-	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	Job           string `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Follow        bool   `protobuf:"varint,2,opt,name=follow" json:"follow,omitempty"`
+	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence" json:"after_sequence,omitempty"`
 	// If set, the list starts at the first event that is not older.
-	StartTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,7 +686,7 @@ func (x *ListEventsRequest) GetStartTime() *timestamppb.Timestamp {
 
 type EventBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Events        []*Event               `protobuf:"bytes,1,rep,name=events" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,16 +746,14 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"\xf6\x01\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"\xd3\x01\n" +
 	"\x10UpdateJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
 	"\n" +
-	"time_limit\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\ttimeLimit\x12\x1f\n" +
-	"\bpriority\x18\x03 \x01(\x05H\x00R\bpriority\x88\x01\x01\x126\n" +
-	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04H\x01R\x12memoryBytesPerRank\x88\x01\x01\x12\x16\n" +
-	"\x06resume\x18\x05 \x01(\bR\x06resumeB\v\n" +
-	"\t_priorityB\x18\n" +
-	"\x16_memory_bytes_per_rank\"2\n" +
+	"time_limit\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\ttimeLimit\x12!\n" +
+	"\bpriority\x18\x03 \x01(\x05B\x05\xaa\x01\x02\b\x01R\bpriority\x128\n" +
+	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x12memoryBytesPerRank\x12\x16\n" +
+	"\x06resume\x18\x05 \x01(\bR\x06resume\"2\n" +
 	"\x0fListJobsRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +
 	"activeOnly\"4\n" +
@@ -811,7 +809,7 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ListEvents\x12\x1a.gang.v1.ListEventsRequest\x1a\x13.gang.v1.EventBatch0\x01\x129\n" +
 	"\rExportRecords\x12\x16.google.protobuf.Empty\x1a\x0e.gang.v1.Chunk0\x01\x12?\n" +
-	"\rFinishRestore\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.EmptyB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\rFinishRestore\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.EmptyB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_cluster_proto_rawDescOnce sync.Once
@@ -918,7 +916,6 @@ func file_api_gangpb_cluster_proto_init() {
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_data_proto_init()
-	file_api_gangpb_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -87,8 +87,8 @@ func (Continuation) EnumDescriptor() ([]byte, []int) {
 // JobIncarnation fences a request.
 type JobIncarnation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,14 +141,14 @@ func (x *JobIncarnation) GetIncarnation() uint64 {
 type HostReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first report of a session.
-	Description *HostDescription `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
-	Load        *HostLoad        `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	Description *HostDescription `protobuf:"bytes,1,opt,name=description" json:"description,omitempty"`
+	Load        *HostLoad        `protobuf:"bytes,2,opt,name=load" json:"load,omitempty"`
 	// Set in the first report and after a change.
-	StoredJobs *StoredJobs `protobuf:"bytes,3,opt,name=stored_jobs,json=storedJobs,proto3" json:"stored_jobs,omitempty"`
+	StoredJobs *StoredJobs `protobuf:"bytes,3,opt,name=stored_jobs,json=storedJobs" json:"stored_jobs,omitempty"`
 	// By job ID, for the jobs that this host coordinates.
-	Progress map[string]*JobProgress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Progress map[string]*JobProgress `protobuf:"bytes,4,rep,name=progress" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest that a leader has sent to the host. Set in the first report, which every manager reads.
-	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions,proto3" json:"disk_revisions,omitempty"`
+	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions" json:"disk_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,9 +222,9 @@ func (x *HostReport) GetDiskRevisions() *DiskRevisions {
 type DiskRevisions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, fixed when etcd is created. Revisions of different lineages are not comparable.
-	Lineage string `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage string `protobuf:"bytes,1,opt,name=lineage" json:"lineage,omitempty"`
 	// By manager name: an etcd revision that the manager has recorded on its disk.
-	ByManager     map[string]uint64 `protobuf:"bytes,2,rep,name=by_manager,json=byManager,proto3" json:"by_manager,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ByManager     map[string]uint64 `protobuf:"bytes,2,rep,name=by_manager,json=byManager" json:"by_manager,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,7 +275,7 @@ func (x *DiskRevisions) GetByManager() map[string]uint64 {
 
 type StoredJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobIds        []string               `protobuf:"bytes,1,rep,name=job_ids,json=jobIds,proto3" json:"job_ids,omitempty"`
+	JobIds        []string               `protobuf:"bytes,1,rep,name=job_ids,json=jobIds" json:"job_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,31 +321,31 @@ func (x *StoredJobs) GetJobIds() []string {
 // 500 ms with unchanged set. Each one that is not unchanged is complete.
 type HostDirective struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Unchanged bool                   `protobuf:"varint,1,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool                   `protobuf:"varint,1,opt,name=unchanged" json:"unchanged,omitempty"`
 	// The MPI jobs that the host coordinates and the batch jobs that it runs, with their addresses.
-	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs" json:"jobs,omitempty"`
 	// The incarnations that have ranks, a migration destination or a coordinator on the host.
-	Incarnations []*JobIncarnation `protobuf:"bytes,3,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []*JobIncarnation `protobuf:"bytes,3,rep,name=incarnations" json:"incarnations,omitempty"`
 	// One entry for each job in the host's stored_jobs.
-	Retention []*Retention `protobuf:"bytes,4,rep,name=retention,proto3" json:"retention,omitempty"`
+	Retention []*Retention `protobuf:"bytes,4,rep,name=retention" json:"retention,omitempty"`
 	// Random, fixed when the cluster is created. An agent ignores a cluster other than its own.
-	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId" json:"cluster_id,omitempty"`
 	// Set after a change, in a directive that is otherwise unchanged.
-	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions,proto3" json:"disk_revisions,omitempty"`
+	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions" json:"disk_revisions,omitempty"`
 	// The silence after which the host gives up a peer. It exceeds the managers' setting under overload
 	// and after repeated restarts of one of the host's jobs.
-	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
+	FailureTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=failure_timeout,json=failureTimeout" json:"failure_timeout,omitempty"`
 	// The last few incarnations that have ended, and of whose latest migration the host was the source. A source
 	// otherwise outlives its assignment for some seconds. A new leader has forgotten them.
-	EndedIncarnations []*JobIncarnation `protobuf:"bytes,7,rep,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
-	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	EndedIncarnations []*JobIncarnation `protobuf:"bytes,7,rep,name=ended_incarnations,json=endedIncarnations" json:"ended_incarnations,omitempty"`
+	Revocations       []*Revocation     `protobuf:"bytes,16,rep,name=revocations" json:"revocations,omitempty"`
 	// The managers' setting, from which failure_timeout derives.
-	ConfiguredFailureTimeout *durationpb.Duration `protobuf:"bytes,50,opt,name=configured_failure_timeout,json=configuredFailureTimeout,proto3" json:"configured_failure_timeout,omitempty"`
+	ConfiguredFailureTimeout *durationpb.Duration `protobuf:"bytes,50,opt,name=configured_failure_timeout,json=configuredFailureTimeout" json:"configured_failure_timeout,omitempty"`
 	// The leader's ClusterProtocolVersion.
-	ProtocolVersion uint32 `protobuf:"varint,17,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,17,opt,name=protocol_version,json=protocolVersion" json:"protocol_version,omitempty"`
 	// The jobs that had ranks on the host and wait for their next incarnation. Those ranks stay frozen for a
 	// moment, so that their successors can take their memory.
-	RestartingJobIds []string `protobuf:"bytes,30,rep,name=restarting_job_ids,json=restartingJobIds,proto3" json:"restarting_job_ids,omitempty"`
+	RestartingJobIds []string `protobuf:"bytes,30,rep,name=restarting_job_ids,json=restartingJobIds" json:"restarting_job_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -466,16 +466,16 @@ func (x *HostDirective) GetRestartingJobIds() []string {
 
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Pins of generations below this are released.
-	Floor *Generation `protobuf:"bytes,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor *Generation `protobuf:"bytes,2,opt,name=floor" json:"floor,omitempty"`
 	// The job no longer exists.
-	Remove bool `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove bool `protobuf:"varint,3,opt,name=remove" json:"remove,omitempty"`
 	// If not 0, the host holds the directory of this checkpoint, which is an output that nobody has fetched.
 	// It keeps a copy of the job's record, for ReportOutput.
-	UnfetchedCheckpointId uint64 `protobuf:"varint,4,opt,name=unfetched_checkpoint_id,json=unfetchedCheckpointId,proto3" json:"unfetched_checkpoint_id,omitempty"`
+	UnfetchedCheckpointId uint64 `protobuf:"varint,4,opt,name=unfetched_checkpoint_id,json=unfetchedCheckpointId" json:"unfetched_checkpoint_id,omitempty"`
 	// The host deletes nothing, and calls ReportOutput if it has a copy of the job's record.
-	IsRestorePending bool `protobuf:"varint,5,opt,name=is_restore_pending,json=isRestorePending,proto3" json:"is_restore_pending,omitempty"`
+	IsRestorePending bool `protobuf:"varint,5,opt,name=is_restore_pending,json=isRestorePending" json:"is_restore_pending,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -547,10 +547,10 @@ func (x *Retention) GetIsRestorePending() bool {
 
 type ReportStartedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// Indexed by rank.
-	Pids          []int32     `protobuf:"varint,2,rep,packed,name=pids,proto3" json:"pids,omitempty"`
-	Times         *StartTimes `protobuf:"bytes,3,opt,name=times,proto3" json:"times,omitempty"`
+	Pids          []int32     `protobuf:"varint,2,rep,packed,name=pids" json:"pids,omitempty"`
+	Times         *StartTimes `protobuf:"bytes,3,opt,name=times" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,15 +610,15 @@ func (x *ReportStartedRequest) GetTimes() *StartTimes {
 type StartTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinator's host opens the job directory and the logs.
-	Open *durationpb.Duration `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
+	Open *durationpb.Duration `protobuf:"bytes,1,opt,name=open" json:"open,omitempty"`
 	// Every host builds its VMs.
-	Prepare *durationpb.Duration `protobuf:"bytes,2,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	Prepare *durationpb.Duration `protobuf:"bytes,2,opt,name=prepare" json:"prepare,omitempty"`
 	// The VMs get their streams and resume.
-	Connect     *durationpb.Duration `protobuf:"bytes,3,opt,name=connect,proto3" json:"connect,omitempty"`
-	SlowestHost *PrepareTimes        `protobuf:"bytes,4,opt,name=slowest_host,json=slowestHost,proto3" json:"slowest_host,omitempty"`
+	Connect     *durationpb.Duration `protobuf:"bytes,3,opt,name=connect" json:"connect,omitempty"`
+	SlowestHost *PrepareTimes        `protobuf:"bytes,4,opt,name=slowest_host,json=slowestHost" json:"slowest_host,omitempty"`
 	// The sums over all hosts.
-	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
-	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes" json:"image_bytes,omitempty"`
+	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,16 +698,16 @@ func (x *StartTimes) GetKeptBytes() uint64 {
 // PrepareTimes divide the time that one host takes to build its VMs. Setup and load are the longest of any VM.
 type PrepareTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
 	// The wait for the end of the previous incarnation's VMs.
-	Teardown *durationpb.Duration `protobuf:"bytes,2,opt,name=teardown,proto3" json:"teardown,omitempty"`
+	Teardown *durationpb.Duration `protobuf:"bytes,2,opt,name=teardown" json:"teardown,omitempty"`
 	// Slots and mounts.
-	Setup *durationpb.Duration `protobuf:"bytes,3,opt,name=setup,proto3" json:"setup,omitempty"`
+	Setup *durationpb.Duration `protobuf:"bytes,3,opt,name=setup" json:"setup,omitempty"`
 	// The sandbox and the image.
-	Load *durationpb.Duration `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	Load *durationpb.Duration `protobuf:"bytes,4,opt,name=load" json:"load,omitempty"`
 	// The size of the images, and how much of them the previous incarnation's VMs still had in memory.
-	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
-	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	ImageBytes    uint64 `protobuf:"varint,5,opt,name=image_bytes,json=imageBytes" json:"image_bytes,omitempty"`
+	KeptBytes     uint64 `protobuf:"varint,6,opt,name=kept_bytes,json=keptBytes" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,15 +786,15 @@ func (x *PrepareTimes) GetKeptBytes() uint64 {
 
 type PlanCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// Time from now by which the cut must commit to avoid a hold. Zero asks for an immediate start.
-	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline" json:"deadline,omitempty"`
 	// Time from freeze to commit, estimated from the job's recent cuts. Unset before the first.
-	ExpectedDuration *durationpb.Duration `protobuf:"bytes,3,opt,name=expected_duration,json=expectedDuration,proto3" json:"expected_duration,omitempty"`
+	ExpectedDuration *durationpb.Duration `protobuf:"bytes,3,opt,name=expected_duration,json=expectedDuration" json:"expected_duration,omitempty"`
 	// Hosts that recently failed to store a copy.
-	AvoidHosts []string `protobuf:"bytes,4,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	AvoidHosts []string `protobuf:"bytes,4,rep,name=avoid_hosts,json=avoidHosts" json:"avoid_hosts,omitempty"`
 	// The cut would start now, but can wait for other jobs' cuts to end.
-	CanWait       bool `protobuf:"varint,5,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"`
+	CanWait       bool `protobuf:"varint,5,opt,name=can_wait,json=canWait" json:"can_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,13 +867,13 @@ func (x *PlanCheckpointRequest) GetCanWait() bool {
 type CheckpointPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Time from now at which to freeze. After can_wait, the time after which to ask again, or zero.
-	Delay *durationpb.Duration `protobuf:"bytes,1,opt,name=delay,proto3" json:"delay,omitempty"`
+	Delay *durationpb.Duration `protobuf:"bytes,1,opt,name=delay" json:"delay,omitempty"`
 	// Indexed by rank: the host of the second copy. The first copy is on the rank's host.
-	RankReplicas []string `protobuf:"bytes,2,rep,name=rank_replicas,json=rankReplicas,proto3" json:"rank_replicas,omitempty"`
+	RankReplicas []string `protobuf:"bytes,2,rep,name=rank_replicas,json=rankReplicas" json:"rank_replicas,omitempty"`
 	// The host of the second copy of the directory, the logs and the host files. The first is on the
 	// caller's host.
-	DirectoryReplica string                  `protobuf:"bytes,3,opt,name=directory_replica,json=directoryReplica,proto3" json:"directory_replica,omitempty"`
-	Addresses        map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DirectoryReplica string                  `protobuf:"bytes,3,opt,name=directory_replica,json=directoryReplica" json:"directory_replica,omitempty"`
+	Addresses        map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -938,10 +938,10 @@ func (x *CheckpointPlan) GetAddresses() map[string]*HostAddress {
 
 type CommitCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Checkpoint    *Checkpoint            `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Continuation  Continuation           `protobuf:"varint,3,opt,name=continuation,proto3,enum=gang.v1.Continuation" json:"continuation,omitempty"`
-	Result        *JobResult             `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,2,opt,name=checkpoint" json:"checkpoint,omitempty"`
+	Continuation  Continuation           `protobuf:"varint,3,opt,name=continuation,enum=gang.v1.Continuation" json:"continuation,omitempty"`
+	Result        *JobResult             `protobuf:"bytes,4,opt,name=result" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,14 +1006,14 @@ func (x *CommitCheckpointRequest) GetResult() *JobResult {
 
 type ReserveMigrationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// An empty destination lets the scheduler choose a quiet host with room for all the ranks.
-	Migration  *Migration `protobuf:"bytes,2,opt,name=migration,proto3" json:"migration,omitempty"`
-	AvoidHosts []string   `protobuf:"bytes,3,rep,name=avoid_hosts,json=avoidHosts,proto3" json:"avoid_hosts,omitempty"`
+	Migration  *Migration `protobuf:"bytes,2,opt,name=migration" json:"migration,omitempty"`
+	AvoidHosts []string   `protobuf:"bytes,3,rep,name=avoid_hosts,json=avoidHosts" json:"avoid_hosts,omitempty"`
 	// The scheduler chooses no host with a higher HostLoad.noise. Zero means no limit.
-	MaxNoise float64 `protobuf:"fixed64,4,opt,name=max_noise,json=maxNoise,proto3" json:"max_noise,omitempty"`
+	MaxNoise float64 `protobuf:"fixed64,4,opt,name=max_noise,json=maxNoise" json:"max_noise,omitempty"`
 	// Without a destination, the ranks are spread evenly over up to this many hosts. Zero means one.
-	MaxDestinationCount uint32 `protobuf:"varint,5,opt,name=max_destination_count,json=maxDestinationCount,proto3" json:"max_destination_count,omitempty"`
+	MaxDestinationCount uint32 `protobuf:"varint,5,opt,name=max_destination_count,json=maxDestinationCount" json:"max_destination_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1085,9 +1085,9 @@ func (x *ReserveMigrationRequest) GetMaxDestinationCount() uint32 {
 
 type ReserveMigrationResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Migration *Migration             `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	Migration *Migration             `protobuf:"bytes,3,opt,name=migration" json:"migration,omitempty"`
 	// Those of the destinations, by name.
-	Addresses     map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Addresses     map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,11 +1138,11 @@ func (x *ReserveMigrationResponse) GetAddresses() map[string]*HostAddress {
 
 type FinishMigrationRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Job       *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Operation uint64                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	Commit    bool                   `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Job       *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Operation uint64                 `protobuf:"varint,2,opt,name=operation" json:"operation,omitempty"`
+	Commit    bool                   `protobuf:"varint,3,opt,name=commit" json:"commit,omitempty"`
 	// Process IDs on the destination, in the order of the migration's ranks.
-	Pids          []int32 `protobuf:"varint,4,rep,packed,name=pids,proto3" json:"pids,omitempty"`
+	Pids          []int32 `protobuf:"varint,4,rep,packed,name=pids" json:"pids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,14 +1207,14 @@ func (x *FinishMigrationRequest) GetPids() []int32 {
 
 type RequestRestartRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Job    *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Job    *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason" json:"reason,omitempty"`
 	// The next incarnation avoids these hosts if it fits elsewhere. They are not declared down on this
 	// evidence alone.
-	SuspectHosts []string `protobuf:"bytes,3,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
+	SuspectHosts []string `protobuf:"bytes,3,rep,name=suspect_hosts,json=suspectHosts" json:"suspect_hosts,omitempty"`
 	// If set, the only evidence against suspect_hosts is that this host cannot reach them.
-	Reporter      string `protobuf:"bytes,4,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	Reporter      string `protobuf:"bytes,4,opt,name=reporter" json:"reporter,omitempty"`
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,8 +1286,8 @@ func (x *RequestRestartRequest) GetCause() *Cause {
 
 type EndJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Result        *JobResult             `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Result        *JobResult             `protobuf:"bytes,2,opt,name=result" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,9 +1338,9 @@ func (x *EndJobRequest) GetResult() *JobResult {
 
 type ReportDamagedCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Reference     []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Reference     []byte                 `protobuf:"bytes,2,opt,name=reference" json:"reference,omitempty"`
+	Host          string                 `protobuf:"bytes,3,opt,name=host" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,7 +1398,7 @@ func (x *ReportDamagedCopyRequest) GetHost() string {
 
 type PingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	InstanceId    string                 `protobuf:"bytes,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	InstanceId    string                 `protobuf:"bytes,1,opt,name=instance_id,json=instanceId" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,7 +1442,7 @@ func (x *PingResponse) GetInstanceId() string {
 
 type ProbeHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       *HostAddress           `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Address       *HostAddress           `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,8 +1486,8 @@ func (x *ProbeHostRequest) GetAddress() *HostAddress {
 
 type CheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Continuation  Continuation           `protobuf:"varint,2,opt,name=continuation,proto3,enum=gang.v1.Continuation" json:"continuation,omitempty"`
+	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Continuation  Continuation           `protobuf:"varint,2,opt,name=continuation,enum=gang.v1.Continuation" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,11 +1538,11 @@ func (x *CheckpointRequest) GetContinuation() Continuation {
 
 type MigrateRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Job         *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Ranks       []uint32               `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
-	Destination string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Job         *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Ranks       []uint32               `protobuf:"varint,2,rep,packed,name=ranks" json:"ranks,omitempty"`
+	Destination string                 `protobuf:"bytes,3,opt,name=destination" json:"destination,omitempty"`
 	// See ReserveMigrationRequest.
-	MaxDestinationCount uint32 `protobuf:"varint,4,opt,name=max_destination_count,json=maxDestinationCount,proto3" json:"max_destination_count,omitempty"`
+	MaxDestinationCount uint32 `protobuf:"varint,4,opt,name=max_destination_count,json=maxDestinationCount" json:"max_destination_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1607,8 +1607,8 @@ func (x *MigrateRequest) GetMaxDestinationCount() uint32 {
 
 type SignalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Signal        int32                  `protobuf:"varint,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	Job           *JobIncarnation        `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Signal        int32                  `protobuf:"varint,2,opt,name=signal" json:"signal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,10 +1659,10 @@ func (x *SignalRequest) GetSignal() int32 {
 
 type CopyImageRequest struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
-	JobId         string                  `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Generation    *Generation             `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Image         *SavedImage             `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
-	Addresses     map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	JobId         string                  `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Generation    *Generation             `protobuf:"bytes,2,opt,name=generation" json:"generation,omitempty"`
+	Image         *SavedImage             `protobuf:"bytes,3,opt,name=image" json:"image,omitempty"`
+	Addresses     map[string]*HostAddress `protobuf:"bytes,4,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,12 +1727,12 @@ func (x *CopyImageRequest) GetAddresses() map[string]*HostAddress {
 
 type OverlayInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// One for each entry of job.spec.after, with only its ID, checkpoint and addresses.
-	Dependencies []*Job `protobuf:"bytes,2,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	Dependencies []*Job `protobuf:"bytes,2,rep,name=dependencies" json:"dependencies,omitempty"`
 	// Of the new input.
-	Generation    *Generation     `protobuf:"bytes,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Plan          *CheckpointPlan `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	Generation    *Generation     `protobuf:"bytes,3,opt,name=generation" json:"generation,omitempty"`
+	Plan          *CheckpointPlan `protobuf:"bytes,4,opt,name=plan" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1797,7 +1797,7 @@ func (x *OverlayInputRequest) GetPlan() *CheckpointPlan {
 
 type DeliverOutputRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1841,11 +1841,11 @@ func (x *DeliverOutputRequest) GetJob() *Job {
 
 type DeliverOutputResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Warnings  []string               `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount" json:"file_count,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	Warnings  []string               `protobuf:"bytes,3,rep,name=warnings" json:"warnings,omitempty"`
 	// Some change of the job is missing from its path.
-	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,7 +2103,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06Signal\x12\x16.gang.v1.SignalRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\tCopyImage\x12\x19.gang.v1.CopyImageRequest\x1a\x0f.gang.v1.Holder\x12A\n" +
 	"\fOverlayInput\x12\x1c.gang.v1.OverlayInputRequest\x1a\x13.gang.v1.Checkpoint\x12N\n" +
-	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponseB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\rDeliverOutput\x12\x1d.gang.v1.DeliverOutputRequest\x1a\x1e.gang.v1.DeliverOutputResponseB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_control_proto_rawDescOnce sync.Once

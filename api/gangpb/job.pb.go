@@ -198,50 +198,52 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 // JobSpec is what a user asks for. Only Cluster.UpdateJob changes it after submission.
 type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Kind  JobKind                `protobuf:"varint,2,opt,name=kind,proto3,enum=gang.v1.JobKind" json:"kind,omitempty"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Kind  JobKind                `protobuf:"varint,2,opt,name=kind,enum=gang.v1.JobKind" json:"kind,omitempty"`
 	// Ranks are numbered through the programs in order. A batch job has one program with one rank.
-	Programs           []*Program           `protobuf:"bytes,3,rep,name=programs,proto3" json:"programs,omitempty"`
-	CpusPerRank        uint32               `protobuf:"varint,4,opt,name=cpus_per_rank,json=cpusPerRank,proto3" json:"cpus_per_rank,omitempty"`
-	MemoryBytesPerRank uint64               `protobuf:"varint,5,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank,proto3" json:"memory_bytes_per_rank,omitempty"`
-	CheckpointInterval *durationpb.Duration `protobuf:"bytes,6,opt,name=checkpoint_interval,json=checkpointInterval,proto3" json:"checkpoint_interval,omitempty"`
+	Programs           []*Program           `protobuf:"bytes,3,rep,name=programs" json:"programs,omitempty"`
+	CpusPerRank        uint32               `protobuf:"varint,4,opt,name=cpus_per_rank,json=cpusPerRank" json:"cpus_per_rank,omitempty"`
+	MemoryBytesPerRank uint64               `protobuf:"varint,5,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank" json:"memory_bytes_per_rank,omitempty"`
+	CheckpointInterval *durationpb.Duration `protobuf:"bytes,6,opt,name=checkpoint_interval,json=checkpointInterval" json:"checkpoint_interval,omitempty"`
 	// Entries have the form NAME=VALUE.
-	Environment []string `protobuf:"bytes,7,rep,name=environment,proto3" json:"environment,omitempty"`
+	Environment []string `protobuf:"bytes,7,rep,name=environment" json:"environment,omitempty"`
 	// Absolute path at which ranks see the job directory. It is also their working directory.
-	WorkingDirectory string `protobuf:"bytes,8,opt,name=working_directory,json=workingDirectory,proto3" json:"working_directory,omitempty"`
+	WorkingDirectory string `protobuf:"bytes,8,opt,name=working_directory,json=workingDirectory" json:"working_directory,omitempty"`
 	// Absolute host paths that ranks see read-only at the same path.
-	Mounts             []string `protobuf:"bytes,9,rep,name=mounts,proto3" json:"mounts,omitempty"`
-	MitigationDisabled bool     `protobuf:"varint,10,opt,name=mitigation_disabled,json=mitigationDisabled,proto3" json:"mitigation_disabled,omitempty"`
+	Mounts             []string `protobuf:"bytes,9,rep,name=mounts" json:"mounts,omitempty"`
+	MitigationDisabled bool     `protobuf:"varint,10,opt,name=mitigation_disabled,json=mitigationDisabled" json:"mitigation_disabled,omitempty"`
 	// Refuse the job if it cannot start now.
-	NoQueue bool `protobuf:"varint,11,opt,name=no_queue,json=noQueue,proto3" json:"no_queue,omitempty"`
+	NoQueue bool `protobuf:"varint,11,opt,name=no_queue,json=noQueue" json:"no_queue,omitempty"`
 	// Higher values start first, and preempt MPI jobs with lower values.
-	Priority int32 `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority int32 `protobuf:"varint,12,opt,name=priority" json:"priority,omitempty"`
 	// Limit on running time. Unset means no limit.
-	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"`
+	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit" json:"time_limit,omitempty"`
 	// The submitting client supplies the standard input of rank 0. Otherwise it is empty.
-	ForwardStdin bool `protobuf:"varint,14,opt,name=forward_stdin,json=forwardStdin,proto3" json:"forward_stdin,omitempty"`
+	ForwardStdin bool `protobuf:"varint,14,opt,name=forward_stdin,json=forwardStdin" json:"forward_stdin,omitempty"`
 	// Batch jobs only: the host to run on. Empty selects the least loaded host.
-	Host string `protobuf:"bytes,15,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,15,opt,name=host" json:"host,omitempty"`
 	// Directory on the submitting machine that receives the job's changes.
-	OutputDirectory string `protobuf:"bytes,16,opt,name=output_directory,json=outputDirectory,proto3" json:"output_directory,omitempty"`
+	OutputDirectory string `protobuf:"bytes,16,opt,name=output_directory,json=outputDirectory" json:"output_directory,omitempty"`
 	// Soft RLIMIT_STACK of the programs, capped by the host's hard limit. The maximum value means
 	// unlimited, and 0 selects the agent's limit.
-	StackLimitBytes uint64 `protobuf:"varint,17,opt,name=stack_limit_bytes,json=stackLimitBytes,proto3" json:"stack_limit_bytes,omitempty"`
+	StackLimitBytes uint64 `protobuf:"varint,17,opt,name=stack_limit_bytes,json=stackLimitBytes" json:"stack_limit_bytes,omitempty"`
 	// File mode creation mask of the programs. Unset means 022.
-	Umask         *uint32        `protobuf:"varint,40,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
-	WarningSignal *WarningSignal `protobuf:"bytes,50,opt,name=warning_signal,json=warningSignal,proto3" json:"warning_signal,omitempty"`
+	Umask *uint32 `protobuf:"varint,40,opt,name=umask" json:"umask,omitempty"`
+	// Soft RLIMIT_CORE of the programs, capped by the host's hard limit. The maximum value means unlimited.
+	CoreLimitBytes uint64         `protobuf:"varint,41,opt,name=core_limit_bytes,json=coreLimitBytes" json:"core_limit_bytes,omitempty"`
+	WarningSignal  *WarningSignal `protobuf:"bytes,50,opt,name=warning_signal,json=warningSignal" json:"warning_signal,omitempty"`
 	// The job starts once all of these have succeeded, with their output laid over its input in this order.
-	After []*Dependency `protobuf:"bytes,60,rep,name=after,proto3" json:"after,omitempty"`
+	After []*Dependency `protobuf:"bytes,60,rep,name=after" json:"after,omitempty"`
 	// Set for a member of an ensemble.
-	Ensemble *Ensemble `protobuf:"bytes,61,opt,name=ensemble,proto3" json:"ensemble,omitempty"`
+	Ensemble *Ensemble `protobuf:"bytes,61,opt,name=ensemble" json:"ensemble,omitempty"`
 	// If set, a host that sees output_directory writes the output when the job ends. The first entry
 	// is output_directory, and the others are directories that its links lead to.
-	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities,proto3" json:"output_identities,omitempty"`
+	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities" json:"output_identities,omitempty"`
 	// This many consecutive ranks share a VM, which MPI sees as a node. The last VM may have fewer. 0 means 1.
-	RanksPerVm uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm,proto3" json:"ranks_per_vm,omitempty"`
+	RanksPerVm uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm" json:"ranks_per_vm,omitempty"`
 	// The digests of the input files that are stored once for all jobs of the owner. The client library
 	// sets them. A JOB_KIND_SHARED_INPUT has only its own.
-	SharedInputs  [][]byte `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs,proto3" json:"shared_inputs,omitempty"`
+	SharedInputs  [][]byte `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs" json:"shared_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *JobSpec) GetUmask() uint32 {
 	return 0
 }
 
+func (x *JobSpec) GetCoreLimitBytes() uint64 {
+	if x != nil {
+		return x.CoreLimitBytes
+	}
+	return 0
+}
+
 func (x *JobSpec) GetWarningSignal() *WarningSignal {
 	if x != nil {
 		return x.WarningSignal
@@ -447,9 +456,9 @@ func (x *JobSpec) GetSharedInputs() [][]byte {
 type Dependency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a request: the ID or name of a job or an ensemble. In a record: a job's ID.
-	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job string `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// Set by the leader for each member of a whole ensemble: the directory that receives its output.
-	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
+	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory" json:"subdirectory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,9 +510,9 @@ func (x *Dependency) GetSubdirectory() string {
 type Ensemble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same for all members.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Id            string `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name" json:"name,omitempty"`
+	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,8 +572,8 @@ func (x *Ensemble) GetMemberCount() uint32 {
 type DirectoryIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and stored with the directory.
-	Token         string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Inode         uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	Token         string `protobuf:"bytes,1,opt,name=token" json:"token,omitempty"`
+	Inode         uint64 `protobuf:"varint,2,opt,name=inode" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,13 +625,13 @@ func (x *DirectoryIdentity) GetInode() uint64 {
 // OutputDelivery is the state of the transfer of an ended job's output to its output directory by a host.
 type OutputDelivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	State DeliveryState          `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.DeliveryState" json:"state,omitempty"`
+	State DeliveryState          `protobuf:"varint,1,opt,name=state,enum=gang.v1.DeliveryState" json:"state,omitempty"`
 	// Why it failed.
-	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason" json:"reason,omitempty"`
 	// The first of the paths at which the result differs from the job's directory, and why.
-	Warnings []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,3,rep,name=warnings" json:"warnings,omitempty"`
 	// A client has seen the result.
-	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,13 +696,13 @@ func (x *OutputDelivery) GetIsConfirmed() bool {
 
 type Program struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount,proto3" json:"rank_count,omitempty"`
+	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount" json:"rank_count,omitempty"`
 	// Path of the executable: absolute, or relative to the working directory.
-	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	// The complete argument vector, including argument 0.
-	Arguments []string `protobuf:"bytes,3,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	Arguments []string `protobuf:"bytes,3,rep,name=arguments" json:"arguments,omitempty"`
 	// If not 0, a memory limit below the job's memory_bytes_per_rank, which is what each rank reserves.
-	MemoryBytesPerRank uint64 `protobuf:"varint,60,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank,proto3" json:"memory_bytes_per_rank,omitempty"`
+	MemoryBytesPerRank uint64 `protobuf:"varint,60,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank" json:"memory_bytes_per_rank,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -759,9 +768,9 @@ func (x *Program) GetMemoryBytesPerRank() uint64 {
 // Owner is the authenticated submitter. Guests run with this user and group ID.
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,56 +829,56 @@ func (x *Owner) GetGid() uint32 {
 // Job is the managers' record of one job.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Spec  *JobSpec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Owner *Owner                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	State JobState               `protobuf:"varint,4,opt,name=state,proto3,enum=gang.v1.JobState" json:"state,omitempty"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
+	Spec  *JobSpec               `protobuf:"bytes,2,opt,name=spec" json:"spec,omitempty"`
+	Owner *Owner                 `protobuf:"bytes,3,opt,name=owner" json:"owner,omitempty"`
+	State JobState               `protobuf:"varint,4,opt,name=state,enum=gang.v1.JobState" json:"state,omitempty"`
 	// One sentence: why the job waits, recovers or failed.
-	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason" json:"reason,omitempty"`
 	// 0 until the first start, 1 during the first run, and raised by every restart or resumption.
-	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation" json:"incarnation,omitempty"`
 	// Indexed by VM, which is the rank unless spec.ranks_per_vm is above 1. Empty while the job holds no hosts.
-	Ranks []*RankPlacement `protobuf:"bytes,7,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	Ranks []*RankPlacement `protobuf:"bytes,7,rep,name=ranks" json:"ranks,omitempty"`
 	// The host that runs the coordinator of this incarnation.
-	Coordinator string `protobuf:"bytes,8,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Coordinator string `protobuf:"bytes,8,opt,name=coordinator" json:"coordinator,omitempty"`
 	// The newest saved state. It is the input, with ID 0, until the first cut commits.
-	Checkpoint *Checkpoint `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,9,opt,name=checkpoint" json:"checkpoint,omitempty"`
 	// The migration whose destination slots are reserved, if any.
-	Migration  *Migration             `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
-	ExitCode   int32                  `protobuf:"varint,11,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	SubmitTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
-	StartTime  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	EndTime    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	Migration  *Migration             `protobuf:"bytes,10,opt,name=migration" json:"migration,omitempty"`
+	ExitCode   int32                  `protobuf:"varint,11,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	SubmitTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submit_time,json=submitTime" json:"submit_time,omitempty"`
+	StartTime  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=start_time,json=startTime" json:"start_time,omitempty"`
+	EndTime    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=end_time,json=endTime" json:"end_time,omitempty"`
 	// Set once the job must end with this result: it was canceled or exceeded its time limit.
-	StopRequest *JobResult `protobuf:"bytes,15,opt,name=stop_request,json=stopRequest,proto3" json:"stop_request,omitempty"`
+	StopRequest *JobResult `protobuf:"bytes,15,opt,name=stop_request,json=stopRequest" json:"stop_request,omitempty"`
 	// Authenticates stream set-up within one incarnation. Sent to agents only.
-	NetworkSecret []byte `protobuf:"bytes,16,opt,name=network_secret,json=networkSecret,proto3" json:"network_secret,omitempty"`
+	NetworkSecret []byte `protobuf:"bytes,16,opt,name=network_secret,json=networkSecret" json:"network_secret,omitempty"`
 	// Held in the leader's memory, not in etcd.
-	Progress *JobProgress `protobuf:"bytes,17,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *JobProgress `protobuf:"bytes,17,opt,name=progress" json:"progress,omitempty"`
 	// Addresses of the hosts named in this record. Filled in replies, not stored.
-	Addresses map[string]*HostAddress `protobuf:"bytes,18,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Addresses map[string]*HostAddress `protobuf:"bytes,18,rep,name=addresses" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only rollback and recovery are stored. Replies add the rest from progress or checkpoint.
-	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
+	TimeAccount *TimeAccount `protobuf:"bytes,30,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	// The job has ended, was not canceled, and no client has confirmed its output. It does not expire.
-	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput,proto3" json:"has_unfetched_output,omitempty"`
+	HasUnfetchedOutput bool `protobuf:"varint,31,opt,name=has_unfetched_output,json=hasUnfetchedOutput" json:"has_unfetched_output,omitempty"`
 	// A second saved state. While a job that did not succeed is ended, it is the newest state from which
 	// the job can run, and checkpoint is its output. Resuming exchanges the two, until the next commit.
-	RetainedCheckpoint *Checkpoint `protobuf:"bytes,40,opt,name=retained_checkpoint,json=retainedCheckpoint,proto3" json:"retained_checkpoint,omitempty"`
+	RetainedCheckpoint *Checkpoint `protobuf:"bytes,40,opt,name=retained_checkpoint,json=retainedCheckpoint" json:"retained_checkpoint,omitempty"`
 	// The job has ended and can be resumed. Filled in replies, not stored.
-	IsResumable bool `protobuf:"varint,41,opt,name=is_resumable,json=isResumable,proto3" json:"is_resumable,omitempty"`
+	IsResumable bool `protobuf:"varint,41,opt,name=is_resumable,json=isResumable" json:"is_resumable,omitempty"`
 	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
-	Cause *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause *Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	// The signals that some rank's image in checkpoint does not include, oldest first.
-	Signals []*JobSignal `protobuf:"bytes,51,rep,name=signals,proto3" json:"signals,omitempty"`
+	Signals []*JobSignal `protobuf:"bytes,51,rep,name=signals" json:"signals,omitempty"`
 	// The input does not include the output of spec.after yet, so the job cannot start.
-	AwaitsDependencies bool `protobuf:"varint,60,opt,name=awaits_dependencies,json=awaitsDependencies,proto3" json:"awaits_dependencies,omitempty"`
+	AwaitsDependencies bool `protobuf:"varint,60,opt,name=awaits_dependencies,json=awaitsDependencies" json:"awaits_dependencies,omitempty"`
 	// The job for which this one is being or has been suspended. It resumes by itself.
-	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy,proto3" json:"preempted_by,omitempty"`
-	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery,proto3" json:"output_delivery,omitempty"`
+	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy" json:"preempted_by,omitempty"`
+	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery" json:"output_delivery,omitempty"`
 	// Indexed like spec.shared_inputs. Not stored.
-	SharedInputs []*SharedInput `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs,proto3" json:"shared_inputs,omitempty"`
+	SharedInputs []*SharedInput `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs" json:"shared_inputs,omitempty"`
 	// Filled in replies to GetJob and WatchJob for users.
-	StepHistory   *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
+	StepHistory   *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,11 +1118,11 @@ func (x *Job) GetStepHistory() *StepHistory {
 
 type RankPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
 	// Host process ID of the rank's main process, or 0 if it has not started.
-	Pid int32 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Pid int32 `protobuf:"varint,2,opt,name=pid" json:"pid,omitempty"`
 	// The same for the other ranks of the VM.
-	OtherPids     []int32 `protobuf:"varint,70,rep,packed,name=other_pids,json=otherPids,proto3" json:"other_pids,omitempty"`
+	OtherPids     []int32 `protobuf:"varint,70,rep,packed,name=other_pids,json=otherPids" json:"other_pids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,11 +1181,11 @@ func (x *RankPlacement) GetOtherPids() []int32 {
 type HostAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Mutual TLS: gRPC, checkpoint blocks and job directories.
-	Control string `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
+	Control string `protobuf:"bytes,1,opt,name=control" json:"control,omitempty"`
 	// Streams between ranks.
-	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream string `protobuf:"bytes,2,opt,name=stream" json:"stream,omitempty"`
 	// In a job's record: the host is silent or, if none is, suspected of a failure of the job. Its copies are read last.
-	IsSuspect     bool `protobuf:"varint,3,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	IsSuspect     bool `protobuf:"varint,3,opt,name=is_suspect,json=isSuspect" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,13 +1243,13 @@ func (x *HostAddress) GetIsSuspect() bool {
 
 type Migration struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Operation uint64                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	Operation uint64                 `protobuf:"varint,1,opt,name=operation" json:"operation,omitempty"`
 	// Indexes into Job.ranks.
-	Ranks []uint32 `protobuf:"varint,2,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Ranks []uint32 `protobuf:"varint,2,rep,packed,name=ranks" json:"ranks,omitempty"`
 	// The destination of the first rank, and of all unless destinations is set.
-	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,3,opt,name=destination" json:"destination,omitempty"`
 	// One for each of ranks, if they move to several hosts.
-	Destinations  []string `protobuf:"bytes,4,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	Destinations  []string `protobuf:"bytes,4,rep,name=destinations" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,13 +1315,13 @@ func (x *Migration) GetDestinations() []string {
 type JobResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SUCCEEDED, FAILED or CANCELED.
-	State    JobState `protobuf:"varint,1,opt,name=state,proto3,enum=gang.v1.JobState" json:"state,omitempty"`
-	ExitCode int32    `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Reason   string   `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	State    JobState `protobuf:"varint,1,opt,name=state,enum=gang.v1.JobState" json:"state,omitempty"`
+	ExitCode int32    `protobuf:"varint,2,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
+	Reason   string   `protobuf:"bytes,3,opt,name=reason" json:"reason,omitempty"`
 	// In a stop request: take no checkpoint first, and give the ranks no grace period.
-	IsForced bool `protobuf:"varint,11,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	IsForced bool `protobuf:"varint,11,opt,name=is_forced,json=isForced" json:"is_forced,omitempty"`
 	// Unset for SUCCEEDED.
-	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,8 +1394,8 @@ func (x *JobResult) GetCause() *Cause {
 // Generation orders the operations of one job, by incarnation and then by operation.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Operation     uint64                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation" json:"incarnation,omitempty"`
+	Operation     uint64                 `protobuf:"varint,2,opt,name=operation" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,27 +1448,27 @@ func (x *Generation) GetOperation() uint64 {
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for the input; each commit adds 1.
-	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
 	// The cut's generation. Its images are pinned under it. The input has the zero generation.
-	Generation *Generation `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation *Generation `protobuf:"bytes,2,opt,name=generation" json:"generation,omitempty"`
 	// Indexed like Job.ranks. Empty in the input and in the final state of a finished job.
-	Ranks []*SavedImage `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	Ranks []*SavedImage `protobuf:"bytes,3,rep,name=ranks" json:"ranks,omitempty"`
 	// The job directory: its tree, its input, and the contents that are in no volume.
-	Directory *SavedImage `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory *SavedImage `protobuf:"bytes,4,opt,name=directory" json:"directory,omitempty"`
 	// What the ranks wrote to the job directory. At most one image for each host that had ranks.
-	DirectoryVolumes []*SavedImage `protobuf:"bytes,70,rep,name=directory_volumes,json=directoryVolumes,proto3" json:"directory_volumes,omitempty"`
+	DirectoryVolumes []*SavedImage `protobuf:"bytes,70,rep,name=directory_volumes,json=directoryVolumes" json:"directory_volumes,omitempty"`
 	// Standard streams and PMI state. Unset in the input.
-	Logs *SavedImage `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
+	Logs *SavedImage `protobuf:"bytes,5,opt,name=logs" json:"logs,omitempty"`
 	// The libraries and other read-only files that the ranks have mapped or open. Unset if ranks is empty.
-	HostFiles *SavedImage `protobuf:"bytes,21,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	HostFiles *SavedImage `protobuf:"bytes,21,opt,name=host_files,json=hostFiles" json:"host_files,omitempty"`
 	// New bytes that this checkpoint stored, counting one copy.
-	StoredBytes uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	CutTime     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
-	CommitTime  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	StoredBytes uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes" json:"stored_bytes,omitempty"`
+	CutTime     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=cut_time,json=cutTime" json:"cut_time,omitempty"`
+	CommitTime  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=commit_time,json=commitTime" json:"commit_time,omitempty"`
 	// How long the ranks stood still for the cut.
-	Pause *durationpb.Duration `protobuf:"bytes,9,opt,name=pause,proto3" json:"pause,omitempty"`
+	Pause *durationpb.Duration `protobuf:"bytes,9,opt,name=pause" json:"pause,omitempty"`
 	// The time up to this cut, without rollbacks and recovery.
-	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
+	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,12 +1591,12 @@ func (x *Checkpoint) GetTimeAccount() *TimeAccount {
 type SavedImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque reference into the block store.
-	Reference []byte    `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	Holders   []*Holder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	Reference []byte    `protobuf:"bytes,1,opt,name=reference" json:"reference,omitempty"`
+	Holders   []*Holder `protobuf:"bytes,2,rep,name=holders" json:"holders,omitempty"`
 	// Bytes of data in the image, inherited blocks included.
-	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
 	// For the image of a rank: the sequence of the newest JobSignal that the rank had received.
-	SignalSequence uint64 `protobuf:"varint,50,opt,name=signal_sequence,json=signalSequence,proto3" json:"signal_sequence,omitempty"`
+	SignalSequence uint64 `protobuf:"varint,50,opt,name=signal_sequence,json=signalSequence" json:"signal_sequence,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1653,9 +1662,9 @@ func (x *SavedImage) GetSignalSequence() uint64 {
 // SharedInput is the image of an input file, in the store of the job with job_id.
 type SharedInput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Unset if it is not uploaded yet, or lost.
-	Image         *SavedImage `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	Image         *SavedImage `protobuf:"bytes,2,opt,name=image" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,9 +1715,9 @@ func (x *SharedInput) GetImage() *SavedImage {
 
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
 	// Identity of the host's store. It changes when the disk is wiped.
-	StoreId       string `protobuf:"bytes,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId       string `protobuf:"bytes,2,opt,name=store_id,json=storeId" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,18 +1770,18 @@ func (x *Holder) GetStoreId() string {
 type JobProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Recent duration of one step, and the duration without noise. Unset when unknown.
-	StepTime      *durationpb.Duration `protobuf:"bytes,1,opt,name=step_time,json=stepTime,proto3" json:"step_time,omitempty"`
-	QuietStepTime *durationpb.Duration `protobuf:"bytes,2,opt,name=quiet_step_time,json=quietStepTime,proto3" json:"quiet_step_time,omitempty"`
+	StepTime      *durationpb.Duration `protobuf:"bytes,1,opt,name=step_time,json=stepTime" json:"step_time,omitempty"`
+	QuietStepTime *durationpb.Duration `protobuf:"bytes,2,opt,name=quiet_step_time,json=quietStepTime" json:"quiet_step_time,omitempty"`
 	// Running time since the newest saved cut.
-	WorkAtRisk *durationpb.Duration `protobuf:"bytes,3,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	WorkAtRisk *durationpb.Duration `protobuf:"bytes,3,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
 	// The ranks are held because they ran one whole interval past the newest saved cut.
-	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,4,opt,name=held" json:"held,omitempty"`
 	// One sentence on the latest mitigation decision.
-	Mitigation string `protobuf:"bytes,5,opt,name=mitigation,proto3" json:"mitigation,omitempty"`
+	Mitigation string `protobuf:"bytes,5,opt,name=mitigation" json:"mitigation,omitempty"`
 	// The coordinator works on the job's end: its last checkpoint, the grace period or the output.
-	IsEnding bool `protobuf:"varint,10,opt,name=is_ending,json=isEnding,proto3" json:"is_ending,omitempty"`
+	IsEnding bool `protobuf:"varint,10,opt,name=is_ending,json=isEnding" json:"is_ending,omitempty"`
 	// The time up to now, without rollbacks and recovery.
-	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount,proto3" json:"time_account,omitempty"`
+	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,24 +1868,24 @@ func (x *JobProgress) GetTimeAccount() *TimeAccount {
 // TimeAccount divides a job's time since its ranks first ran. Suspensions are not counted.
 type TimeAccount struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	ProductiveSeconds float64                `protobuf:"fixed64,1,opt,name=productive_seconds,json=productiveSeconds,proto3" json:"productive_seconds,omitempty"`
+	ProductiveSeconds float64                `protobuf:"fixed64,1,opt,name=productive_seconds,json=productiveSeconds" json:"productive_seconds,omitempty"`
 	// The pauses of cuts, and the slowdown during their saves.
-	CheckpointSeconds float64 `protobuf:"fixed64,2,opt,name=checkpoint_seconds,json=checkpointSeconds,proto3" json:"checkpoint_seconds,omitempty"`
+	CheckpointSeconds float64 `protobuf:"fixed64,2,opt,name=checkpoint_seconds,json=checkpointSeconds" json:"checkpoint_seconds,omitempty"`
 	// The blackouts of migrations, and the slowdown during their pre-copies.
-	MigrationSeconds float64 `protobuf:"fixed64,3,opt,name=migration_seconds,json=migrationSeconds,proto3" json:"migration_seconds,omitempty"`
+	MigrationSeconds float64 `protobuf:"fixed64,3,opt,name=migration_seconds,json=migrationSeconds" json:"migration_seconds,omitempty"`
 	// The slowdown by noise.
-	StragglerSeconds float64 `protobuf:"fixed64,4,opt,name=straggler_seconds,json=stragglerSeconds,proto3" json:"straggler_seconds,omitempty"`
+	StragglerSeconds float64 `protobuf:"fixed64,4,opt,name=straggler_seconds,json=stragglerSeconds" json:"straggler_seconds,omitempty"`
 	// The ranks waited for an overdue checkpoint.
-	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
+	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds" json:"hold_seconds,omitempty"`
 	// From the newest saved cut until a failure was noticed.
-	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds,proto3" json:"rollback_seconds,omitempty"`
+	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds" json:"rollback_seconds,omitempty"`
 	// From then until the ranks ran again.
-	RecoverySeconds float64 `protobuf:"fixed64,7,opt,name=recovery_seconds,json=recoverySeconds,proto3" json:"recovery_seconds,omitempty"`
+	RecoverySeconds float64 `protobuf:"fixed64,7,opt,name=recovery_seconds,json=recoverySeconds" json:"recovery_seconds,omitempty"`
 	// The ranks waited for the job directory.
-	DirectorySeconds float64 `protobuf:"fixed64,8,opt,name=directory_seconds,json=directorySeconds,proto3" json:"directory_seconds,omitempty"`
+	DirectorySeconds float64 `protobuf:"fixed64,8,opt,name=directory_seconds,json=directorySeconds" json:"directory_seconds,omitempty"`
 	// Not a part of the total: an estimate of productive_seconds that never decreases. That field can,
 	// when a loss is measured again.
-	ProgressSeconds float64 `protobuf:"fixed64,9,opt,name=progress_seconds,json=progressSeconds,proto3" json:"progress_seconds,omitempty"`
+	ProgressSeconds float64 `protobuf:"fixed64,9,opt,name=progress_seconds,json=progressSeconds" json:"progress_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1976,21 +1985,21 @@ func (x *TimeAccount) GetProgressSeconds() float64 {
 
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time" json:"time,omitempty"`
 	// One of the constants in event_types.go.
-	Type string  `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
-	Job  string  `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	Rank *uint32 `protobuf:"varint,4,opt,name=rank,proto3,oneof" json:"rank,omitempty"`
-	Host string  `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	Type string  `protobuf:"bytes,2,opt,name=type" json:"type,omitempty"`
+	Job  string  `protobuf:"bytes,3,opt,name=job" json:"job,omitempty"`
+	Rank *uint32 `protobuf:"varint,4,opt,name=rank" json:"rank,omitempty"`
+	Host string  `protobuf:"bytes,5,opt,name=host" json:"host,omitempty"`
 	// One sentence for people.
-	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,6,opt,name=message" json:"message,omitempty"`
 	// Further fields. Keys name their unit, as in pause_seconds or stored_bytes.
-	Numbers map[string]float64 `protobuf:"bytes,7,rep,name=numbers,proto3" json:"numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Labels  map[string]string  `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Numbers map[string]float64 `protobuf:"bytes,7,rep,name=numbers" json:"numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Labels  map[string]string  `protobuf:"bytes,8,rep,name=labels" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Position in the cluster's event log, assigned by the leader.
-	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,9,opt,name=sequence" json:"sequence,omitempty"`
 	// Set in job_restarted, and in job_ended unless the job succeeded.
-	Cause         *Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause         *Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,7 +2108,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\a\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\b\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2119,16 +2128,16 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\rforward_stdin\x18\x0e \x01(\bR\fforwardStdin\x12\x12\n" +
 	"\x04host\x18\x0f \x01(\tR\x04host\x12)\n" +
 	"\x10output_directory\x18\x10 \x01(\tR\x0foutputDirectory\x12*\n" +
-	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\x12\x19\n" +
-	"\x05umask\x18( \x01(\rH\x00R\x05umask\x88\x01\x01\x12=\n" +
+	"\x11stack_limit_bytes\x18\x11 \x01(\x04R\x0fstackLimitBytes\x12\x1b\n" +
+	"\x05umask\x18( \x01(\rB\x05\xaa\x01\x02\b\x01R\x05umask\x12(\n" +
+	"\x10core_limit_bytes\x18) \x01(\x04R\x0ecoreLimitBytes\x12=\n" +
 	"\x0ewarning_signal\x182 \x01(\v2\x16.gang.v1.WarningSignalR\rwarningSignal\x12)\n" +
 	"\x05after\x18< \x03(\v2\x13.gang.v1.DependencyR\x05after\x12-\n" +
 	"\bensemble\x18= \x01(\v2\x11.gang.v1.EnsembleR\bensemble\x12G\n" +
 	"\x11output_identities\x18> \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\x12 \n" +
 	"\franks_per_vm\x18F \x01(\rR\n" +
 	"ranksPerVm\x12#\n" +
-	"\rshared_inputs\x18P \x03(\fR\fsharedInputsB\b\n" +
-	"\x06_umask\"B\n" +
+	"\rshared_inputs\x18P \x03(\fR\fsharedInputs\"B\n" +
 	"\n" +
 	"Dependency\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
@@ -2270,12 +2279,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
 	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\x12+\n" +
 	"\x11directory_seconds\x18\b \x01(\x01R\x10directorySeconds\x12)\n" +
-	"\x10progress_seconds\x18\t \x01(\x01R\x0fprogressSeconds\"\xd1\x03\n" +
+	"\x10progress_seconds\x18\t \x01(\x01R\x0fprogressSeconds\"\xca\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
-	"\x03job\x18\x03 \x01(\tR\x03job\x12\x17\n" +
-	"\x04rank\x18\x04 \x01(\rH\x00R\x04rank\x88\x01\x01\x12\x12\n" +
+	"\x03job\x18\x03 \x01(\tR\x03job\x12\x19\n" +
+	"\x04rank\x18\x04 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04rank\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x125\n" +
 	"\anumbers\x18\a \x03(\v2\x1b.gang.v1.Event.NumbersEntryR\anumbers\x122\n" +
@@ -2287,8 +2296,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_rank*{\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*{\n" +
 	"\rDeliveryState\x12\x17\n" +
 	"\x13DELIVERY_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16DELIVERY_STATE_PENDING\x10\x01\x12\x1a\n" +
@@ -2307,7 +2315,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x13JOB_STATE_SUSPENDED\x10\x05\x12\x17\n" +
 	"\x13JOB_STATE_SUCCEEDED\x10\x06\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\a\x12\x16\n" +
-	"\x12JOB_STATE_CANCELED\x10\bB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x12JOB_STATE_CANCELED\x10\bB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_job_proto_rawDescOnce sync.Once
@@ -2424,8 +2432,6 @@ func file_api_gangpb_job_proto_init() {
 	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_timeline_proto_init()
-	file_api_gangpb_job_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_gangpb_job_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -71,9 +71,9 @@ func (LogStream) EnumDescriptor() ([]byte, []int) {
 type UploadInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first message.
-	JobId string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// The next part of the input archive.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,13 +125,13 @@ func (x *UploadInputRequest) GetData() []byte {
 type PutFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All fields but data are set in the first message.
-	JobId       string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	JobId       string `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation" json:"incarnation,omitempty"`
 	// Relative to the job directory.
-	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Mode          uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Path          []byte `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`
+	Mode          uint32 `protobuf:"varint,4,opt,name=mode" json:"mode,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	Data          []byte `protobuf:"bytes,6,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,9 +210,9 @@ func (x *PutFileRequest) GetData() []byte {
 
 type DownloadOutputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Paths of inputs to send even if they are unchanged, because an output from before a resume replaced or removed them.
-	RestoredInputs [][]byte `protobuf:"bytes,10,rep,name=restored_inputs,json=restoredInputs,proto3" json:"restored_inputs,omitempty"`
+	RestoredInputs [][]byte `protobuf:"bytes,10,rep,name=restored_inputs,json=restoredInputs" json:"restored_inputs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -263,7 +263,7 @@ func (x *DownloadOutputRequest) GetRestoredInputs() [][]byte {
 
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,9 +307,9 @@ func (x *Chunk) GetData() []byte {
 
 type ReadLogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Keep sending until the incarnation ends.
-	Follow        bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow        bool `protobuf:"varint,2,opt,name=follow" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,11 +362,11 @@ func (x *ReadLogsRequest) GetFollow() bool {
 // that exceeds the line length limit.
 type LogRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Rank   uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	Stream LogStream              `protobuf:"varint,2,opt,name=stream,proto3,enum=gang.v1.LogStream" json:"stream,omitempty"`
+	Rank   uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
+	Stream LogStream              `protobuf:"varint,2,opt,name=stream,enum=gang.v1.LogStream" json:"stream,omitempty"`
 	// Position of data within that rank's stream. Output replayed after a restart repeats positions.
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,7 +431,7 @@ func (x *LogRecord) GetData() []byte {
 
 type LogBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*LogRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records       []*LogRecord           `protobuf:"bytes,1,rep,name=records" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,12 +475,12 @@ func (x *LogBatch) GetRecords() []*LogRecord {
 
 type WriteStdinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Position of data within standard input. Bytes that the job already has are skipped, and a
 	// request that starts past them is ignored.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	EndOfFile     bool   `protobuf:"varint,4,opt,name=end_of_file,json=endOfFile,proto3" json:"end_of_file,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data" json:"data,omitempty"`
+	EndOfFile     bool   `protobuf:"varint,4,opt,name=end_of_file,json=endOfFile" json:"end_of_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,8 +546,8 @@ func (x *WriteStdinRequest) GetEndOfFile() bool {
 type WriteStdinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Bytes that the job has. It falls after a restart, and the client resends from there.
-	Size          uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	EndOfFile     bool   `protobuf:"varint,2,opt,name=end_of_file,json=endOfFile,proto3" json:"end_of_file,omitempty"`
+	Size          uint64 `protobuf:"varint,1,opt,name=size" json:"size,omitempty"`
+	EndOfFile     bool   `protobuf:"varint,2,opt,name=end_of_file,json=endOfFile" json:"end_of_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,7 +646,7 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\n" +
 	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12<\n" +
 	"\aPutFile\x12\x17.gang.v1.PutFileRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n" +
-	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_job_data_proto_rawDescOnce sync.Once

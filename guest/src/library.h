@@ -93,6 +93,9 @@ uint64_t probe_memory(void);
 __attribute__((format(printf, 1, 2), noreturn)) void fail_rank(const char *reason, ...);
 // Exits if MPI_COMM_WORLD has one rank in a job of several. initializer is the library's MPI_Init.
 void verify_world_size(void *initializer);
+
+// Fails the rank if an earlier MPI program has shut down its PMI socket, as MPICH does in MPI_Finalize.
+void refuse_second_program(void);
 // Handles the signals of faults that have no handler yet.
 void install_crash_reporter(void);
 

@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -80,6 +81,16 @@ static void allow_other_worlds(void) {
   char *rank_count = getenv("GANG_RANK_COUNT");
   if (rank_count) memset(rank_count, '0', strlen(rank_count));
   *rank_count_entry = '\0';
+}
+
+void refuse_second_program(void) {
+  const char *descriptor = getenv("PMI_FD");
+  if (!descriptor || !is_rank_process()) return;
+  struct pollfd server = {.fd = atoi(descriptor)};
+  if (poll(&server, 1, 0) == 1 && server.revents & POLLHUP) {
+    fail_rank("started a second MPI program, %s, and a job can run only one: submit each as a job of its own, the later with --after",
+              program_invocation_short_name);
+  }
 }
 
 void verify_world_size(void *initializer) {

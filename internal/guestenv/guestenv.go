@@ -30,9 +30,11 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
 		WorkingDirectory: job.Spec.WorkingDirectory,
 		HiddenPaths:      hiddenPaths,
-		AwaitsStreams:    true,
-		TemporaryBytes:   job.Spec.MemoryBytesPerRank,
-		Mounts:           []sandbox.Mount{{Source: source, Target: job.Spec.WorkingDirectory, Writable: true}},
+		HomeDirectory:    getVariable(job.Spec.Environment, "HOME"),
+		UserEntry:        findNameEntry("passwd", job.Owner.GetUid()), GroupEntry: findNameEntry("group", job.Owner.GetGid()),
+		AwaitsStreams:  true,
+		TemporaryBytes: job.Spec.MemoryBytesPerRank,
+		Mounts:         []sandbox.Mount{{Source: source, Target: job.Spec.WorkingDirectory, Writable: true}},
 	}
 	for _, path := range job.Spec.Mounts {
 		resolved, err := filepath.EvalSymlinks(path)
@@ -75,9 +77,30 @@ func MergeEnvironment(defaults, user []string) []string {
 // BuildCommand returns the command that runs program with the submitter's process attributes.
 func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []string, files []*os.File) sandbox.Command {
 	return sandbox.Command{
-		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: environment, Files: files,
-		StackLimitBytes: spec.StackLimitBytes, Umask: spec.Umask,
+		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: addScratchDirectory(environment, spec.WorkingDirectory), Files: files,
+		StackLimitBytes: spec.StackLimitBytes, CoreLimitBytes: spec.CoreLimitBytes, Umask: spec.Umask,
 	}
+}
+
+// addScratchDirectory sends scratch files, which have no name and are often larger than
+// memory, to the disks of the job directory. The user's own choice of a directory has precedence.
+func addScratchDirectory(environment []string, directory string) []string {
+	// The guest library reads the first variable, and Intel Fortran the second.
+	for _, name := range []string{"GANG_SCRATCH_DIRECTORY", "FORT_TMPDIR"} {
+		if getVariable(environment, name) == "" && getVariable(environment, "TMPDIR") == "" {
+			environment = append(slices.Clip(environment), name+"="+directory)
+		}
+	}
+	return environment
+}
+
+func getVariable(environment []string, name string) string {
+	for _, entry := range environment {
+		if value, found := strings.CutPrefix(entry, name+"="); found {
+			return value
+		}
+	}
+	return ""
 }
 
 // GetProgramPath returns the guest path of program's executable.
@@ -104,6 +127,9 @@ func FormatWarnings(subject string, leftovers sandbox.Leftovers) (text string) {
 	}
 	if files := leftovers.Files; files.Count > 0 {
 		text += fmt.Sprintf("gang: warning: %s left temporary files, which were discarded: %v; write results to the working directory\n", subject, files)
+	}
+	if files := leftovers.SavedFiles; files.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left files in its private home directory, which are in the output under %s: %v\n", subject, leftovers.SavedDirectory, files)
 	}
 	return text
 }

@@ -450,6 +450,8 @@ func describeTree(root string) map[string]string {
 		switch {
 		case isSymlink(status.Mode):
 			descriptions[name] = "-> " + must(os.Readlink(fullPath))
+		case isPipe(status.Mode):
+			descriptions[name] = fmt.Sprintf("pipe %o", status.Mode&0o777)
 		case isRegular(status.Mode):
 			descriptions[name] = fmt.Sprintf("%o %s", status.Mode&0o777, summarizeBytes(must(readPath(fullPath))))
 		case isDirectory(status.Mode):

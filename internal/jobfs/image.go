@@ -70,6 +70,7 @@ func isValidName(name []byte) bool {
 
 func isDirectory(mode uint32) bool { return mode&unix.S_IFMT == unix.S_IFDIR }
 func isRegular(mode uint32) bool   { return mode&unix.S_IFMT == unix.S_IFREG }
+func isPipe(mode uint32) bool      { return mode&unix.S_IFMT == unix.S_IFIFO }
 func isSymlink(mode uint32) bool   { return mode&unix.S_IFMT == unix.S_IFLNK }
 
 // isPermitted reports whether the job's user, who owns every inode, has the R_OK, W_OK and X_OK

@@ -47,7 +47,7 @@ type PackOptions struct {
 //
 // A symbolic link to something outside directory is replaced by its target. A second link to the
 // same file becomes a hard link, and one to the same directory a symbolic link, which also ends loops.
-// Links into directory, dangling links and links to devices stay symbolic links. Sockets, FIFOs and
+// Links into directory, dangling links and links to devices stay symbolic links. Sockets and
 // devices are left out.
 func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
 	scanner, err := scanInput(ctx, directory, options)
@@ -224,6 +224,9 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
 			err = s.scanSymlink(entry, childSource, info)
 		case info.IsDir() || info.Mode().IsRegular():
 			err = s.scanTarget(entry, childSource, info)
+		case info.Mode().Type() == fs.ModeNamedPipe:
+			entry.Mode, entry.ModificationTime = unix.S_IFIFO|uint32(info.Mode().Perm()), *joinTime(info.ModTime())
+			err = s.addEntry(entry)
 		}
 		if err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
@@ -65,6 +64,8 @@ type Mount struct {
 	lockedInodes map[uint64]struct{}
 	// openCounts is the number of handles of each open inode.
 	openCounts map[uint64]int
+	// pipeModes has the mode of each named pipe that the kernel has looked up.
+	pipeModes sync.Map
 	// lockWaits maps the kernel's ID of a blocking lock request to the request sent for it.
 	lockWaits map[uint64]*jobfspb.Request
 	// reopenedInodes maps a thread to the inode whose reopen path was its last lookup.
@@ -226,9 +227,7 @@ func (m *Mount) handleRequest(request fusedev.Request, message []byte) {
 	case fusedev.OpLookup:
 		m.lookUpName(request, message)
 	case fusedev.OpGetattr:
-		m.fetchAttributes(request, request.NodeId, func(attributes *jobfspb.Attributes) {
-			fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(attributes)})
-		})
+		m.replyAttributes(request)
 	case fusedev.OpReadlink:
 		m.fetchAttributes(request, request.NodeId, func(attributes *jobfspb.Attributes) { request.ReplyBytes(attributes.GetSymlinkTarget()) })
 	case fusedev.OpAccess:

@@ -51,6 +51,7 @@ func (m *Mount) convertEntry(attributes *jobfspb.Attributes) fuse.EntryOut {
 }
 
 func (m *Mount) replyEntry(request fusedev.Request, attributes *jobfspb.Attributes) {
+	m.rememberPipe(attributes)
 	fusedev.Reply(request, new(m.convertEntry(attributes)))
 }
 

@@ -203,6 +203,8 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	switch {
 	case isSymlink(entry.Mode):
 		err = a.root.Symlink(string(entry.SymlinkTarget), temporaryPath)
+	case isPipe(entry.Mode):
+		err = a.root.createPipe(temporaryPath, getPermissions(entry.Mode))
 	case hasContents(entry):
 		var file *os.File
 		if file, err = a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
@@ -287,7 +289,7 @@ func (a *applier) applyUpdates() error {
 	for _, update := range a.changes.updates {
 		localPath := string(update.Input.Path)
 		info := a.statWithoutLinks(localPath)
-		if info == nil || info.Mode().Type() == fs.ModeSymlink || !a.isUnchangedInput(update.Input, localPath, info) {
+		if info == nil || !info.IsDir() && !info.Mode().IsRegular() || !a.isUnchangedInput(update.Input, localPath, info) {
 			continue
 		}
 		if info.IsDir() {

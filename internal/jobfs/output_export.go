@@ -12,7 +12,7 @@ import (
 )
 
 // ExportChanges writes the differences between image and the job's input to w, for ApplyChanges.
-// Sockets and FIFOs are left out. The inputs at restoredInputs are included even if they are unchanged.
+// Sockets are left out. The inputs at restoredInputs are included even if they are unchanged.
 func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restoredInputs ...[]byte) error {
 	current, _, err := readTree(ctx, image)
 	if err != nil {
@@ -99,7 +99,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		if isRegular(node.mode) && node.changeTime != f.importTime {
 			f.addUpdate(input, node)
 		}
-	case isSymlink(node.mode):
+	case isSymlink(node.mode) || isPipe(node.mode):
 		f.changes.entries = append(f.changes.entries, entry)
 	case isRegular(node.mode):
 		f.addFile(entry, node)
@@ -111,7 +111,7 @@ func isReplacedInPlace(input *jobfspb.Entry, node *inode) bool {
 	if node.children != nil {
 		return isDirectory(input.Mode) && len(input.SourceSymlinkTarget) == 0
 	}
-	return !isDirectory(input.Mode) && (isRegular(node.mode) || isSymlink(node.mode))
+	return !isDirectory(input.Mode) && (isRegular(node.mode) || isSymlink(node.mode) || isPipe(node.mode))
 }
 
 // visitDirectory lists an input directory only if an entry below it needs it.

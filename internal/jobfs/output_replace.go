@@ -121,6 +121,8 @@ func (a *applier) isReplaceable(entry *jobfspb.Entry, temporaryPath, localPath s
 		return true
 	case entry.ReplacedInput != nil && a.isUnchangedInput(entry.ReplacedInput, localPath, existing):
 		return true
+	case isPipe(entry.Mode):
+		return existing.Mode().Type() == fs.ModeNamedPipe
 	case isSymlink(entry.Mode):
 		return a.hasLinkTarget(localPath, entry.SymlinkTarget)
 	case !existing.Mode().IsRegular() || uint64(existing.Size()) != entry.Size:
@@ -137,6 +139,8 @@ func (a *applier) isUnchangedInput(input *jobfspb.Entry, localPath string, info 
 		return a.hasLinkTarget(localPath, input.SourceSymlinkTarget)
 	case isDirectory(input.Mode):
 		return info.IsDir()
+	case isPipe(input.Mode):
+		return info.Mode().Type() == fs.ModeNamedPipe
 	}
 	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size &&
 		(info.ModTime().UnixNano() == input.ModificationTime || a.readOrigin(localPath, info) == originExisting) &&

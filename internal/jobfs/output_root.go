@@ -108,6 +108,18 @@ func (o *outputRoot) Symlink(target, localPath string) error {
 	return root.Symlink(target, name)
 }
 
+func (o *outputRoot) createPipe(localPath string, mode fs.FileMode) error {
+	directory, err := o.OpenFile(path.Dir(localPath), unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := unix.Mkfifoat(int(directory.Fd()), path.Base(localPath), uint32(mode)); err != nil {
+		return os.NewSyscallError("mkfifoat", err)
+	}
+	return o.Chmod(localPath, mode)
+}
+
 // Rename requires both paths to be in one directory.
 func (o *outputRoot) Rename(oldPath, newPath string) error {
 	root, oldName := o.resolve(oldPath)

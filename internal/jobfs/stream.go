@@ -196,7 +196,7 @@ func checkEntries(entries []*jobfspb.Entry) error {
 	modes := map[string]uint32{".": entries[0].Mode}
 	for _, entry := range entries[1:] {
 		name := string(entry.Path)
-		isKnownType := isRegular(entry.Mode) || isDirectory(entry.Mode) || isSymlink(entry.Mode) && len(entry.SymlinkTarget) > 0
+		isKnownType := isRegular(entry.Mode) || isPipe(entry.Mode) || isDirectory(entry.Mode) || isSymlink(entry.Mode) && len(entry.SymlinkTarget) > 0
 		isValidLink := len(entry.HardLinkTarget) == 0 || isRegular(entry.Mode) && isRegular(modes[string(entry.HardLinkTarget)])
 		if modes[name] != 0 || !isDirectory(modes[path.Dir(name)]) || !isKnownType || !isValidLink {
 			return fmt.Errorf("%w: entry %q with mode %#o is duplicated, out of order or of an unknown type", ErrInvalidStream, name, entry.Mode)

@@ -35,7 +35,7 @@ func TestInputSymlinks(t *testing.T) {
 	mount := job.mount(0, 0)
 	expectTree(t, mount.config.Path, map[string]string{
 		"file": `644 "text"`, "relative": "-> file", "absolute": "-> file", "dangling": "-> missing", "cycle": "-> cycle",
-		"null": "-> /dev/null", "grid1": `644 "grid"`, "grid2": `644 "grid"`,
+		"fifo": "pipe 644", "null": "-> /dev/null", "grid1": `644 "grid"`, "grid2": `644 "grid"`,
 		"forcing": "directory 755", "forcing/wind": `644 "wind"`, "forcing/loop": "-> .",
 	})
 	var status unix.Stat_t

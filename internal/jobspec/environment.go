@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 
@@ -22,7 +21,7 @@ var localVariables = regexp.MustCompile(`^(` + strings.Join([]string{
 	// The login session and its machine.
 	`_|PWD|OLDPWD|SHLVL|HOST|HOSTNAME|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|XDG_RUNTIME_DIR|(XDG_SESSION|SSH|DBUS|GANG)_.*`,
 	// Temporary directories that a VM does not have.
-	`TMPDIR|TMP|TEMP|TEMPDIR`,
+	`FORT_TMPDIR|TMPDIR|TMP|TEMP|TEMPDIR`,
 	// Another launcher's job, which MPI would try to join.
 	`(PMI|PMIX|HYDRA|HYDI|FLUX|SLURM|SLURMD|OMPI_COMM_WORLD|OMPI_APP|OMPI_MCA_(ess|orte|pmix|plm)|I_MPI_(PMI|HYDRA))(_.*)?|OMPI_UNIVERSE_SIZE`,
 	// The choice of a network and its devices.
@@ -74,9 +73,6 @@ func parseEnvironment(entries []string) environment {
 func (e environment) validate() error {
 	names, totalBytes := slices.Sorted(maps.Keys(e)), 0
 	for _, name := range names {
-		if !utf8.ValidString(name) || !utf8.ValidString(e[name]) {
-			return fmt.Errorf("environment variable %q is not UTF-8; convert it, or leave it out with `env -u NAME gang ...`", name)
-		}
 		totalBytes += len(name) + len("=") + len(e[name])
 	}
 	if totalBytes <= maxEnvironmentBytes {

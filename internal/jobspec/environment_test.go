@@ -14,7 +14,7 @@ import (
 
 func TestEnvironmentOmitsOnlyWhatIsWrongInAVM(t *testing.T) {
 	passed := []string{
-		"BASH_FUNC_module%%=() { :\n}", "CASE=a=b", "FILE=x", "FI_PROVIDER_PATH=/opt", "MODEL_SEED=7", "OMPI_MCA_coll=basic",
+		"BASH_FUNC_module%%=() { :\n}", "CASE=a=b", "FILE=x", "FI_PROVIDER_PATH=/opt", "LATIN=Troms\xf8", "MODEL_SEED=7", "OMPI_MCA_coll=basic",
 		"OMP_NUM_THREADS=4", "PATH=/bin", "SLURM_ARRAY_TASK_ID=3", "TEMPERATURE=280",
 	}
 	omitted := []string{
@@ -29,9 +29,8 @@ func TestEnvironmentOmitsOnlyWhatIsWrongInAVM(t *testing.T) {
 
 func TestEnvironmentErrorsNameTheVariableButNotItsValue(t *testing.T) {
 	for entry, expected := range map[string]string{
-		"UNSET":            "UNSET is not set",
-		"=secret":          "does not have the form",
-		"LATIN=secret\xf8": `"LATIN" is not UTF-8`,
+		"UNSET":   "UNSET is not set",
+		"=secret": "does not have the form",
 		"LARGE=" + strings.Repeat("secret", maxEnvironmentBytes/6): "its largest variable is LARGE",
 	} {
 		_, err := buildEnvironment([]string{"A=1"}, []string{entry})

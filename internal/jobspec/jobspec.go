@@ -4,6 +4,7 @@ package jobspec
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -32,6 +33,8 @@ type Submitter struct {
 	Executable string
 	// StackLimitBytes is the soft RLIMIT_STACK, which programs inherit as they do from mpirun.
 	StackLimitBytes uint64
+	// CoreLimitBytes is the soft RLIMIT_CORE.
+	CoreLimitBytes uint64
 	// Umask is the file mode creation mask, which programs inherit too. Nil selects 022.
 	Umask *uint32
 }
@@ -45,16 +48,17 @@ func GetCurrentSubmitter() (Submitter, error) {
 	if err != nil {
 		return Submitter{}, fmt.Errorf("get current directory: %w", err)
 	}
-	var stackLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit); err != nil {
-		return Submitter{}, fmt.Errorf("get stack limit: %w", err)
+	var stackLimit, coreLimit unix.Rlimit
+	if err := errors.Join(unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit), unix.Getrlimit(unix.RLIMIT_CORE, &coreLimit)); err != nil {
+		return Submitter{}, fmt.Errorf("get stack and core file limits: %w", err)
 	}
 	// No call reads the mask alone. The temporary value exposes no file that another thread creates.
 	umask := unix.Umask(0o077)
 	unix.Umask(umask)
 	executable, err := os.Executable()
 	return Submitter{
-		WorkingDirectory: directory, Environment: os.Environ(), Executable: executable, StackLimitBytes: stackLimit.Cur, Umask: new(uint32(umask)),
+		WorkingDirectory: directory, Environment: os.Environ(), Executable: executable,
+		StackLimitBytes: stackLimit.Cur, CoreLimitBytes: coreLimit.Cur, Umask: new(uint32(umask)),
 	}, err
 }
 
@@ -102,7 +106,7 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 		return err
 	}
 	spec.Name = cmp.Or(job.Name, getDefaultName(job.Programs[0].Command[0]))
-	spec.Priority, spec.StackLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.Umask
+	spec.Priority, spec.StackLimitBytes, spec.CoreLimitBytes, spec.Umask = job.Priority, s.StackLimitBytes, s.CoreLimitBytes, s.Umask
 	for _, reference := range job.After {
 		spec.After = append(spec.After, &gangpb.Dependency{Job: strings.TrimSpace(reference)})
 	}

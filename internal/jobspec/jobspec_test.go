@@ -37,6 +37,11 @@ printf '#!/bin/bash\nsource ../modules\n./bare "$PREFIX"\n' > run/source-script
 printf 'PREFIX=${PREFIX:-%s/app}; export LD_LIBRARY_PATH="$PREFIX/lib:$LD_LIBRARY_PATH"' $PWD > modules
 printf '#!/bin/sh\nPATH=../app/bin:$PATH\nmodel\n./recursive-script\n' > run/recursive-script
 printf '#!/bin/bash\nTOP="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"\nLD_LIBRARY_PATH=$TOP/extra\ncd $(pwd)/../app\nbin/model' > run/cd-script
+printf '#!/bin/tcsh -f\nsource ../site\nif ($?DEBUG) then\nset program = $TOP/bin/model\nendif\nif (-x $program) $program |& cat\n' > run/tcsh-script
+printf 'setenv TOP %s/app\nsetenv PYTHONPATH ${TOP}/../extra\n' $PWD > site
+cp /bin/true 'tools/a #1'
+printf '#!/bin/bash\nname=model.exe; : "${TOP:=../app}"\nRUN="nice $TOP/bin/${name%%.exe}"\nif true; then x=$("../tools/a #1"); fi\n' > run/quoted-script
+printf '#!/bin/sh\n./conda\nexit\n)( payload\n' > run/invalid-script
 mkdir -p python/bin python/lib/python3.11 run/venv/bin
 touch python/lib/python3.11/os.py run/venv/pyvenv.cfg
 cp /bin/true python/bin/python3
@@ -84,6 +89,9 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 		{"sourced assignments", "./source-script", "", "./source-script ~/app/lib ~/deep ~/modules"},
 		{"PATH of a wrapper", "./recursive-script", "", "./recursive-script ~/app/bin/model ~/app/lib ~/deep"},
 		{"directories that a wrapper computes", "./cd-script", "", "./cd-script ~/app/bin/model ~/app/lib ~/deep ~/extra"},
+		{"C shell", "./tcsh-script", "", "./tcsh-script ~/app/bin/model ~/app/lib ~/deep ~/extra ~/site"},
+		{"quotes and parameter expansions", "./quoted-script", "", "./quoted-script ~/app/bin/model ~/app/lib ~/deep ~/tools/a #1"},
+		{"syntax error", "./invalid-script", "", "./invalid-script ~/conda"},
 		{"Python environment in the input", "venv/bin/python", "", "./venv/bin/python ~/python"},
 		{"arguments", "env A=1 ./conda --grid=../main.c ~/extra", "", "/usr/bin/env ~/conda ~/main.c"},
 		{"shell command", "/bin/sh -c true;./conda", "", "/bin/sh ~/conda"},
@@ -109,7 +117,7 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 				return
 			}
 			actual := append([]string{spec.Programs[0].Path}, spec.Mounts...)
-			if diff := cmp.Diff(strings.Fields(expand(test.expected)), actual); diff != "" {
+			if diff := cmp.Diff(expand(test.expected), strings.Join(actual, " ")); diff != "" {
 				t.Error(diff)
 			}
 		})
@@ -136,6 +144,8 @@ func TestBatchProgramIsMounted(t *testing.T) {
 func FuzzResolveProgram(f *testing.F) {
 	f.Add([]byte("#!/usr/bin/env -S A=1 sh\n"))
 	f.Add([]byte("#!/bin/sh\nA=${B:-c}; . ./program \"$A\"\n"))
+	f.Add([]byte("#!/bin/csh\nset a = (`pwd` $0:h)\n"))
+	f.Add([]byte("#!/bin/bash\nA='sh -c $A'; sh -c \"$A\" <(cd ${B[1]:=2}) $((1/0))\n"))
 	f.Add([]byte("\x7fELF\x02\x01\x01"))
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, contents []byte) {

@@ -2,6 +2,7 @@ package jobspec
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"io/fs"
 	"maps"
@@ -11,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
+	"mvdan.cc/sh/v3/syntax"
 
 	"github.com/gang-cluster/gang/internal/pathname"
 )
@@ -22,22 +23,7 @@ const (
 	maxWordCount   = 100_000
 )
 
-var (
-	shellComment  = regexp.MustCompile(`(?m)(^|\s)#.*$`)
-	shellWord     = regexp.MustCompile("[^\\s;&|<>()`]+")
-	shellQuotes   = strings.NewReplacer(`"`, "", `'`, "")
-	shellVariable = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
-	shellShebang  = regexp.MustCompile(`^#!.*\b(ba|da|k|z|t?c)?sh\b`)
-	kernelPaths   = regexp.MustCompile(`^/(proc|sys|dev|run)(/|$)`)
-)
-
-// The command substitutions by which scripts find directories, after quotes are removed.
-var (
-	ownPath          = regexp.MustCompile(`\$\((readlink -f|realpath) (\$0|\$\{BASH_SOURCE(\[0\])?\})\)|\$\{BASH_SOURCE(\[0\])?\}|\$BASH_SOURCE`)
-	ownDirectory     = regexp.MustCompile("(\\$\\(|`) *dirname (-- )?\\$0 *[)`]|\\$\\{0%/\\*\\}")
-	absolutePath     = regexp.MustCompile(`\$\( *cd (-- )?([^\s;&)]+)[^)]*pwd[^)]*\)|\$\((readlink -f|realpath) ([^\s)]+)\)`)
-	currentDirectory = regexp.MustCompile("\\$\\(pwd\\)|`pwd`")
-)
+var kernelPaths = regexp.MustCompile(`^/(proc|sys|dev|run)(/|$)`)
 
 // wordUse is where a word appears.
 type wordUse int
@@ -48,91 +34,64 @@ const (
 	asSourcedFile
 )
 
+// reference describes the use of a word. A sourced file has the dialect of the script that names it.
+type reference struct {
+	use     wordUse
+	dialect shellDialect
+}
+
 // referenceFinder mounts what a command line or a wrapper script names: files, programs with their
 // libraries, and library directories. It follows assignments but executes nothing, so it is a
 // heuristic. It adds only paths that exist, and --mount supplies what it misses.
 type referenceFinder struct {
 	*resolver
-	variables environment
-	wordCount int
+	variables                environment
+	wordCount, expandedBytes int
 }
 
 // addReferences mounts what the command of the resolved program at path refers to.
 func (r *resolver) addReferences(path string, arguments []string, variables environment) {
 	finder := &referenceFinder{resolver: r, variables: maps.Clone(variables)}
 	finder.variables["PWD"] = r.baseDirectories[0]
-	finder.addPath(makeAbsolute(r.baseDirectories[0], path), asArgument)
-	finder.addWord(strings.ReplaceAll(variables["LD_PRELOAD"], " ", ":"), r.baseDirectories[0], asArgument)
-	finder.addArguments(arguments)
+	finder.addPath(makeAbsolute(r.baseDirectories[0], path), reference{})
+	finder.addWord(strings.ReplaceAll(variables["LD_PRELOAD"], " ", ":"), r.baseDirectories[0], reference{})
+	finder.addArguments(path, arguments)
 }
 
 // addArguments mounts the files that a program's arguments name, as in "env A=1 /path/model" or
 // "python ../model.py".
-func (f *referenceFinder) addArguments(arguments []string) {
+func (f *referenceFinder) addArguments(program string, arguments []string) {
+	dialect := cmp.Or(dialectsByShell[filepath.Base(program)], bourneShell)
 	for index, argument := range arguments {
 		if index > 0 && arguments[index-1] == "-c" {
-			f.addScript(argument, f.baseDirectories[0])
+			script{f, filepath.Join(f.baseDirectories[0], "sh"), dialect, 0}.addText(argument)
 		} else {
-			f.addWord(argument, f.baseDirectories[0], asArgument)
+			f.addWord(argument, f.baseDirectories[0], reference{})
 		}
 	}
 }
 
-// addScript searches the text of a shell script, whose file is in scriptDirectory.
-func (f *referenceFinder) addScript(text, scriptDirectory string) {
-	text = shellQuotes.Replace(shellComment.ReplaceAllString(text, ""))
-	text = ownPath.ReplaceAllLiteralString(text, "$0")
-	text = ownDirectory.ReplaceAllLiteralString(text, scriptDirectory)
-	text = absolutePath.ReplaceAllString(text, "$2$4")
-	text = currentDirectory.ReplaceAllLiteralString(text, "${PWD}")
-	previousWord := ""
-	for _, word := range shellWord.FindAllString(text, -1) {
-		if strings.HasPrefix(word, "~/") {
-			word = "$HOME" + word[1:]
-		}
-		word = os.Expand(word, f.getVariable)
-		switch previousWord {
-		case "cd":
-			f.variables["PWD"] = makeAbsolute(f.variables["PWD"], word)
-		case ".", "source":
-			f.addWord(word, scriptDirectory, asSourcedFile)
-		default:
-			f.addWord(word, scriptDirectory, asScriptWord)
-		}
-		previousWord = word
-	}
-}
-
-// getVariable expands NAME, NAME:-DEFAULT and, to nothing, the other forms of ${...}.
-func (f *referenceFinder) getVariable(expression string) string {
-	name, defaultValue, _ := strings.Cut(expression, ":-")
-	if value := f.variables[name]; value != "" {
-		return value
-	}
-	return defaultValue
-}
-
-func (f *referenceFinder) addWord(word, scriptDirectory string, use wordUse) {
-	if f.wordCount++; f.wordCount > maxWordCount || len(word) > 16*unix.PathMax {
+func (f *referenceFinder) addWord(text, scriptDirectory string, word reference) {
+	if f.wordCount++; f.wordCount > maxWordCount || len(text) > maxValueBytes {
 		return
 	}
-	if name, value, isAssignment := strings.Cut(word, "="); isAssignment {
-		if word = value; shellVariable.MatchString(name) {
+	if name, value, isAssignment := strings.Cut(text, "="); isAssignment {
+		if text = value; syntax.ValidName(name) {
 			f.variables[name] = value
 		}
 	}
-	for _, name := range filepath.SplitList(word) {
+	for _, name := range filepath.SplitList(text) {
 		directories := []string{f.baseDirectories[0], f.variables["PWD"], scriptDirectory}
 		if !strings.Contains(name, "/") {
 			directories = append(directories, filepath.SplitList(f.variables["PATH"])...)
 		}
 		for _, directory := range slices.Compact(directories) {
-			f.addPath(makeAbsolute(makeAbsolute(f.baseDirectories[0], directory), name), use)
+			f.addPath(makeAbsolute(makeAbsolute(f.baseDirectories[0], directory), name), word)
 		}
 	}
 }
 
-func (f *referenceFinder) addPath(path string, use wordUse) {
+func (f *referenceFinder) addPath(path string, word reference) {
 	if f.referencedPaths[path] || kernelPaths.MatchString(path) {
 		return
 	}
@@ -149,7 +108,7 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 		return
 	}
 	isExecutable := checkExecutable(realPath) == nil
-	if use == asScriptWord && !isExecutable && f.isScratchPath(path) {
+	if word.use == asScriptWord && !isExecutable && f.isScratchPath(path) {
 		return
 	}
 	f.mounts.add(path)
@@ -171,8 +130,8 @@ func (f *referenceFinder) addPath(path string, use wordUse) {
 			f.mounts.addExplicit(findPrefix(realPath))
 		}
 	}
-	if use == asSourcedFile || filepath.Ext(path) == ".sh" || shellShebang.MatchString(readText(realPath, shebangBytes)) {
-		f.addScript(readText(realPath, maxScriptBytes), filepath.Dir(path))
+	if dialect := cmp.Or(word.dialect, detectDialect(path)); dialect != notShell {
+		script{f, path, dialect, 0}.addText(readText(realPath, maxScriptBytes))
 	}
 }
 
@@ -184,12 +143,14 @@ func (f *referenceFinder) addUserPackages() {
 	}
 }
 
-// isScratchPath reports whether a rank can write path in its private /tmp. Such a file may be left
+// isScratchPath reports whether a rank can write path in its private /tmp or /var/tmp. Such a file may be left
 // from an earlier run.
 func (f *referenceFinder) isScratchPath(path string) bool {
-	relative, isTemporary := strings.CutPrefix(path, "/tmp/")
-	name, _, _ := strings.Cut(relative, "/")
-	return isTemporary && !pathname.IsWithin(f.baseDirectories[0], "/tmp/"+name)
+	return slices.ContainsFunc([]string{"/tmp/", "/var/tmp/"}, func(directory string) bool {
+		relative, isTemporary := strings.CutPrefix(path, directory)
+		name, _, _ := strings.Cut(relative, "/")
+		return isTemporary && !pathname.IsWithin(f.baseDirectories[0], directory+name)
+	})
 }
 
 // addLibraryDirectory mounts a directory that a script has put in a search path. Other directories

@@ -40,6 +40,9 @@ func captureDescriptors(ctx context.Context, parent *capture, unixSockets map[Fi
 			return err
 		}
 	}
+	if err := c.files.checkJobPipes(); err != nil {
+		return err
+	}
 	if err := c.linkUnixSockets(); err != nil {
 		return err
 	}
@@ -191,6 +194,9 @@ func (c *descriptorCapture) captureOpenFile(ctx context.Context, pid, number int
 	}
 	if reference.mode&unix.S_IFMT != unix.S_IFIFO || reference.isPathOnly {
 		return file, c.files.addFingerprint(reference, file)
+	}
+	if pipe := c.files.jobPipes[reference.key]; pipe != nil {
+		return file, pipe.capture(pid, number, flags)
 	}
 	inode := c.snapshot.state.Inodes[file.Inode]
 	if inode.PipeCapacity == 0 {

@@ -40,6 +40,7 @@ type fileCapture struct {
 	writer   sparse.Writer
 
 	inodes         map[inodeKey]uint32 // indexes into State.inodes
+	jobPipes       map[inodeKey]*jobPipe
 	slots          map[inodeKey]uint32
 	isSlotUsed     map[uint32]bool
 	nextSlot       uint32
@@ -49,7 +50,7 @@ type fileCapture struct {
 func newFileCapture(vm *VM, snapshot *Snapshot, root handle, writer sparse.Writer) *fileCapture {
 	c := &fileCapture{
 		vm: vm, snapshot: snapshot, root: root, writer: writer,
-		inodes: map[inodeKey]uint32{}, slots: map[inodeKey]uint32{}, isSlotUsed: map[uint32]bool{},
+		inodes: map[inodeKey]uint32{}, slots: map[inodeKey]uint32{}, isSlotUsed: map[uint32]bool{}, jobPipes: map[inodeKey]*jobPipe{},
 	}
 	for _, slot := range vm.slots {
 		c.isSlotUsed[slot] = true
@@ -80,9 +81,11 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 	class, mountPoint := c.vm.paths.classify(path)
 	isPipe := reference.mode&unix.S_IFMT == unix.S_IFIFO
 	switch {
+	case isPipe && class == classJob:
+		return c.describeJobPipe(reference), nil
 	case isPipe && strings.HasPrefix(path, "/"):
 		if class != classTemporary {
-			return nil, newUnsupportedError("the named pipe %s, which is outside /tmp and /dev/shm", path)
+			return nil, newUnsupportedError("the named pipe %s, which is outside the job directory and the temporary directories", path)
 		}
 	case isPipe || class == classTemporary:
 	case !strings.HasPrefix(path, "/"):
@@ -154,9 +157,9 @@ func (c *fileCapture) describeMappedFile(ctx context.Context, pid int, mapping p
 	return c.describeFile(ctx, fileReference{path: path, key: key, procPath: procPath})
 }
 
-// addTemporaryDirectories saves /tmp and /dev/shm, without what is mounted below them.
+// addTemporaryDirectories saves the temporary directories, without what is mounted below them.
 func (c *fileCapture) addTemporaryDirectories(ctx context.Context) error {
-	for _, path := range temporaryDirectories {
+	for _, path := range c.vm.config.Sandbox.ListTemporaryDirectories() {
 		if class, _ := c.vm.paths.classify(path); class != classTemporary {
 			continue
 		}
@@ -317,6 +320,11 @@ func capturePipe(reference fileReference, inode *vmpb.Inode) error {
 		return err
 	}
 	defer source.close()
+	return copyPipeBuffer(source, reference.path, inode)
+}
+
+// copyPipeBuffer is capturePipe for a descriptor that is open for reading.
+func copyPipeBuffer(source handle, path string, inode *vmpb.Inode) error {
 	capacity, err := unix.FcntlInt(uintptr(source), unix.F_GETPIPE_SZ, 0)
 	if err != nil {
 		return os.NewSyscallError("get the capacity of a pipe", err)
@@ -337,10 +345,10 @@ func capturePipe(reference fileReference, inode *vmpb.Inode) error {
 	inode.PipeContents = make([]byte, size)
 	count, readError := unix.Read(ends[0], inode.PipeContents)
 	if err := errors.Join(sizeError, teeError, readError); err != nil {
-		return fmt.Errorf("copy %d bytes of %s: %w", size, reference.path, err)
+		return fmt.Errorf("copy %d bytes of %s: %w", size, path, err)
 	}
 	if count != size {
-		return newTransientError("%s, which holds packets", reference.path)
+		return newTransientError("%s, which holds packets", path)
 	}
 	return nil
 }

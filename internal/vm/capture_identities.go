@@ -136,7 +136,9 @@ func (c *capture) captureDescriptionIdentity(pid int, d *vmpb.Descriptor, openDi
 	}
 	description.Identity = c.vm.encodeKey(native.Key)
 	c.addHostPath(file)
-	if file == nil || description.Flags&unix.O_PATH != 0 {
+	// A pipe may be an unlinked one of the job directory, whose file system must get no request now.
+	isPipe := file.GetKind() == vmpb.File_KIND_SAVED && c.snapshot.state.Inodes[file.Inode].Mode&unix.S_IFMT == unix.S_IFIFO
+	if file == nil || isPipe || description.Flags&unix.O_PATH != 0 {
 		return nil
 	}
 	directory, err := fetchDescriptor(pid, int(d.Number))

@@ -14,8 +14,6 @@ import (
 // deletedSuffix ends the path that /proc shows for a file that has lost its name.
 const deletedSuffix = " (deleted)"
 
-var temporaryDirectories = []string{"/tmp", "/dev/shm"}
-
 // pathClass says who provides the files below a guest path.
 type pathClass int
 
@@ -32,7 +30,7 @@ type pathClassifier map[string]pathClass
 
 func newPathClassifier(config Config) pathClassifier {
 	classes := pathClassifier{"/proc": classProc, "/sys": classVolatile}
-	for _, path := range temporaryDirectories {
+	for _, path := range config.Sandbox.ListTemporaryDirectories() {
 		classes[path] = classTemporary
 	}
 	for _, mount := range config.Sandbox.Mounts {

@@ -203,7 +203,7 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 			return err
 		}
 		defer barrier.release(hasEndOfFileState(state))
-		r.files = newFileRestore(state, r.root)
+		r.files = newFileRestore(state, r.root, r.vm.config.Sandbox.ListTemporaryDirectories())
 		defer r.files.closeHandles()
 		return r.loadProcesses(ctx, image, uniteExtents(changed))
 	})
@@ -231,6 +231,9 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 		if err := r.startTracking(p); err != nil {
 			return fmt.Errorf("track the memory of process %d: %w", p.saved.Pid, err)
 		}
+	}
+	if err := r.loadJobPipes(); err != nil {
+		return err
 	}
 	if err := r.loadDescriptors(); err != nil {
 		return err

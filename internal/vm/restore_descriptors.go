@@ -65,6 +65,9 @@ func listJobFiles(state *vmpb.State) map[jobFileKey]bool {
 	for _, description := range state.Descriptions {
 		add(description.GetFile(), description.Flags)
 	}
+	for _, pipe := range state.JobPipes {
+		add(pipe.File, unix.O_RDWR)
+	}
 	return keys
 }
 

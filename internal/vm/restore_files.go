@@ -22,8 +22,9 @@ import (
 
 // fileRestore creates the files that exist only inside the VM, for one Load.
 type fileRestore struct {
-	state *vmpb.State
-	root  handle
+	state                *vmpb.State
+	root                 handle
+	temporaryDirectories []string
 
 	paths               map[uint32]string // one name of each inode that has any
 	unnamed             map[uint32]handle // the other inodes
@@ -39,11 +40,11 @@ type fileRestore struct {
 	jobPaths map[jobFileKey]string
 }
 
-func newFileRestore(state *vmpb.State, root handle) *fileRestore {
+func newFileRestore(state *vmpb.State, root handle, temporaryDirectories []string) *fileRestore {
 	return &fileRestore{
 		state: state, root: root, paths: map[uint32]string{}, unnamed: map[uint32]handle{}, descriptions: map[uint32]handle{},
 		timers: map[uint32]handle{}, slots: map[inodeKey]uint32{}, jobPaths: map[jobFileKey]string{},
-		hostKeys: map[*vmpb.HostFile]fileview.Key{},
+		hostKeys: map[*vmpb.HostFile]fileview.Key{}, temporaryDirectories: temporaryDirectories,
 	}
 }
 
@@ -101,7 +102,7 @@ func runAsGuest(pid int, root handle, function func() error) error {
 }
 
 func (r *fileRestore) createEmptyFiles() error {
-	links, err := orderLinks(r.state.Links)
+	links, err := orderLinks(r.state.Links, r.temporaryDirectories)
 	if err != nil {
 		return fmt.Errorf("find the order of directory entries: %w", err)
 	}
@@ -265,7 +266,7 @@ func (r *fileRestore) applyInodeAttributes(index uint32, inode *vmpb.Inode) erro
 func (r *fileRestore) removeLinks() error {
 	for _, link := range slices.Backward(r.state.Links) {
 		directory, name := path.Split(string(link.Path))
-		if slices.Contains(temporaryDirectories, string(link.Path)) {
+		if slices.Contains(r.temporaryDirectories, string(link.Path)) {
 			continue
 		}
 		parent, err := r.root.openBelow(path.Clean(directory), unix.O_PATH, 0)

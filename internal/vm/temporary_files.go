@@ -17,14 +17,14 @@ import (
 // maxAttributeBytes is the kernel's limit on the value of an extended attribute, and on the list of names.
 const maxAttributeBytes = 64 << 10
 
-// CountTemporaryBytes returns the size of the data in /tmp and /dev/shm, which a snapshot stages whole.
+// CountTemporaryBytes returns the size of the data in the temporary directories, which a snapshot stages whole.
 func (vm *VM) CountTemporaryBytes() (total uint64) {
 	root, err := openGuestRoot(vm.pid)
 	if err != nil {
 		return 0
 	}
 	defer root.close()
-	for _, path := range temporaryDirectories {
+	for _, path := range vm.config.Sandbox.ListTemporaryDirectories() {
 		if class, _ := vm.paths.classify(path); class != classTemporary {
 			continue
 		}
@@ -49,8 +49,8 @@ func listNames(path string) ([]string, error) {
 }
 
 // orderLinks returns the order of creation after which each directory lists its entries as links does.
-func orderLinks(links []*vmpb.Link) ([]*vmpb.Link, error) {
-	if len(links) <= len(temporaryDirectories)+1 {
+func orderLinks(links []*vmpb.Link, temporaryDirectories []string) ([]*vmpb.Link, error) {
+	if !slices.ContainsFunc(links, func(link *vmpb.Link) bool { return !slices.Contains(temporaryDirectories, string(link.Path)) }) {
 		return links, nil
 	}
 	isNewestFirst, err := probeListingOrder(string(links[0].Path))

@@ -34,7 +34,7 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 		saved.Address = info.address
 	}
 	if socketPath, isPath := getSocketPath(saved.Address); isPath && !c.isSavedDirectory(path.Dir(socketPath)) {
-		return nil, newUnsupportedError("the AF_UNIX socket %s, which is not bound by an absolute path below /tmp or /dev/shm", socketPath)
+		return nil, newUnsupportedError("the AF_UNIX socket %s, which is not bound by an absolute path below a temporary directory such as /tmp", socketPath)
 	}
 	socket, err := fetchDescriptor(pid, d.number)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // privateDirectories are the guest's own file systems. Only sockets there can be connected to.
-var privateDirectories = []string{"/tmp", "/dev/shm"}
+var privateDirectories = []string{"/tmp", "/dev/shm", "/var/tmp"}
 
 // connectNatively performs connect on a socket outside the virtual network. The agent does so on
 // its own duplicate, because the guest could swap an injected socket in before the kernel continues.

@@ -23,7 +23,7 @@ func TestFailuresNameTheirCause(t *testing.T) {
 	}{
 		{"missing library", "exec ./model", []string{"libdensity.so: cannot open shared object file", "rank 0 exited with code 127"}},
 		{"write outside the job directory", "echo 1 >../result", []string{"../result: Read-only file system", "rank 0 exited"}},
-		{"state that cannot be saved", "mkfifo pipe; exec 5<>pipe; sleep 200", []string{"rank 0", "cannot checkpoint the named pipe"}},
+		{"state that cannot be saved", "exec 5</proc/self/ns/net; sleep 200", []string{"rank 0", "cannot checkpoint a file of type net:"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -28,21 +28,21 @@ const (
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the rank has exited. Its image then holds no VM.
-	Exit     *workerpb.RankExit  `protobuf:"bytes,1,opt,name=exit,proto3" json:"exit,omitempty"`
-	Endpoint *vnetpb.Endpoint    `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Pmi      *pmipb.SessionState `protobuf:"bytes,3,opt,name=pmi,proto3" json:"pmi,omitempty"`
+	Exit     *workerpb.RankExit  `protobuf:"bytes,1,opt,name=exit" json:"exit,omitempty"`
+	Endpoint *vnetpb.Endpoint    `protobuf:"bytes,2,opt,name=endpoint" json:"endpoint,omitempty"`
+	Pmi      *pmipb.SessionState `protobuf:"bytes,3,opt,name=pmi" json:"pmi,omitempty"`
 	// Bytes that the rank has read from standard input, and written to standard output and error.
-	StreamOffsets []uint64 `protobuf:"varint,4,rep,packed,name=stream_offsets,json=streamOffsets,proto3" json:"stream_offsets,omitempty"`
+	StreamOffsets []uint64 `protobuf:"varint,4,rep,packed,name=stream_offsets,json=streamOffsets" json:"stream_offsets,omitempty"`
 	// IDs of the files that the agent gave the guest, indexed by their first descriptor numbers.
-	FileIds []uint64 `protobuf:"varint,5,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	FileIds []uint64 `protobuf:"varint,5,rep,packed,name=file_ids,json=fileIds" json:"file_ids,omitempty"`
 	// Standard input had unread bytes or had ended, which the guest may have learned from poll.
-	StdinWasReadable bool `protobuf:"varint,6,opt,name=stdin_was_readable,json=stdinWasReadable,proto3" json:"stdin_was_readable,omitempty"`
+	StdinWasReadable bool `protobuf:"varint,6,opt,name=stdin_was_readable,json=stdinWasReadable" json:"stdin_was_readable,omitempty"`
 	// Set if the rank shares its VM and has exited before it.
-	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
 	// Fields 3 to 7 describe the VM's first rank. These have the same fields for its other ranks.
-	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks,proto3" json:"other_ranks,omitempty"`
+	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks" json:"other_ranks,omitempty"`
 	// A bit for each slot of the guest's file cache that a frozen call was using.
-	LockedCacheSlots uint64 `protobuf:"varint,12,opt,name=locked_cache_slots,json=lockedCacheSlots,proto3" json:"locked_cache_slots,omitempty"`
+	LockedCacheSlots uint64 `protobuf:"varint,12,opt,name=locked_cache_slots,json=lockedCacheSlots" json:"locked_cache_slots,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -143,8 +143,8 @@ func (x *State) GetLockedCacheSlots() uint64 {
 // Libraries holds the files of the guest libraries with which the rank started.
 type Libraries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Preload       []byte                 `protobuf:"bytes,1,opt,name=preload,proto3" json:"preload,omitempty"`
-	Pmi           []byte                 `protobuf:"bytes,2,opt,name=pmi,proto3" json:"pmi,omitempty"`
+	Preload       []byte                 `protobuf:"bytes,1,opt,name=preload" json:"preload,omitempty"`
+	Pmi           []byte                 `protobuf:"bytes,2,opt,name=pmi" json:"pmi,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,23 +197,21 @@ var File_internal_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\x9a\x03\n" +
+	"\x1finternal/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a\x1cinternal/pmi/pmipb/pmi.proto\x1a#internal/vnet/vnetpb/endpoint.proto\x1a%internal/worker/workerpb/worker.proto\"\x8e\x03\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
 	"\x03pmi\x18\x03 \x01(\v2\x19.gang.pmi.v1.SessionStateR\x03pmi\x12%\n" +
 	"\x0estream_offsets\x18\x04 \x03(\x04R\rstreamOffsets\x12\x19\n" +
 	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\x12,\n" +
-	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12 \n" +
-	"\texit_code\x18\a \x01(\x05H\x00R\bexitCode\x88\x01\x01\x124\n" +
+	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12\"\n" +
+	"\texit_code\x18\a \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
 	"otherRanks\x12,\n" +
-	"\x12locked_cache_slots\x18\f \x01(\x04R\x10lockedCacheSlotsB\f\n" +
-	"\n" +
-	"_exit_code\"7\n" +
+	"\x12locked_cache_slots\x18\f \x01(\x04R\x10lockedCacheSlots\"7\n" +
 	"\tLibraries\x12\x18\n" +
 	"\apreload\x18\x01 \x01(\fR\apreload\x12\x10\n" +
-	"\x03pmi\x18\x02 \x01(\fR\x03pmiB3Z1github.com/gang-cluster/gang/internal/rank/rankpbb\x06proto3"
+	"\x03pmi\x18\x02 \x01(\fR\x03pmiB:Z1github.com/gang-cluster/gang/internal/rank/rankpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_rank_rankpb_rank_proto_rawDescOnce sync.Once
@@ -252,7 +250,6 @@ func file_internal_rank_rankpb_rank_proto_init() {
 	if File_internal_rank_rankpb_rank_proto != nil {
 		return
 	}
-	file_internal_rank_rankpb_rank_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

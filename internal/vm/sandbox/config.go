@@ -48,7 +48,12 @@ type Config struct {
 	// UNIX sockets that exist at the start. A Mount without AsGuest whose Source names a path inside
 	// a hidden one is allowed, but not one that gets there by a symlink.
 	HiddenPaths []string
-	// TemporaryBytes limits /tmp and /dev/shm, each. Zero selects the kernel's default.
+	// HomeDirectory, unless it is empty or a mount provides it, is one more temporary directory. The
+	// files in it that are not hidden are copied to the working directory at the end.
+	HomeDirectory string
+	// UserEntry and GroupEntry are lines for /etc/passwd and /etc/group, used if those lack UID and GID.
+	UserEntry, GroupEntry string
+	// TemporaryBytes limits each temporary directory. Zero selects the kernel's default.
 	TemporaryBytes uint64
 	// NotifySyscalls are sent to the seccomp listener. If it is empty, there is no listener.
 	NotifySyscalls []int
@@ -81,6 +86,8 @@ type Command struct {
 	Files []*os.File
 	// StackLimitBytes is the soft RLIMIT_STACK, capped by the hard limit. Zero keeps the caller's.
 	StackLimitBytes uint64
+	// CoreLimitBytes is the soft RLIMIT_CORE, capped by the hard limit.
+	CoreLimitBytes uint64
 	// Umask is the file mode creation mask. Nil selects 022.
 	Umask *uint32
 }

@@ -30,9 +30,8 @@ const placeholderPath = "/bin/true"
 
 // ending decides when the init exits, and thereby kills the remaining processes.
 type ending struct {
-	workingDirectory string
-	orphanTimeout    time.Duration
-	hasOpenStreams   bool
+	config         Config
+	hasOpenStreams bool
 	// status is set once the main process has exited or has become a placeholder.
 	status           *ExitStatus
 	isMainReaped     bool
@@ -73,16 +72,16 @@ func (e *ending) startTimeout() {
 		e.timeout = time.After(failureGracePeriod)
 	case !e.hasOpenStreams:
 		e.timeout = time.After(detachedGracePeriod)
-	case e.isMainReaped && e.orphanTimeout > 0:
-		e.timeout = time.After(e.orphanTimeout)
+	case e.isMainReaped && e.config.OrphanTimeout > 0:
+		e.timeout = time.After(e.config.OrphanTimeout)
 	}
 }
 
 // handleTimeout reports whether the remaining processes must be killed.
 func (e *ending) handleTimeout() bool {
 	e.gracePeriodCount++
-	isBounded := e.isMainReaped && e.orphanTimeout > 0
-	if !e.hasSucceeded() || isBounded || e.gracePeriodCount == maxGracePeriodCount || !hasWriterBelow(cmp.Or(e.workingDirectory, "/")) {
+	isBounded := e.isMainReaped && e.config.OrphanTimeout > 0
+	if !e.hasSucceeded() || isBounded || e.gracePeriodCount == maxGracePeriodCount || !hasWriterBelow(cmp.Or(e.config.WorkingDirectory, "/")) {
 		return true
 	}
 	e.startTimeout()
@@ -93,11 +92,20 @@ func (e *ending) handleTimeout() bool {
 func (e *ending) buildReply() reply {
 	leftovers := Leftovers{Failure: readFailure()}
 	if e.hasSucceeded() {
-		leftovers.Processes, leftovers.Files = listBackgroundProcesses(), listTemporaryFiles()
+		leftovers.Processes = listBackgroundProcesses()
+	}
+	// SIGKILL is how a sandbox is discarded, and its working directory may no longer be served.
+	if e.status.Signal != unix.SIGKILL {
+		if err := leftovers.collectFiles(&e.config); err != nil && leftovers.Failure == "" {
+			leftovers.Failure = fmt.Sprintf("left files in its home directory that could not be saved: %v", err)
+		}
+	}
+	if !e.hasSucceeded() {
+		leftovers.Files = Sample{}
 	}
 	if leftovers.Processes.Count > 0 && e.hasOpenStreams {
 		leftovers.Failure = fmt.Sprintf("exited %v before its background processes, which cannot be checkpointed without it: %v; wait for them in the program",
-			e.orphanTimeout, leftovers.Processes)
+			e.config.OrphanTimeout, leftovers.Processes)
 	}
 	return reply{Exit: e.status, Leftovers: leftovers}
 }

@@ -140,7 +140,7 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	config := &setup.Config
 	p.workingDirectory = config.WorkingDirectory
-	p.ending = ending{hasOpenStreams: config.AwaitsStreams, orphanTimeout: config.OrphanTimeout, workingDirectory: config.WorkingDirectory}
+	p.ending = ending{hasOpenStreams: config.AwaitsStreams, config: *config}
 	unix.Umask(0o022)
 	if err := unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("mark inherited descriptors close-on-exec: %w", err)

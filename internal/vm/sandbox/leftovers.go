@@ -3,10 +3,8 @@ package sandbox
 import (
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -22,13 +20,13 @@ const (
 	maxSampleCount   = 3
 )
 
-// runtimeFiles matches the names that MPI, OpenMP and language runtimes leave in temporary directories.
-var runtimeFiles = regexp.MustCompile(`^(ompi\.|openmpi-sessions|pmix|prte\.|vader_segment|sm_segment|mpich_sh|Intel_MPI_|ucx_|psm|sem\.|__KMP_|__pycache__$|hsperfdata_)`)
-
 // Leftovers is what the end of a sandbox discards.
 type Leftovers struct {
 	// Processes were killed, and Files were in temporary directories, after the main process succeeded.
 	Processes, Files Sample
+	// SavedFiles were in the home directory, and have been copied below SavedDirectory in the working directory.
+	SavedFiles     Sample
+	SavedDirectory string
 	// Failure, unless it is empty, is a predicate that says why the guest failed, whatever its status.
 	Failure string
 }
@@ -98,29 +96,4 @@ func hasWriterBelow(directory string) bool {
 		}
 	}
 	return false
-}
-
-// listTemporaryFiles returns the files with data in the temporary directories, without entering mounts.
-func listTemporaryFiles() (files Sample) {
-	for _, root := range temporaryDirectories {
-		var fileSystem unix.Statfs_t
-		if unix.Statfs(root, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC || fileSystem.Flags&unix.ST_RDONLY != 0 {
-			continue
-		}
-		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			var status unix.Statx_t
-			if err == nil {
-				err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
-			}
-			isOmitted := err != nil || path != root && (status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || runtimeFiles.MatchString(entry.Name()))
-			switch {
-			case isOmitted && entry != nil && entry.IsDir():
-				return fs.SkipDir
-			case !isOmitted && entry.Type().IsRegular() && status.Size > 0:
-				files.add(path)
-			}
-			return nil
-		})
-	}
-	return files
 }

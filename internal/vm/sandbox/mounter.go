@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +16,8 @@ import (
 type mounter struct {
 	// scaffolds are the tmpfs mounts that hold only mount points and generated files. They stay
 	// writable until seal is called.
-	scaffolds []int
+	scaffolds            []int
+	temporaryDirectories []string
 }
 
 // enterEmptyRoot replaces the root directory by an empty one, and releases all host mounts.
@@ -92,20 +94,27 @@ func (m *mounter) attach(trees ...tree) error {
 	return nil
 }
 
-// coverTemporaryParent makes /tmp/a a scaffold for the mount point /tmp/a/b. A write to the parent of
-// a job directory then fails, as it does outside /tmp, instead of vanishing with the private /tmp.
+// coverTemporaryParent makes /tmp/a a scaffold for the mount point /tmp/a/b, and likewise in the other
+// temporary directories. A write to the parent of a job directory then fails instead of vanishing.
 func (m *mounter) coverTemporaryParent(target string) error {
-	relative, isTemporary := strings.CutPrefix(target, "/tmp/")
-	name, _, hasParent := strings.Cut(relative, "/")
-	if !isTemporary || !hasParent {
-		return nil
+	// The home directory is last, and may lie in another temporary directory.
+	for _, directory := range slices.Backward(m.temporaryDirectories) {
+		relative, isTemporary := strings.CutPrefix(target, directory+"/")
+		if !isTemporary {
+			continue
+		}
+		name, _, hasParent := strings.Cut(relative, "/")
+		if !hasParent {
+			return nil
+		}
+		if err := os.Mkdir(directory+"/"+name, 0o755); errors.Is(err, fs.ErrExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return m.coverDirectory(directory + "/" + name)
 	}
-	if err := os.Mkdir("/tmp/"+name, 0o755); errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return m.coverDirectory("/tmp/" + name)
+	return nil
 }
 
 // bind mounts the guest path source read-only on target.

@@ -48,6 +48,7 @@ type spawnRequest struct {
 	Arguments, Environment []string
 	Descriptors            []int // The guest descriptor of each attached file, ascending.
 	StackLimitBytes        uint64
+	CoreLimitBytes         uint64
 	Umask                  *uint32
 	IsRestorer             bool
 	Clocks                 *clockShift

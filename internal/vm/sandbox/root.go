@@ -20,8 +20,7 @@ const (
 )
 
 var (
-	temporaryDirectories = []string{"/tmp", "/dev/shm"}
-	deviceSymlinks       = map[string]string{
+	deviceSymlinks = map[string]string{
 		"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0",
 		"/dev/stdout": "/proc/self/fd/1", "/dev/stderr": "/proc/self/fd/2",
 	}
@@ -37,7 +36,7 @@ func buildRoot(config *Config, opened *sources) error {
 	if err != nil {
 		return err
 	}
-	var m mounter
+	m := mounter{temporaryDirectories: config.ListTemporaryDirectories()}
 	for _, step := range []func() error{
 		m.enterEmptyRoot,
 		func() error { return m.createPath(emptyFilePath, false) },
@@ -72,7 +71,7 @@ func createVirtualFileSystems(config *Config) ([]tree, error) {
 	if config.TemporaryBytes > 0 {
 		options["size"] = strconv.FormatUint(config.TemporaryBytes, 10)
 	}
-	for _, path := range temporaryDirectories {
+	for _, path := range config.ListTemporaryDirectories() {
 		temporary, err := createFileSystem("tmpfs", path, writableAttributes, options)
 		if err != nil {
 			return nil, err
@@ -122,8 +121,8 @@ func generateNameDatabases(m *mounter, config *Config) error {
 	hosts := fmt.Sprintf("127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n%s %s\n", address, config.Hostname)
 	return errors.Join(
 		replaceFile(m, "/etc/hosts", hosts),
-		addMissingEntry(m, "/etc/passwd", config.UID, fmt.Sprintf("user%d:x:%[1]d:%d::/tmp:/bin/sh\n", config.UID, config.GID)),
-		addMissingEntry(m, "/etc/group", config.GID, fmt.Sprintf("group%d:x:%[1]d:\n", config.GID)),
+		addMissingEntry(m, "/etc/passwd", config.UID, cmp.Or(config.UserEntry, fmt.Sprintf("user%d:x:%[1]d:%d::%s:/bin/sh", config.UID, config.GID, cmp.Or(config.HomeDirectory, "/tmp")))),
+		addMissingEntry(m, "/etc/group", config.GID, cmp.Or(config.GroupEntry, fmt.Sprintf("group%d:x:%[1]d:", config.GID))),
 	)
 }
 
@@ -139,7 +138,7 @@ func addMissingEntry(m *mounter, path string, id uint32, entry string) error {
 			return nil
 		}
 	}
-	return replaceFile(m, path, entry+string(database))
+	return replaceFile(m, path, entry+"\n"+string(database))
 }
 
 func replaceFile(m *mounter, path, contents string) error {

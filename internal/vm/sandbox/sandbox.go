@@ -182,7 +182,7 @@ func (s *Sandbox) startCommand(ctx context.Context, guestPID int, command Comman
 	}
 	return s.spawn(ctx, spawnRequest{
 		GuestPID: guestPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
-		StackLimitBytes: command.StackLimitBytes, Umask: command.Umask,
+		StackLimitBytes: command.StackLimitBytes, CoreLimitBytes: command.CoreLimitBytes, Umask: command.Umask,
 	}, command.Files)
 }
 

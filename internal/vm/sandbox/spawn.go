@@ -112,11 +112,10 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 	if spawn.Umask != nil {
 		program.addStep("set umask", unix.SYS_UMASK, uintptr(*spawn.Umask))
 	}
-	var stackLimit unix.Rlimit
-	if spawn.StackLimitBytes > 0 && unix.Getrlimit(unix.RLIMIT_STACK, &stackLimit) == nil {
-		stackLimit.Cur = min(spawn.StackLimitBytes, stackLimit.Max)
-		program.addStep("set stack limit", unix.SYS_SETRLIMIT, unix.RLIMIT_STACK, pin(program, &stackLimit))
+	if spawn.StackLimitBytes > 0 {
+		addLimitStep(program, "set stack limit", unix.RLIMIT_STACK, spawn.StackLimitBytes)
 	}
+	addLimitStep(program, "set core file limit", unix.RLIMIT_CORE, spawn.CoreLimitBytes)
 	var capabilities uint64
 	if spawn.IsRestorer {
 		capabilities = restorerCapabilities
@@ -132,6 +131,15 @@ func addAttributeSteps(program *childProgram, spawn *spawnRequest) {
 			{Effective: low, Permitted: low, Inheritable: low},
 			{Effective: high, Permitted: high, Inheritable: high},
 		}))
+}
+
+// addLimitStep sets the soft limit of resource, up to its hard limit.
+func addLimitStep(program *childProgram, description string, resource int, softLimit uint64) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(resource, &limit) == nil {
+		limit.Cur = min(softLimit, limit.Max)
+		program.addStep(description, unix.SYS_SETRLIMIT, uintptr(resource), pin(program, &limit))
+	}
 }
 
 func addExecutionSteps(program *childProgram, spawn *spawnRequest, path, workingDirectory string) error {

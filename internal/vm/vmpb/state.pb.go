@@ -129,13 +129,14 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
 // those of the VM's PID namespace. Paths are bytes because Linux does not require UTF-8.
 type State struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
+	JobPipes []*JobPipe             `protobuf:"bytes,90,rep,name=job_pipes,json=jobPipes,proto3" json:"job_pipes,omitempty"`
 	CpuClass string                 `protobuf:"bytes,1,opt,name=cpu_class,json=cpuClass,proto3" json:"cpu_class,omitempty"`
 	// A precopy holds only the process tree and the mappings. It cannot be resumed.
 	IsPrecopy            bool  `protobuf:"varint,2,opt,name=is_precopy,json=isPrecopy,proto3" json:"is_precopy,omitempty"`
@@ -186,6 +187,13 @@ func (x *State) ProtoReflect() protoreflect.Message {
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
 	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *State) GetJobPipes() []*JobPipe {
+	if x != nil {
+		return x.JobPipes
+	}
+	return nil
 }
 
 func (x *State) GetCpuClass() string {
@@ -1869,6 +1877,60 @@ func (x *Inode) GetExtendedAttributes() []*ExtendedAttribute {
 	return nil
 }
 
+// JobPipe is an open named pipe of the job directory, whose buffer belongs to the VM.
+type JobPipe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// Only pipe_capacity and pipe_contents are set.
+	Buffer        *Inode `protobuf:"bytes,2,opt,name=buffer,proto3" json:"buffer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobPipe) Reset() {
+	*x = JobPipe{}
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobPipe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobPipe) ProtoMessage() {}
+
+func (x *JobPipe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobPipe.ProtoReflect.Descriptor instead.
+func (*JobPipe) Descriptor() ([]byte, []int) {
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JobPipe) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *JobPipe) GetBuffer() *Inode {
+	if x != nil {
+		return x.Buffer
+	}
+	return nil
+}
+
 type ExtendedAttribute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1879,7 +1941,7 @@ type ExtendedAttribute struct {
 
 func (x *ExtendedAttribute) Reset() {
 	*x = ExtendedAttribute{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1953,7 @@ func (x *ExtendedAttribute) String() string {
 func (*ExtendedAttribute) ProtoMessage() {}
 
 func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[17]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1966,7 @@ func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
 func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtendedAttribute) GetName() []byte {
@@ -1931,7 +1993,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2005,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[18]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2018,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetPath() []byte {
@@ -1995,7 +2057,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2069,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2082,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -2099,7 +2161,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2173,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2186,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2168,7 +2230,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2242,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2255,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -2249,7 +2311,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2323,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2336,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2460,7 +2522,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2534,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2547,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2582,7 +2644,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2656,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2669,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2660,7 +2722,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2734,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2747,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 type EventCounter struct {
@@ -2698,7 +2760,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2772,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2785,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2751,7 +2813,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2825,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2838,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -2809,7 +2871,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2883,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2896,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_vm_vmpb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -2857,7 +2919,7 @@ type DirectoryListing_Entry struct {
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[31]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2931,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_vm_vmpb_state_proto_msgTypes[31]
+	mi := &file_internal_vm_vmpb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,8 +2973,9 @@ var File_internal_vm_vmpb_state_proto protoreflect.FileDescriptor
 const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/vm/vmpb/state.proto\x12\n" +
-	"gang.vm.v1\"\x96\x04\n" +
-	"\x05State\x12\x1b\n" +
+	"gang.vm.v1\"\xc8\x04\n" +
+	"\x05State\x120\n" +
+	"\tjob_pipes\x18Z \x03(\v2\x13.gang.vm.v1.JobPipeR\bjobPipes\x12\x1b\n" +
 	"\tcpu_class\x18\x01 \x01(\tR\bcpuClass\x12\x1d\n" +
 	"\n" +
 	"is_precopy\x18\x02 \x01(\bR\tisPrecopy\x123\n" +
@@ -3104,7 +3167,10 @@ const file_internal_vm_vmpb_state_proto_rawDesc = "" +
 	" \x01(\rR\fpipeCapacity\x12#\n" +
 	"\rpipe_contents\x18\v \x01(\fR\fpipeContents\x124\n" +
 	"\bidentity\x18< \x01(\v2\x18.gang.vm.v1.FileIdentityR\bidentity\x12N\n" +
-	"\x13extended_attributes\x18= \x03(\v2\x1d.gang.vm.v1.ExtendedAttributeR\x12extendedAttributes\"=\n" +
+	"\x13extended_attributes\x18= \x03(\v2\x1d.gang.vm.v1.ExtendedAttributeR\x12extendedAttributes\"Z\n" +
+	"\aJobPipe\x12$\n" +
+	"\x04file\x18\x01 \x01(\v2\x10.gang.vm.v1.FileR\x04file\x12)\n" +
+	"\x06buffer\x18\x02 \x01(\v2\x11.gang.vm.v1.InodeR\x06buffer\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"0\n" +
@@ -3217,7 +3283,7 @@ func file_internal_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
 	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
@@ -3238,81 +3304,85 @@ var file_internal_vm_vmpb_state_proto_goTypes = []any{
 	(*PathIdentity)(nil),           // 16: gang.vm.v1.PathIdentity
 	(*DirectoryListing)(nil),       // 17: gang.vm.v1.DirectoryListing
 	(*Inode)(nil),                  // 18: gang.vm.v1.Inode
-	(*ExtendedAttribute)(nil),      // 19: gang.vm.v1.ExtendedAttribute
-	(*Link)(nil),                   // 20: gang.vm.v1.Link
-	(*Descriptor)(nil),             // 21: gang.vm.v1.Descriptor
-	(*Lock)(nil),                   // 22: gang.vm.v1.Lock
-	(*EpollEntry)(nil),             // 23: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 24: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 25: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 26: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 27: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 28: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 29: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 30: gang.vm.v1.SignalFile
-	nil,                            // 31: gang.vm.v1.Process.SettingsEntry
-	nil,                            // 32: gang.vm.v1.ThreadAttributes.ValuesEntry
-	(*DirectoryListing_Entry)(nil), // 33: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 34: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 35: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 36: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*JobPipe)(nil),                // 19: gang.vm.v1.JobPipe
+	(*ExtendedAttribute)(nil),      // 20: gang.vm.v1.ExtendedAttribute
+	(*Link)(nil),                   // 21: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 22: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 23: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 24: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 25: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 26: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 27: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 28: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 29: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 30: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 31: gang.vm.v1.SignalFile
+	nil,                            // 32: gang.vm.v1.Process.SettingsEntry
+	nil,                            // 33: gang.vm.v1.ThreadAttributes.ValuesEntry
+	(*DirectoryListing_Entry)(nil), // 34: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 35: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 36: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 37: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_vm_vmpb_state_proto_depIdxs = []int32{
-	3,  // 0: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	24, // 1: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	18, // 2: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	20, // 3: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	14, // 4: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	16, // 5: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
-	11, // 6: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
-	9,  // 7: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
-	9,  // 8: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	9,  // 9: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	10, // 10: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
-	9,  // 11: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
-	12, // 12: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	12, // 13: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	21, // 14: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	4,  // 15: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	7,  // 16: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	6,  // 17: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	6,  // 18: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
-	31, // 19: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
-	6,  // 20: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	5,  // 21: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
-	32, // 22: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
-	8,  // 23: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	9,  // 24: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
-	12, // 25: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 26: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	13, // 27: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	15, // 28: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
-	15, // 29: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	15, // 30: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	33, // 31: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	15, // 32: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	19, // 33: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
-	22, // 34: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	23, // 35: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 36: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	15, // 37: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	17, // 38: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	12, // 39: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	25, // 40: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	27, // 41: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	28, // 42: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	29, // 43: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	30, // 44: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	26, // 45: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	34, // 46: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	35, // 47: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	36, // 48: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	8,  // 49: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	19, // 0: gang.vm.v1.State.job_pipes:type_name -> gang.vm.v1.JobPipe
+	3,  // 1: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
+	25, // 2: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	18, // 3: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	21, // 4: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	14, // 5: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	16, // 6: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
+	11, // 7: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	9,  // 8: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
+	9,  // 9: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
+	9,  // 10: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	10, // 11: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
+	9,  // 12: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
+	12, // 13: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	12, // 14: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	22, // 15: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	4,  // 16: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	7,  // 17: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	6,  // 18: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	6,  // 19: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
+	32, // 20: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	6,  // 21: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	5,  // 22: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
+	33, // 23: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	8,  // 24: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	9,  // 25: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
+	12, // 26: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 27: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	13, // 28: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	15, // 29: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
+	15, // 30: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	15, // 31: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	34, // 32: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	15, // 33: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	20, // 34: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
+	12, // 35: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
+	18, // 36: gang.vm.v1.JobPipe.buffer:type_name -> gang.vm.v1.Inode
+	23, // 37: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	24, // 38: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	1,  // 39: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	15, // 40: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	17, // 41: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	12, // 42: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	26, // 43: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	28, // 44: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	29, // 45: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	30, // 46: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	31, // 47: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	27, // 48: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	35, // 49: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	36, // 50: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	37, // 51: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	8,  // 52: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_vm_vmpb_state_proto_init() }
@@ -3321,7 +3391,7 @@ func file_internal_vm_vmpb_state_proto_init() {
 		return
 	}
 	file_internal_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_vm_vmpb_state_proto_msgTypes[22].OneofWrappers = []any{
+	file_internal_vm_vmpb_state_proto_msgTypes[23].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -3331,14 +3401,14 @@ func file_internal_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_vm_vmpb_state_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_vm_vmpb_state_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_vm_vmpb_state_proto_rawDesc), len(file_internal_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,17 +96,17 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 // command tells which operations are over, and a host rejects their steps.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// 0 for Signal, Throttle and Repin, which belong to no operation.
-	Operation uint64 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Operation uint64 `protobuf:"varint,2,opt,name=operation" json:"operation,omitempty"`
 	// The newest cut of this incarnation that is known to have committed, or 0.
-	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation,proto3" json:"saved_operation,omitempty"`
+	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation" json:"saved_operation,omitempty"`
 	// Increases with each command of the incarnation, so that a host executes none twice.
-	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence" json:"sequence,omitempty"`
 	// Every operation up to the greater of newest_operation and operation is over, except those in
 	// open_operations and, unless the step is Settle, operation itself.
-	NewestOperation uint64   `protobuf:"varint,5,opt,name=newest_operation,json=newestOperation,proto3" json:"newest_operation,omitempty"`
-	OpenOperations  []uint64 `protobuf:"varint,6,rep,packed,name=open_operations,json=openOperations,proto3" json:"open_operations,omitempty"`
+	NewestOperation uint64   `protobuf:"varint,5,opt,name=newest_operation,json=newestOperation" json:"newest_operation,omitempty"`
+	OpenOperations  []uint64 `protobuf:"varint,6,rep,packed,name=open_operations,json=openOperations" json:"open_operations,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_OpenShared
@@ -378,75 +378,75 @@ type isCommand_Step interface {
 }
 
 type Command_OpenShared struct {
-	OpenShared *OpenShared `protobuf:"bytes,10,opt,name=open_shared,json=openShared,proto3,oneof"`
+	OpenShared *OpenShared `protobuf:"bytes,10,opt,name=open_shared,json=openShared,oneof"`
 }
 
 type Command_Prepare struct {
-	Prepare *Prepare `protobuf:"bytes,11,opt,name=prepare,proto3,oneof"`
+	Prepare *Prepare `protobuf:"bytes,11,opt,name=prepare,oneof"`
 }
 
 type Command_Start struct {
-	Start *Start `protobuf:"bytes,12,opt,name=start,proto3,oneof"`
+	Start *Start `protobuf:"bytes,12,opt,name=start,oneof"`
 }
 
 type Command_Freeze struct {
-	Freeze *Freeze `protobuf:"bytes,13,opt,name=freeze,proto3,oneof"`
+	Freeze *Freeze `protobuf:"bytes,13,opt,name=freeze,oneof"`
 }
 
 type Command_Capture struct {
-	Capture *Capture `protobuf:"bytes,14,opt,name=capture,proto3,oneof"`
+	Capture *Capture `protobuf:"bytes,14,opt,name=capture,oneof"`
 }
 
 type Command_Save struct {
-	Save *Save `protobuf:"bytes,15,opt,name=save,proto3,oneof"`
+	Save *Save `protobuf:"bytes,15,opt,name=save,oneof"`
 }
 
 type Command_Settle struct {
-	Settle *Settle `protobuf:"bytes,16,opt,name=settle,proto3,oneof"`
+	Settle *Settle `protobuf:"bytes,16,opt,name=settle,oneof"`
 }
 
 type Command_Precopy struct {
-	Precopy *Precopy `protobuf:"bytes,17,opt,name=precopy,proto3,oneof"`
+	Precopy *Precopy `protobuf:"bytes,17,opt,name=precopy,oneof"`
 }
 
 type Command_Receive struct {
-	Receive *Receive `protobuf:"bytes,18,opt,name=receive,proto3,oneof"`
+	Receive *Receive `protobuf:"bytes,18,opt,name=receive,oneof"`
 }
 
 type Command_Place struct {
-	Place *Place `protobuf:"bytes,19,opt,name=place,proto3,oneof"`
+	Place *Place `protobuf:"bytes,19,opt,name=place,oneof"`
 }
 
 type Command_Stop struct {
-	Stop *Stop `protobuf:"bytes,20,opt,name=stop,proto3,oneof"`
+	Stop *Stop `protobuf:"bytes,20,opt,name=stop,oneof"`
 }
 
 type Command_Signal struct {
-	Signal *Signal `protobuf:"bytes,21,opt,name=signal,proto3,oneof"`
+	Signal *Signal `protobuf:"bytes,21,opt,name=signal,oneof"`
 }
 
 type Command_Throttle struct {
-	Throttle *Throttle `protobuf:"bytes,22,opt,name=throttle,proto3,oneof"`
+	Throttle *Throttle `protobuf:"bytes,22,opt,name=throttle,oneof"`
 }
 
 type Command_Repin struct {
-	Repin *Repin `protobuf:"bytes,40,opt,name=repin,proto3,oneof"`
+	Repin *Repin `protobuf:"bytes,40,opt,name=repin,oneof"`
 }
 
 type Command_Resume struct {
-	Resume *Resume `protobuf:"bytes,23,opt,name=resume,proto3,oneof"`
+	Resume *Resume `protobuf:"bytes,23,opt,name=resume,oneof"`
 }
 
 type Command_Scan struct {
-	Scan *Scan `protobuf:"bytes,24,opt,name=scan,proto3,oneof"`
+	Scan *Scan `protobuf:"bytes,24,opt,name=scan,oneof"`
 }
 
 type Command_Probe struct {
-	Probe *Probe `protobuf:"bytes,25,opt,name=probe,proto3,oneof"`
+	Probe *Probe `protobuf:"bytes,25,opt,name=probe,oneof"`
 }
 
 type Command_Presave struct {
-	Presave *Presave `protobuf:"bytes,26,opt,name=presave,proto3,oneof"`
+	Presave *Presave `protobuf:"bytes,26,opt,name=presave,oneof"`
 }
 
 func (*Command_OpenShared) isCommand_Step() {}
@@ -488,7 +488,7 @@ func (*Command_Presave) isCommand_Step() {}
 // OpenShared loads the job directory, the logs and the PMI state from the job's checkpoint.
 type OpenShared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,7 +533,7 @@ func (x *OpenShared) GetJob() *gangpb.Job {
 // Prepare reserves slots for the host's ranks and loads their images. Nothing runs yet.
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,7 +616,7 @@ func (*Start) Descriptor() ([]byte, []int) {
 type Freeze struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in a cut. In a migration, only these ranks and their streams are captured.
-	MovingRanks   []uint32 `protobuf:"varint,1,rep,packed,name=moving_ranks,json=movingRanks,proto3" json:"moving_ranks,omitempty"`
+	MovingRanks   []uint32 `protobuf:"varint,1,rep,packed,name=moving_ranks,json=movingRanks" json:"moving_ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,11 +736,11 @@ func (*Resume) Descriptor() ([]byte, []int) {
 // Save stores and pins each captured image here and on its replica host, also if its rank has left.
 type Save struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Plan  *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan  *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan" json:"plan,omitempty"`
 	// The silence after which a replica host is given up. Unset selects the host's failure timeout.
-	ReplicaTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
+	ReplicaTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=replica_timeout,json=replicaTimeout" json:"replica_timeout,omitempty"`
 	// The control addresses of the job's hosts, by name. The coordinator's host saves their host files.
-	HostAddresses map[string]string `protobuf:"bytes,10,rep,name=host_addresses,json=hostAddresses,proto3" json:"host_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HostAddresses map[string]string `protobuf:"bytes,10,rep,name=host_addresses,json=hostAddresses" json:"host_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,8 +837,8 @@ func (*Settle) Descriptor() ([]byte, []int) {
 // overflow the host's staging memory.
 type Presave struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Plan           *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	ReplicaTimeout *durationpb.Duration   `protobuf:"bytes,2,opt,name=replica_timeout,json=replicaTimeout,proto3" json:"replica_timeout,omitempty"`
+	Plan           *gangpb.CheckpointPlan `protobuf:"bytes,1,opt,name=plan" json:"plan,omitempty"`
+	ReplicaTimeout *durationpb.Duration   `protobuf:"bytes,2,opt,name=replica_timeout,json=replicaTimeout" json:"replica_timeout,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -927,12 +927,12 @@ func (*Precopy) Descriptor() ([]byte, []int) {
 // Probe measures on a destination how fast it can read from the source.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SourceAddress string                 `protobuf:"bytes,1,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	SourceAddress string                 `protobuf:"bytes,1,opt,name=source_address,json=sourceAddress" json:"source_address,omitempty"`
 	// Result.probe_reference of the source.
-	Reference []byte `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference []byte `protobuf:"bytes,2,opt,name=reference" json:"reference,omitempty"`
 	// No further read begins once either limit is reached.
-	MaxBytes      uint64               `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxDuration   *durationpb.Duration `protobuf:"bytes,4,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	MaxBytes      uint64               `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes" json:"max_bytes,omitempty"`
+	MaxDuration   *durationpb.Duration `protobuf:"bytes,4,opt,name=max_duration,json=maxDuration" json:"max_duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,11 +998,11 @@ func (x *Probe) GetMaxDuration() *durationpb.Duration {
 // MemoryChange is the memory of a rank that its destination lacks.
 type MemoryChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
 	// What Precopy would send.
-	CopyBytes uint64 `protobuf:"varint,2,opt,name=copy_bytes,json=copyBytes,proto3" json:"copy_bytes,omitempty"`
+	CopyBytes uint64 `protobuf:"varint,2,opt,name=copy_bytes,json=copyBytes" json:"copy_bytes,omitempty"`
 	// What keeps changing, and is left to the blackout.
-	OmittedBytes  uint64 `protobuf:"varint,3,opt,name=omitted_bytes,json=omittedBytes,proto3" json:"omitted_bytes,omitempty"`
+	OmittedBytes  uint64 `protobuf:"varint,3,opt,name=omitted_bytes,json=omittedBytes" json:"omitted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,10 +1061,10 @@ func (x *MemoryChange) GetOmittedBytes() uint64 {
 // Scan finds what moving ranks have changed since their last Precopy, or else since their last save.
 type Scan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Ranks []uint32               `protobuf:"varint,1,rep,packed,name=ranks" json:"ranks,omitempty"`
 	// For each rank, its destination's store, which receives the new blocks of this operation's images
 	// while they are written. It reads from the source whatever did not arrive.
-	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses,proto3" json:"destination_addresses,omitempty"`
+	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses" json:"destination_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1116,13 +1116,13 @@ func (x *Scan) GetDestinationAddresses() []string {
 // Receive loads images of moving ranks on their destination. They do not run before Place.
 type Receive struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Job    *gangpb.Job            `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Images []*RankImage           `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
-	Source string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Job    *gangpb.Job            `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Images []*RankImage           `protobuf:"bytes,2,rep,name=images" json:"images,omitempty"`
+	Source string                 `protobuf:"bytes,3,opt,name=source" json:"source,omitempty"`
 	// The images are from frozen ranks, not from Precopy.
-	Final bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,4,opt,name=final" json:"final,omitempty"`
 	// With final: that of the source.
-	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,10 +1195,10 @@ func (x *Receive) GetWorkAtRisk() *WorkAtRisk {
 // WorkAtRisk is how long a host's ranks have run since each cut that a restart may use.
 type WorkAtRisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceSavedCut *durationpb.Duration   `protobuf:"bytes,1,opt,name=since_saved_cut,json=sinceSavedCut,proto3" json:"since_saved_cut,omitempty"`
+	SinceSavedCut *durationpb.Duration   `protobuf:"bytes,1,opt,name=since_saved_cut,json=sinceSavedCut" json:"since_saved_cut,omitempty"`
 	// The latest cut, unless it is known to have committed, or 0.
-	PendingOperation uint64               `protobuf:"varint,2,opt,name=pending_operation,json=pendingOperation,proto3" json:"pending_operation,omitempty"`
-	SincePendingCut  *durationpb.Duration `protobuf:"bytes,3,opt,name=since_pending_cut,json=sincePendingCut,proto3" json:"since_pending_cut,omitempty"`
+	PendingOperation uint64               `protobuf:"varint,2,opt,name=pending_operation,json=pendingOperation" json:"pending_operation,omitempty"`
+	SincePendingCut  *durationpb.Duration `protobuf:"bytes,3,opt,name=since_pending_cut,json=sincePendingCut" json:"since_pending_cut,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1257,7 +1257,7 @@ func (x *WorkAtRisk) GetSincePendingCut() *durationpb.Duration {
 // Place announces a committed placement.
 type Place struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Job           *gangpb.Job            `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,7 +1303,7 @@ func (x *Place) GetJob() *gangpb.Job {
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If positive, ranks get SIGTERM and this long to exit, with no hold, and streams are not checked.
-	GracePeriod   *durationpb.Duration `protobuf:"bytes,1,opt,name=grace_period,json=gracePeriod,proto3" json:"grace_period,omitempty"`
+	GracePeriod   *durationpb.Duration `protobuf:"bytes,1,opt,name=grace_period,json=gracePeriod" json:"grace_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1348,9 +1348,9 @@ func (x *Stop) GetGracePeriod() *durationpb.Duration {
 type Signal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, it is sent at once, also during a pause. It is for a job that is ending.
-	Signal int32 `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signal int32 `protobuf:"varint,1,opt,name=signal" json:"signal,omitempty"`
 	// The job's signals that are due. A host delivers each once to each rank whose image lacks it.
-	Signals       []*gangpb.JobSignal `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
+	Signals       []*gangpb.JobSignal `protobuf:"bytes,2,rep,name=signals" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,9 +1402,9 @@ func (x *Signal) GetSignals() []*gangpb.JobSignal {
 // Throttle limits a neighbor for duration, and replaces the job's previous limits for that neighbor.
 type Throttle struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Duration *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	Duration *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration" json:"duration,omitempty"`
 	// Without it, every neighbor is cut as far as possible.
-	Restraint     *stragglerpb.Restraint `protobuf:"bytes,2,opt,name=restraint,proto3" json:"restraint,omitempty"`
+	Restraint     *stragglerpb.Restraint `protobuf:"bytes,2,opt,name=restraint" json:"restraint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,7 +1456,7 @@ func (x *Throttle) GetRestraint() *stragglerpb.Restraint {
 // Repin moves ranks to quieter CPUs of their host.
 type Repin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ranks         []uint32               `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Ranks         []uint32               `protobuf:"varint,1,rep,packed,name=ranks" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,9 +1500,9 @@ func (x *Repin) GetRanks() []uint32 {
 
 type RepinnedRank struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	FromCpus      []int32                `protobuf:"varint,2,rep,packed,name=from_cpus,json=fromCpus,proto3" json:"from_cpus,omitempty"`
-	ToCpus        []int32                `protobuf:"varint,3,rep,packed,name=to_cpus,json=toCpus,proto3" json:"to_cpus,omitempty"`
+	Rank          uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
+	FromCpus      []int32                `protobuf:"varint,2,rep,packed,name=from_cpus,json=fromCpus" json:"from_cpus,omitempty"`
+	ToCpus        []int32                `protobuf:"varint,3,rep,packed,name=to_cpus,json=toCpus" json:"to_cpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,35 +1560,35 @@ func (x *RepinnedRank) GetToCpus() []int32 {
 
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure" json:"failure,omitempty"`
 	// From Start and Receive: host process IDs by rank.
-	Pids map[uint32]int32 `protobuf:"bytes,2,rep,name=pids,proto3" json:"pids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Pids map[uint32]int32 `protobuf:"bytes,2,rep,name=pids" json:"pids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From Capture.
-	Counters []*vnetpb.StreamCounters `protobuf:"bytes,3,rep,name=counters,proto3" json:"counters,omitempty"`
+	Counters []*vnetpb.StreamCounters `protobuf:"bytes,3,rep,name=counters" json:"counters,omitempty"`
 	// From Save, Precopy and a migration's Capture.
-	Images []*RankImage `protobuf:"bytes,4,rep,name=images,proto3" json:"images,omitempty"`
+	Images []*RankImage `protobuf:"bytes,4,rep,name=images" json:"images,omitempty"`
 	// From Save on the coordinator's host.
-	Directory *gangpb.SavedImage `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	Logs      *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs,proto3" json:"logs,omitempty"`
-	HostFiles *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	Directory *gangpb.SavedImage `protobuf:"bytes,5,opt,name=directory" json:"directory,omitempty"`
+	Logs      *gangpb.SavedImage `protobuf:"bytes,6,opt,name=logs" json:"logs,omitempty"`
+	HostFiles *gangpb.SavedImage `protobuf:"bytes,15,opt,name=host_files,json=hostFiles" json:"host_files,omitempty"`
 	// From Save: the host's part of the job directory, if it has one.
-	DirectoryVolume *gangpb.SavedImage `protobuf:"bytes,70,opt,name=directory_volume,json=directoryVolume,proto3" json:"directory_volume,omitempty"`
+	DirectoryVolume *gangpb.SavedImage `protobuf:"bytes,70,opt,name=directory_volume,json=directoryVolume" json:"directory_volume,omitempty"`
 	// From Stop: the host has such a part, so it must take part in saving the output.
-	HasDirectoryVolume bool   `protobuf:"varint,71,opt,name=has_directory_volume,json=hasDirectoryVolume,proto3" json:"has_directory_volume,omitempty"`
-	StoredBytes        uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	HasDirectoryVolume bool   `protobuf:"varint,71,opt,name=has_directory_volume,json=hasDirectoryVolume" json:"has_directory_volume,omitempty"`
+	StoredBytes        uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes" json:"stored_bytes,omitempty"`
 	// From Throttle: the neighbor had a process.
-	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork,proto3" json:"throttled_work,omitempty"`
+	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork" json:"throttled_work,omitempty"`
 	// From Repin: the ranks for which a quieter CPU existed.
-	Repinned []*RepinnedRank `protobuf:"bytes,40,rep,name=repinned,proto3" json:"repinned,omitempty"`
+	Repinned []*RepinnedRank `protobuf:"bytes,40,rep,name=repinned" json:"repinned,omitempty"`
 	// From Capture.
-	WorkAtRisk *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
+	WorkAtRisk *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
 	// From Scan.
-	Changes        []*MemoryChange `protobuf:"bytes,16,rep,name=changes,proto3" json:"changes,omitempty"`
-	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference,proto3" json:"probe_reference,omitempty"`
+	Changes        []*MemoryChange `protobuf:"bytes,16,rep,name=changes" json:"changes,omitempty"`
+	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference" json:"probe_reference,omitempty"`
 	// From Probe.
-	BytesPerSecond float64 `protobuf:"fixed64,18,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	BytesPerSecond float64 `protobuf:"fixed64,18,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`
 	// From Prepare.
-	PrepareTimes  *gangpb.PrepareTimes `protobuf:"bytes,30,opt,name=prepare_times,json=prepareTimes,proto3" json:"prepare_times,omitempty"`
+	PrepareTimes  *gangpb.PrepareTimes `protobuf:"bytes,30,opt,name=prepare_times,json=prepareTimes" json:"prepare_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1744,10 +1744,10 @@ func (x *Result) GetPrepareTimes() *gangpb.PrepareTimes {
 
 type RankImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	Image *gangpb.SavedImage     `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
+	Image *gangpb.SavedImage     `protobuf:"bytes,2,opt,name=image" json:"image,omitempty"`
 	// In a migration of all of a host's ranks, one of them takes the host's part of the job directory along.
-	Volume        *MovingVolume `protobuf:"bytes,70,opt,name=volume,proto3" json:"volume,omitempty"`
+	Volume        *MovingVolume `protobuf:"bytes,70,opt,name=volume" json:"volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,9 +1805,9 @@ func (x *RankImage) GetVolume() *MovingVolume {
 
 type MovingVolume struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference []byte                 `protobuf:"bytes,1,opt,name=reference" json:"reference,omitempty"`
 	// An ancestor of the image that is in the job's checkpoint, if there is one.
-	Committed     *VolumeCopies `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed     *VolumeCopies `protobuf:"bytes,2,opt,name=committed" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,9 +1858,9 @@ func (x *MovingVolume) GetCommitted() *VolumeCopies {
 
 type VolumeCopies struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Reference []byte                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference []byte                 `protobuf:"bytes,1,opt,name=reference" json:"reference,omitempty"`
 	// The stores that have it pinned, besides the volume's host.
-	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1911,18 +1911,18 @@ func (x *VolumeCopies) GetAddresses() []string {
 
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Kind    FailureKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=gang.worker.v1.FailureKind" json:"kind,omitempty"`
-	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Kind    FailureKind            `protobuf:"varint,1,opt,name=kind,enum=gang.worker.v1.FailureKind" json:"kind,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message" json:"message,omitempty"`
 	// The host at fault, if one is known.
-	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,3,opt,name=host" json:"host,omitempty"`
 	// The job's exit code, for FAILURE_KIND_FATAL.
-	ExitCode int32 `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	ExitCode int32 `protobuf:"varint,4,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
 	// A rank was frozen in a state that cannot be saved and that usually passes, such as a vfork.
-	IsMomentary bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary,proto3" json:"is_momentary,omitempty"`
+	IsMomentary bool `protobuf:"varint,5,opt,name=is_momentary,json=isMomentary" json:"is_momentary,omitempty"`
 	// If set, the only evidence against host is that this host cannot reach it.
-	Reporter string `protobuf:"bytes,6,opt,name=reporter,proto3" json:"reporter,omitempty"`
+	Reporter string `protobuf:"bytes,6,opt,name=reporter" json:"reporter,omitempty"`
 	// Set if more is known than host and reporter say. Its host is unset.
-	Cause         *gangpb.Cause `protobuf:"bytes,50,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause         *gangpb.Cause `protobuf:"bytes,50,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2008,21 +2008,21 @@ func (x *Failure) GetCause() *gangpb.Cause {
 
 type Report struct {
 	state   protoimpl.MessageState    `protogen:"open.v1"`
-	Samples []*stragglerpb.RankSample `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
-	Signals *stragglerpb.HostSignals  `protobuf:"bytes,2,opt,name=signals,proto3" json:"signals,omitempty"`
+	Samples []*stragglerpb.RankSample `protobuf:"bytes,1,rep,name=samples" json:"samples,omitempty"`
+	Signals *stragglerpb.HostSignals  `protobuf:"bytes,2,opt,name=signals" json:"signals,omitempty"`
 	// Every rank of the host that has exited on its own.
-	Exits []*RankExit `protobuf:"bytes,3,rep,name=exits,proto3" json:"exits,omitempty"`
+	Exits []*RankExit `protobuf:"bytes,3,rep,name=exits" json:"exits,omitempty"`
 	// The ranks have run one whole interval past the newest saved cut.
-	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,4,opt,name=held" json:"held,omitempty"`
 	// Running time since the newest saved cut.
-	WorkAtRisk *durationpb.Duration `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk,proto3" json:"work_at_risk,omitempty"`
-	Failure    *Failure             `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	WorkAtRisk *durationpb.Duration `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
+	Failure    *Failure             `protobuf:"bytes,6,opt,name=failure" json:"failure,omitempty"`
 	// Hosts of the job that this host cannot reach.
-	UnreachableHosts []string `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
+	UnreachableHosts []string `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts" json:"unreachable_hosts,omitempty"`
 	// The bytes of the job's images that the host has written or sent. It changes while a save advances.
-	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
+	TransferredBytes uint64 `protobuf:"varint,20,opt,name=transferred_bytes,json=transferredBytes" json:"transferred_bytes,omitempty"`
 	// The host's ranks use much more memory than its staging memory holds.
-	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging,proto3" json:"may_overflow_staging,omitempty"`
+	MayOverflowStaging bool `protobuf:"varint,21,opt,name=may_overflow_staging,json=mayOverflowStaging" json:"may_overflow_staging,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2122,17 +2122,17 @@ func (x *Report) GetMayOverflowStaging() bool {
 
 type RankExit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Rank  uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank  uint32                 `protobuf:"varint,1,opt,name=rank" json:"rank,omitempty"`
 	// The exit code, or 128 plus the signal.
-	Code int32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Code int32 `protobuf:"varint,2,opt,name=code" json:"code,omitempty"`
 	// What happened, such as "was killed by signal 11 (segmentation fault)".
-	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Description string `protobuf:"bytes,3,opt,name=description" json:"description,omitempty"`
 	// The other ranks cannot finish: the rank aborted, was killed or left MPI unfinalized.
-	Abnormal bool                   `protobuf:"varint,4,opt,name=abnormal,proto3" json:"abnormal,omitempty"`
-	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Abnormal bool                   `protobuf:"varint,4,opt,name=abnormal" json:"abnormal,omitempty"`
+	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time" json:"time,omitempty"`
 	// SIGKILL came neither from the cluster nor from the rank's memory limit.
-	UnexplainedKill     bool `protobuf:"varint,6,opt,name=unexplained_kill,json=unexplainedKill,proto3" json:"unexplained_kill,omitempty"`
-	ExceededMemoryLimit bool `protobuf:"varint,20,opt,name=exceeded_memory_limit,json=exceededMemoryLimit,proto3" json:"exceeded_memory_limit,omitempty"`
+	UnexplainedKill     bool `protobuf:"varint,6,opt,name=unexplained_kill,json=unexplainedKill" json:"unexplained_kill,omitempty"`
+	ExceededMemoryLimit bool `protobuf:"varint,20,opt,name=exceeded_memory_limit,json=exceededMemoryLimit" json:"exceeded_memory_limit,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2218,7 +2218,7 @@ func (x *RankExit) GetExceededMemoryLimit() bool {
 
 type HostFileList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2262,8 +2262,8 @@ func (x *HostFileList) GetDigests() [][]byte {
 
 type ReadHostFileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2314,8 +2314,8 @@ func (x *ReadHostFileRequest) GetDigest() []byte {
 
 type BarrierRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Barrier       *pmipb.BarrierRequest  `protobuf:"bytes,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Barrier       *pmipb.BarrierRequest  `protobuf:"bytes,2,opt,name=barrier" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2366,9 +2366,9 @@ func (x *BarrierRequest) GetBarrier() *pmipb.BarrierRequest {
 
 type AppendLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Output        *gangpb.LogRecord      `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
-	EndOfStream   bool                   `protobuf:"varint,3,opt,name=end_of_stream,json=endOfStream,proto3" json:"end_of_stream,omitempty"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Output        *gangpb.LogRecord      `protobuf:"bytes,2,opt,name=output" json:"output,omitempty"`
+	EndOfStream   bool                   `protobuf:"varint,3,opt,name=end_of_stream,json=endOfStream" json:"end_of_stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2426,8 +2426,8 @@ func (x *AppendLogRequest) GetEndOfStream() bool {
 
 type ReadStdinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Job           *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2661,7 +2661,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06Shared\x12G\n" +
 	"\aBarrier\x12\x1e.gang.worker.v1.BarrierRequest\x1a\x1c.gang.pmi.v1.BarrierResponse\x12E\n" +
 	"\tAppendLog\x12 .gang.worker.v1.AppendLogRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
-	"\tReadStdin\x12 .gang.worker.v1.ReadStdinRequest\x1a\x0e.gang.v1.ChunkB7Z5github.com/gang-cluster/gang/internal/worker/workerpbb\x06proto3"
+	"\tReadStdin\x12 .gang.worker.v1.ReadStdinRequest\x1a\x0e.gang.v1.ChunkB>Z5github.com/gang-cluster/gang/internal/worker/workerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_worker_workerpb_worker_proto_rawDescOnce sync.Once
