@@ -53,3 +53,20 @@ A slack of a whole duration, instead of half, multiplied the holds at 55% by fiv
 Holds begin when one round of cuts occupies the busiest disk for about half of the interval. A cut must start one and a half durations
 before its deadline, so jobs cut 1.25 times in an interval, and a cut's second copies keep it from running beside most others.
 Admission is looser than that. It accepts jobs until full images of their memory limits would fill the stated bandwidth.
+
+## Narrow links
+
+Eight jobs of three ranks of 128 MiB ran on four separate machines whose links were capped at 400 Mbit/s, with a 60 s interval and paced transfers. One save took 14.5 s alone,
+and two on one host took 18 s together. So waiting, which helps on a disk, leaves a link idle. Cuts waited until their shortest recent duration was left, started together, and were late.
+
+| Cuts wait until this much is left | Holds on the links, one run of about 4 minutes | Seeds of 16 with a hold in the disk model above |
+|---|---|---|
+| The shortest duration; a third of the interval before the first cut | 12 | 0 |
+| 1.5 durations; half of the interval (chosen) | 0 | 1 |
+| 2 durations; half of the interval | | 7 |
+| 3 durations; three quarters | | The first seed, in its first interval |
+
+The second run also measured the least time between two cuts from the previous freeze, and no longer from its commit. It made 71 cuts instead of 44, nearly without a break, and the saves
+stretched to their deadline of 25 s. Its disturbed ratio was 0.967 against 0.988, so meeting the interval cost more than the holds had. Waiting that knows whether a disk or a link is the limit was not built.
+
+The first two cuts of an incarnation start half an interval before their deadline. With an eighth as their estimate, each of three runs with a restart and a 30 s interval had a hold.
