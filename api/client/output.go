@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -105,9 +104,7 @@ func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *g
 	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
 		err = reader.err
 	}
-	if recordErr := displaced.update(job, summary.DisplacedInputs, err == nil); recordErr != nil {
-		summary.Warnings = append(summary.Warnings, fmt.Sprintf("a resume will not restore the inputs that this output changed: %v", recordErr))
-	}
+	summary.Warnings = append(summary.Warnings, displaced.update(job, summary.DisplacedInputs, err == nil)...)
 	return summary, err
 }
 
