@@ -103,11 +103,12 @@ func (n *node) waitForPlainJobs(ctx context.Context, run runSpec, jobs []plainJo
 		harness.SleepUntil(ctx, time.Now().Add(n.referenceDuration))
 	}
 	for index, job := range jobs {
-		output, text := job.stdout, lastLineText
 		if run.isTruncated {
-			output, text = job.stderr, "step 2 time"
+			err = job.waitForText(job.stderr, "step 2 time")
+		} else { // Either stream can end first.
+			err = errors.Join(job.waitForText(job.stdout, lastLineText), job.waitForText(job.stderr, fmt.Sprintf("step %d time", n.stepCount)))
 		}
-		if err := job.waitForText(output, text); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		_, stdout, _ := strings.Cut(job.stdout.String(), "HYDRA_LAUNCH_END\n")
