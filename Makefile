@@ -33,8 +33,8 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 
 # test/e2e runs alone, because a rank moves away from noise only if another host is quiet.
 test: setup build ## Run all tests; those that start VMs need root
-	go test -json -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e) | $(CHECK_SKIPS)
-	go test -json -count 1 -timeout 30m ./test/e2e | $(CHECK_SKIPS)
+	go test -json -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e) | $(CHECK_SKIPS); exit_code=$$?; \
+	go test -json -count 1 -timeout 30m ./test/e2e | $(CHECK_SKIPS) && exit $$exit_code
 
 test-broken-simulation: ## Require that the simulation catches each deliberately broken build
 	go test -json -count 1 -timeout 30m ./test/simulation -run Broken -broken-builds | $(CHECK_SKIPS)
