@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/pacing"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	sourceTimeout = 30 * time.Second
 	// sourcePenalty is how long a source that failed is tried after the others.
 	sourcePenalty = 10 * time.Second
+	// sourceRetryDelay separates the attempts of a read that waits for its sources.
+	sourceRetryDelay = 100 * time.Millisecond
 )
 
 // source supplies the blocks that are not local.
@@ -29,7 +33,8 @@ type source interface {
 
 // sourceSet spreads requests over the sources of an image.
 type sourceSet struct {
-	sources []source
+	sources   []source
+	isAwaited atomic.Bool
 
 	mu           sync.Mutex
 	requestCount int
@@ -60,6 +65,19 @@ func (s *sourceSet) noteFailure(failed source) {
 		s.failureTimes = map[source]time.Time{}
 	}
 	s.failureTimes[failed] = time.Now()
+}
+
+// retryRead calls read once or, if the sources are awaited, for up to sourceTimeout while they are
+// unavailable. Between the calls it occupies no read slot of the store.
+func (s *sourceSet) retryRead(ctx context.Context, read func() error) error {
+	if !s.isAwaited.Load() {
+		return read()
+	}
+	startTime := time.Now()
+	return retry.Until(ctx, sourceRetryDelay, func() (isFinal bool, err error) {
+		err = read()
+		return !errors.Is(err, ErrUnavailable) || time.Since(startTime) >= sourceTimeout, err
+	})
 }
 
 // keepPolicy says whether a read fails when it cannot store the blocks that it downloaded. Only a

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -56,6 +58,33 @@ func TestTwoDamagedCopiesMakeOneImage(t *testing.T) {
 	third := startHost(t)
 	checkNoError(t, third.open(t, v.GetReference(), primary.address, replica.address).Fetch(t.Context()))
 	third.checkHeld(t, v)
+}
+
+func TestAwaitedSourceMayRefuseConnections(t *testing.T) {
+	_, replica, v := startPair(t, mebibyte)
+	address := replica.address
+	var refusalCount atomic.Int64
+	reader, err := Open(Config{Directory: testDirectory, FS: vfstest.New(), Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+		if refusalCount.Add(-1) >= 0 {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dialTCP(ctx, address)
+	}})
+	checkNoError(t, err)
+	defer reader.Close()
+	image, err := reader.OpenImage(t.Context(), testJob, v.GetReference(), []string{address})
+	checkNoError(t, err)
+	handle, err := image.Reopen()
+	checkNoError(t, err)
+
+	refusalCount.Store(8)
+	address = replica.cutPower(t).address
+	checkError(t, handle.ReadAt(t.Context(), make([]byte, pageSize), 0), ErrUnavailable)
+	image.WaitForSources()
+	checkContents(t, handle, v.model)
+	if count := refusalCount.Load(); count >= 0 {
+		t.Errorf("%d refusals are left, expected that the reads outlasted all", count)
+	}
 }
 
 func TestLostOnlyIfEverySourceAnswered(t *testing.T) {

@@ -77,6 +77,10 @@ func (i *Image) Close() {
 // downloads. It must precede any concurrent use of the image.
 func (i *Image) SkipPageCopies() { i.skipsPageCopies = true }
 
+// WaitForSources is for an image that a running job reads on demand: ReadAt and ListExtents then wait
+// as long for sources that refuse connections as for silent ones. It applies to all handles from Reopen.
+func (i *Image) WaitForSources() { i.sources.isAwaited.Store(true) }
+
 // GetReference returns the name under which any store can open the image.
 func (i *Image) GetReference() Reference { return encodeReference(i.lineage.id, i.root.top) }
 
@@ -137,7 +141,9 @@ func (i *Image) processPages(ctx context.Context, t tree, filter blockFilter, pr
 
 // ReadAt implements sparse.Reader.
 func (i *Image) ReadAt(ctx context.Context, buffer []byte, offset uint64) error {
-	return i.readPages(ctx, buffer, offset, func(ctx context.Context, batch []block) error { return i.copyPages(ctx, batch, buffer, offset) })
+	return i.sources.retryRead(ctx, func() error {
+		return i.readPages(ctx, buffer, offset, func(ctx context.Context, batch []block) error { return i.copyPages(ctx, batch, buffer, offset) })
+	})
 }
 
 // readPages zeroes the holes in buffer, which starts at offset, and has fill store its pages.
@@ -203,7 +209,15 @@ func clearHoles(buffer []byte, offset uint64, extents []sparse.Extent) {
 }
 
 // ListExtents implements sparse.Reader. It reads no node of a range that has no hole.
-func (i *Image) ListExtents(ctx context.Context, within sparse.Extent) ([]sparse.Extent, error) {
+func (i *Image) ListExtents(ctx context.Context, within sparse.Extent) (extents []sparse.Extent, err error) {
+	err = i.sources.retryRead(ctx, func() error {
+		extents, err = i.listExtents(ctx, within)
+		return err
+	})
+	return extents, err
+}
+
+func (i *Image) listExtents(ctx context.Context, within sparse.Extent) ([]sparse.Extent, error) {
 	pages, err := convertToPages(within)
 	if err == nil {
 		err = i.checkOpen()

@@ -70,6 +70,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
 		OnFatal:          j.recordFatalFailure,
 	})
+	image.WaitForSources()
 	return err
 }
 

@@ -68,7 +68,9 @@ func (i *sharedInput) getImage(ctx context.Context) (image *store.Image, err err
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if i.image == nil {
-		i.image, err = i.open(ctx)
+		if i.image, err = i.open(ctx); err == nil {
+			i.image.WaitForSources()
+		}
 	}
 	return i.image, err
 }

@@ -137,6 +137,7 @@ func (l *loadedVolume) close() {
 // adoptVolume takes ownership of loaded, and fetches its blocks in the background. The next save needs
 // them all, and reports it if one cannot be read.
 func (j *job) adoptVolume(loaded *loadedVolume) {
+	loaded.image.WaitForSources()
 	j.volume.Adopt(loaded.objects)
 	j.actions.Go(func() {
 		defer loaded.image.Close()
