@@ -57,6 +57,12 @@ On a plain queue the delay controller alone suffices: in the first trial, on a l
 - **An unbounded floor.** Eight jobs that were late at once put 4 MiB on each path, overflowed the shared queue, and streams timed out.
 - **Probes stood still for 10 s**, because their first byte was already in the TLS buffer while the reader waited on the socket for its timestamp.
 
+## Open: agents that share CPUs with ranks
+
+With 16 polling ranks and two agents on 8 CPUs, the scheduler's timers fired 10 to 30 ms late. It sent 5 to 30 MiB/s while the controller allowed over 100, since each chunk needs two
+wake-ups. Two changes were tried there, and neither removed the holds, so neither was kept: a deadline of the interval divided among the host's jobs, and a window and a burst that grow with the
+measured lateness. Granting whole frames while the agent is short of CPU time is the next thing to try.
+
 ## CPU time and the page cache
 
 `pwrite` took 12.0 of the agent's 20.9 CPU seconds in two saves: each page of cache was new memory, which a virtual machine must get from its host. With pages evicted after
