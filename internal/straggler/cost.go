@@ -17,16 +17,21 @@ const (
 // costModel estimates the job time that a move loses. For a migration, that only decides whether a
 // pre-copy starts, which measures the cost before the job stops.
 type costModel struct {
-	bytesPerSecond float64 // of one host
+	// saveBytesPerSecond is the rate of one host in the last save. Saves are paced, so a migration is at
+	// least as fast, and linkBytesPerSecond is what the last pre-copy has measured.
+	saveBytesPerSecond, linkBytesPerSecond float64
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
 	imageBytes    float64 // of the average VM; 0 before the first checkpoint
-	// measuredCost is the blackout for each VM that a pre-copy has predicted since the last checkpoint, or 0.
+	// measuredCost is the blackout for each VM that a pre-copy has predicted or a move has had since the last checkpoint, or 0.
 	measuredCost time.Duration
 }
 
 func newCostModel(memoryBytesPerVM uint64) costModel {
-	return costModel{bytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerVM)}
+	return costModel{
+		saveBytesPerSecond: defaultBytesPerSecond, linkBytesPerSecond: defaultBytesPerSecond,
+		changingBytes: defaultChangingShare * float64(memoryBytesPerVM),
+	}
 }
 
 func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64, duration time.Duration, hostCount int) {
@@ -41,7 +46,14 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 	// storedBytes includes the job directory, which does not move.
 	c.changingBytes = min(float64(storedBytes)/vmCount, c.imageBytes)
 	if hostBytes := float64(storedBytes) / float64(max(hostCount, 1)); hostBytes >= minMeasuredBytes && duration > 0 {
-		c.bytesPerSecond = hostBytes / duration.Seconds()
+		c.saveBytesPerSecond = hostBytes / duration.Seconds()
+	}
+}
+
+func (c *costModel) recordPrecopy(measured MoveMeasurement, vmCount int) {
+	c.measuredCost = measured.PredictedBlackout / time.Duration(vmCount)
+	if measured.BytesPerSecond > 0 {
+		c.linkBytesPerSecond = measured.BytesPerSecond
 	}
 }
 
@@ -49,12 +61,16 @@ func (c *costModel) predictMigration(vmCount int) time.Duration {
 	if c.measuredCost > 0 {
 		return time.Duration(vmCount) * c.measuredCost
 	}
-	return fixedMigrationCost + toDuration(float64(vmCount)*c.changingBytes/c.bytesPerSecond)
+	bytesPerSecond := c.linkBytesPerSecond
+	if c.imageBytes > 0 {
+		bytesPerSecond = max(bytesPerSecond, c.saveBytesPerSecond)
+	}
+	return fixedMigrationCost + toDuration(float64(vmCount)*c.changingBytes/bytesPerSecond)
 }
 
 // predictRestart returns the cost of a restart that fetches the images of vmCount VMs.
 func (c *costModel) predictRestart(vmCount int, lostWork time.Duration) time.Duration {
-	return fixedRestartCost + lostWork + toDuration(float64(vmCount)*c.imageBytes/c.bytesPerSecond)
+	return fixedRestartCost + lostWork + toDuration(float64(vmCount)*c.imageBytes/c.saveBytesPerSecond)
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

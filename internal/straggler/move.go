@@ -35,7 +35,7 @@ func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasur
 		return ErrNoiseEnded
 	}
 	m.move.action.PredictedCost = measured.PredictedBlackout
-	m.costs.measuredCost = measured.PredictedBlackout / time.Duration(m.countVMs(action.Ranks))
+	m.costs.recordPrecopy(measured, m.countVMs(action.Ranks))
 	if m.move.benefit.estimateGain(now) < measured.PredictedBlackout {
 		return ErrTooCostly
 	}
@@ -48,8 +48,10 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 		return
 	}
 	finished.actualCost = outcome.JobTimeLost
-	m.limits.addCost(now, min(outcome.JobTimeLost, minStallRatio*finished.action.PredictedCost))
+	cost := min(outcome.JobTimeLost, minStallRatio*finished.action.PredictedCost) // The rest is an accident.
+	m.limits.addCost(now, cost)
 	if outcome.Err == nil {
+		m.costs.measuredCost = cost / time.Duration(m.countVMs(action.Ranks))
 		finished.appliedTime = now
 		host.episode, host.attempt, host.hasStraggler, host.failedMoveCount, host.noiseTime = nil, nil, false, 0, now
 		return

@@ -16,6 +16,9 @@ const (
 	moveHorizon = 15 * time.Second
 	// A loss that has no visible source, or that the job's pace does not confirm, counts from this age on.
 	lastingAge = time.Minute
+	// From strongStallShare on, CPU noise needs no confirmation by the pace, whose history may hold earlier noise.
+	// A smaller loss during a save may be the save's own, and counts once that has ended.
+	strongStallShare = 0.2
 	// analyticsWeight is the job time that a second of a stopped neighbor is worth.
 	analyticsWeight = 0.1
 	// minNoiseLimit is the noise that a destination may always have.
@@ -63,10 +66,14 @@ func (b moveBenefit) estimateGain(now time.Time) time.Duration {
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
 	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
 		loss := m.detector.MeasureLoss(e.baseline, e.onset)
+		isStrong := e.worst.StallShare >= strongStallShare
+		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
 		switch age := now.Sub(e.onset); {
-		case e.worst.HasVisibleSource && loss.IsSignificant:
+		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated:
+			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case isDistinct && e.worst.HasVisibleSource && loss.IsSignificant:
 			return moveBenefit{episode: e, lossShare: min(loss.Share, e.worst.StallShare)}
-		case e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
+		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
 			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
 		case age >= lastingAge && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
 			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}

@@ -174,6 +174,87 @@ func TestSavesAreNotNoise(t *testing.T) {
 	}
 }
 
+func TestSystemWorkThatASaveDisplacesIsNotNoise(t *testing.T) {
+	s := newSimulation(1, 4, 6, true)
+	s.hasSpareCores = true
+	var noisyRankCPU float64
+	s.getDisturbance = func(now time.Duration, rank int, _ string) (d disturbance) {
+		// On each host it stays with one rank for 2 s.
+		if hostIndex := rank / 6; s.isSaving && rank%6 == (int(now/(2*time.Second))+hostIndex)%6 {
+			d.cpu = 0.12 + 0.03*float64(hostIndex)
+		}
+		if rank == 8 {
+			d.cpu += noisyRankCPU
+		}
+		return d
+	}
+	for range 5 {
+		s.setSaving(true)
+		s.run(10 * time.Second)
+		s.setSaving(false)
+		s.run(20 * time.Second)
+	}
+	if len(s.events) > 0 {
+		t.Fatalf("%d events, expected none; the first is %v", len(s.events), s.events[0])
+	}
+	s.setSaving(true)
+	s.run(3 * time.Second)
+	noisyRankCPU = 1
+	if s.run(time.Second); len(s.actions) != 1 || s.actions[0].Kind != Repin || !slices.Equal(s.actions[0].Ranks, []int{8}) {
+		t.Errorf("actions are %v, expected a re-pin of rank 8 within 1 s", s.actions)
+	}
+}
+
+func TestOnlyStrongNoiseMovesRanksDuringASave(t *testing.T) {
+	for slowdown, expectedCount := range map[float64]int{0.2: 0, 0.5: 1} {
+		s := newSimulation(1, 4, 1, true)
+		s.run(onset)
+		s.setSaving(true)
+		s.disturbHost("host-1", onset, disturbance{cpu: slowdown})
+		if s.run(10 * time.Second); len(s.actions) != expectedCount {
+			t.Errorf("slowdown %v: actions during the save are %v, expected %d", slowdown, s.actions, expectedCount)
+		}
+		s.setSaving(false)
+		if s.run(2 * time.Second); len(s.listActions(Migrate)) != 1 {
+			t.Errorf("slowdown %v: actions are %v, expected one migration by 2 s after the save", slowdown, s.actions)
+		}
+	}
+}
+
+func TestEarlierNoiseDoesNotHideStrongCPUNoise(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.moveErr = ErrNoDestination
+	for range 4 {
+		s.disturbHost("host-1", s.now+10*time.Second, disturbance{cpu: 1})
+		s.run(30 * time.Second)
+	}
+	start := s.now + 10*time.Second
+	s.moveErr, s.actions = nil, nil
+	s.disturbHost("host-2", start, disturbance{cpu: 0.8})
+	s.run(13 * time.Second)
+	if !slices.ContainsFunc(s.listActions(Migrate), func(a timedAction) bool { return a.Host == "host-2" }) {
+		t.Errorf("actions are %v, expected a migration from host-2 within 3 s", s.actions)
+	}
+}
+
+func TestPacedSaveDoesNotMakeAMoveLookCostly(t *testing.T) {
+	s := newSimulation(6, 4, 1, true)
+	s.isMoveSlow = true
+	recordSave := func() { s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{800e6}, 4), 3200e6, 20*time.Second) }
+	recordSave()
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	if s.run(onset + 3*time.Second); len(s.actions) != 1 {
+		t.Fatalf("actions are %v, expected a migration within 3 s", s.actions)
+	}
+	measured := MoveMeasurement{BytesPerSecond: 100e6, PredictedBlackout: 8 * time.Second}
+	err := s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[0].Action, measured)
+	s.mitigator.ReportOutcome(traceStart.Add(s.now), s.actions[0].Action, Outcome{Err: err})
+	recordSave()
+	if actual, expected := s.mitigator.costs.predictMigration(1), 8*time.Second+fixedMigrationCost; actual != expected {
+		t.Errorf("predicted cost after the next save is %v, expected %v at the measured rate", actual, expected)
+	}
+}
+
 func TestHostThatIsSlowerByNatureIsLeft(t *testing.T) {
 	for hasEvidence, expectedCount := range map[bool]int{true: 1, false: 0} {
 		s := newSimulation(1, 4, 1, true)

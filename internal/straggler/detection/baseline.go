@@ -8,12 +8,17 @@ const (
 	// fenceFactor is that of Tukey's fence for far outliers. Among hundreds of jittery hosts, some
 	// always lie beyond the usual 1.5.
 	fenceFactor = 3
+	// transferFenceFactor covers the spread of the hosts' most delayed ranks during a transfer.
+	transferFenceFactor = 3
 )
 
 // baseline is what is normal among a job's hosts now.
 type baseline struct {
 	// contention is that of the quieter ranks. Up to contentionFence, it is within the hosts' usual spread.
 	contention, contentionFence float64
+	// transferFence is the contention that a transfer can explain. The agent and the network stack then fill
+	// the CPUs without ranks on all hosts, so that system work overflows onto one rank after another.
+	transferFence float64
 	// work, longTermWork, steal and probeSeconds are absolute. workRatio is to each rank's quiet history.
 	work, longTermWork, steal, probeSeconds float64
 	workRatio                               float64
@@ -58,6 +63,11 @@ func computeBaseline(ranks []*rankHistory, sensitivity memorySensitivity) baseli
 		b.contentionFence = upper + fenceFactor*(upper-lower)
 	}
 	if len(byHost) > 1 {
+		hostValues = hostValues[:0]
+		for _, hostRanks := range byHost {
+			hostValues = append(hostValues, computeRankQuantile(hostRanks, 1, getContention))
+		}
+		b.transferFence = 1 + transferFenceFactor*(selectQuantile(hostValues, 0.5)-1)
 		b.work = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.work })
 		b.longTermWork = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.measures.longTermWork })
 		b.steal = computeHostQuantile(0.5, func(r *rankHistory) float64 { return r.recent[steal] })

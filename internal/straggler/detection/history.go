@@ -213,6 +213,9 @@ func (r *rankHistory) estimateCPULoss(rates usage, b baseline) float64 {
 	fence := normal + minDeviations*r.deviation/max(r.deviationWeight, 1)
 	if r.sample.GetDedicatedCpus() {
 		normal, fence = min(normal, b.contention), min(fence, b.contentionFence)
+		if b.isTransferring && r.loss.cause == "" {
+			fence = max(fence, b.transferFence)
+		}
 	} else {
 		fence = max(minSharedContentionRatio*normal, min(fence, maxSharedContentionRatio*normal))
 	}
