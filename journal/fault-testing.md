@@ -268,7 +268,7 @@ Every hunk that removes a line from an existing test or from the checker was rea
 | `jobspec`: `TestEnvironmentHasOnlyDefault...`; `run.txtar` | Variables are inherited, and a closed pipe does not cancel | Intended. The new tests compare the whole environment, keep both error cases, and require that no report shows a value |
 | `vnet`: an unread datagram refuses a cut | Removed | It required the endless retry. `TestUnreadDatagramsAndRefusalSurvive` requires the datagrams |
 | `driver`: a signal is not repeated | It is repeated | Intended: hosts count signals, and a cluster test requires one delivery |
-| `jobfs`: `TestFailureBlocksRequestsUntilAbandon` | One report for a storage error | As strict: it also forbids a further report |
+| `jobfs`: `TestFailureBlocksRequestsUntilDisconnect` | One report for a storage error | As strict: it also forbids a further report |
 | `leader`: transitions, upload timeout, `TestBatchJobs` | Canceled jobs resume; a lease replaces 6 hours; three hosts | As strict: a succeeded job still cannot change, and a batch job's output needs a second host |
 | `state`: `TestOutdatedLogIsNotUsedAgain` | Raft itself panics, in a child process | Stricter |
 | `zone`, `e2e`: skips | Decided without the product | Stricter |

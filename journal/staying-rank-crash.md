@@ -33,7 +33,7 @@ clusters of one or two CPUs with two CPU hogs each. The machine had 8 virtual CP
 | With the fix | 5,439 | 0 |
 
 All 15 were at the same instruction of `libuct`. 13 of them came in the 4,260 migrations on two CPUs, as all the runs with the fix
-were. `TestReadableSocketIsReadableAfterRewiring` failed in four of its six runs without the fix.
+were. `TestReadableSocketIsReadableAfterReconnection` failed in four of its six runs without the fix.
 
 ## Wrong guesses
 

@@ -27,7 +27,7 @@ import (
 
 const (
 	uploadChunkBytes = 1 << 20
-	abandonTimeout   = 3 * time.Second
+	cleanupTimeout   = 3 * time.Second
 )
 
 // SubmitOptions are the optional settings of SubmitJob.
@@ -84,7 +84,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 		return c.uploadDirectory(ctx, request, response, func(w io.Writer) error { return jobfs.PackInput(ctx, options.InputDirectory, w, packOptions) })
 	})
 	if err != nil {
-		c.abandonJob(ctx, job.GetId())
+		c.removeIncompleteJob(ctx, job.GetId())
 		return nil, err
 	}
 	if current, err := c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err == nil {
@@ -130,7 +130,7 @@ func listOutputOnlyPaths(spec *gangpb.JobSpec, options SubmitOptions) (paths []s
 	return paths, nil
 }
 
-// createJobWithGracePeriod outlasts ctx by abandonTimeout. The job may exist although the call was
+// createJobWithGracePeriod outlasts ctx by cleanupTimeout. The job may exist although the call was
 // canceled, and only the response has the ID with which to remove it.
 func (c *Client) createJobWithGracePeriod(ctx context.Context, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
 	if err := ctx.Err(); err != nil {
@@ -138,7 +138,7 @@ func (c *Client) createJobWithGracePeriod(ctx context.Context, request *gangpb.C
 	}
 	callCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(abandonTimeout, cancel) })()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })()
 	return c.CreateJob(callCtx, request)
 }
 
@@ -233,9 +233,9 @@ func (w *uploadWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// abandonJob ignores errors: the caller already has one to report.
-func (c *Client) abandonJob(ctx context.Context, jobID string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+// removeIncompleteJob ignores errors: the caller already has one to report.
+func (c *Client) removeIncompleteJob(ctx context.Context, jobID string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	request := &gangpb.JobRequest{Job: jobID}
 	_, _ = c.CancelJob(ctx, request)

@@ -109,7 +109,7 @@ func (*modelledRank) Freeze(context.Context) error { return nil }
 func (*modelledRank) Resume() error                { return nil }
 func (*modelledRank) Stop(context.Context) error   { return nil }
 func (*modelledRank) ForkBase()                    {}
-func (*modelledRank) Abandon()                     {}
+func (*modelledRank) Disconnect()                  {}
 func (*modelledRank) Close()                       {}
 func (*modelledRank) ListPIDs() map[uint32]int32   { return nil }
 func (*modelledRank) IsRunning() bool              { return false }

@@ -31,7 +31,7 @@ const (
 // sizeFactors scale the memory of the jobs in turn. Their mean is 1.
 var sizeFactors = []float64{0.5, 1, 2, 0.5}
 
-// withoutStaggering makes the leader plan each cut as if no other job had booked one.
+// withoutStaggering makes the leader plan each cut as if no other job had reserved one.
 var withoutStaggering = []mutation.Substitution{{
 	File: "internal/manager/leader/plan.go", Old: "if other != j && other.cut != nil {", New: "if false {",
 }}

@@ -77,7 +77,7 @@ func (a *agent) runSession() error {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
-		watchdog.NoteAnswer()
+		watchdog.RecordAnswer()
 		a.leaderContactSeconds.Store(time.Now().Unix())
 		a.witness.Observe(directive.DiskRevisions)
 		if !directive.Unchanged {

@@ -53,13 +53,13 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 	}
 	d.server, err = jobfs.NewServer(j.ctx, jobfs.ServerConfig{
 		Image: d.input, SharedInputs: d.sharedInputs.ListReaders(),
-		ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.abandon, OnFatal: j.abandon,
+		ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory,
 	})
 	if err != nil {
 		return d, err
 	}
-	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.abandon, OnFatal: j.abandon})
-	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.abandon})
+	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory})
+	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory})
 	owner := j.description.Owner
 	d.mount, err = d.client.Mount(j.ctx, jobfs.MountConfig{Path: d.mountPath, UID: owner.GetUid(), GID: owner.GetGid()})
 	return d, err
@@ -95,7 +95,7 @@ func (d *jobDirectory) dialServer(context.Context) (net.Conn, error) {
 func (d *jobDirectory) release() error {
 	var err error
 	if d.mount != nil {
-		d.mount.Abandon()
+		d.mount.Disconnect()
 		err = d.mount.Unmount()
 	}
 	if d.client != nil {

@@ -32,10 +32,10 @@ type job struct {
 	// ctx ends when the job is withdrawn from the host.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// directoryCtx also ends, with abandon, when the job directory can no longer be served.
-	directoryCtx context.Context
-	abandon      context.CancelCauseFunc
-	savePermit   *semaphore.Weighted
+	// directoryCtx also ends, with cancelDirectory, when the job directory can no longer be served.
+	directoryCtx    context.Context
+	cancelDirectory context.CancelCauseFunc
+	savePermit      *semaphore.Weighted
 	// group is set while the program runs.
 	group atomic.Pointer[zone.BatchGroup]
 	// log is nil if opening it failed with logErr.
@@ -60,7 +60,7 @@ func (r *Runner) newJob(description *gangpb.Job) *job {
 		signals: make(chan syscall.Signal), stopRequested: make(chan struct{}), ended: make(chan struct{}),
 	}
 	j.ctx, j.cancel = context.WithCancel(context.Background())
-	j.directoryCtx, j.abandon = context.WithCancelCause(j.ctx)
+	j.directoryCtx, j.cancelDirectory = context.WithCancelCause(j.ctx)
 	j.log, j.logErr = joblog.Open(j.ctx, filepath.Join(j.directory, logDirectoryName), nil)
 	return j
 }
@@ -83,7 +83,7 @@ func (j *job) kill(cause error) {
 }
 
 func (j *job) run() {
-	defer j.abandon(nil)
+	defer j.cancelDirectory(nil)
 	directory, err := j.openDirectory()
 	defer func() {
 		if err := directory.close(); err != nil {
@@ -99,7 +99,7 @@ func (j *job) run() {
 		return
 	}
 	// A process that waits for a request to the job directory cannot be killed.
-	defer context.AfterFunc(j.directoryCtx, directory.mount.Abandon)()
+	defer context.AfterFunc(j.directoryCtx, directory.mount.Disconnect)()
 	result := j.buildResult(j.runInZone(directory.mountPath))
 	close(j.ended)
 	err = j.writeOutput(directory, func(output Output) error { return j.config.Commit(j.ctx, j.description, output, result) })

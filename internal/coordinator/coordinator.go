@@ -109,7 +109,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 			MemoryBytesPerRank: job.Spec.MemoryBytesPerRank,
 		}),
 	}
-	c.adoptPlacement()
+	c.trackPlacement()
 	c.startRanks()
 	return c, c.takeEffects()
 }
@@ -169,8 +169,8 @@ func (c *Coordinator) getIncarnation() *gangpb.JobIncarnation {
 	return &gangpb.JobIncarnation{JobId: c.job.Id, Incarnation: c.job.Incarnation}
 }
 
-// adoptPlacement tracks exactly the coordinator's host and the hosts that have ranks.
-func (c *Coordinator) adoptPlacement() {
+// trackPlacement tracks exactly the coordinator's host and the hosts that have ranks.
+func (c *Coordinator) trackPlacement() {
 	var placement []string
 	for _, entry := range c.job.ListRankPlacements() {
 		placement = append(placement, entry.Host)

@@ -235,7 +235,7 @@ func (t *cut) commit(c *Coordinator, saved results) {
 func (t *cut) recordCommit(c *Coordinator) {
 	c.job.Checkpoint, c.savedOperation = t.checkpoint, t.number
 	maps.Copy(c.job.Addresses, t.plan.Addresses)
-	// Settle also ends the hold on the hosts that ranks have moved to during the save.
+	// Finish also ends the hold on the hosts that ranks have moved to during the save.
 	t.involveHosts(c.listHosts())
 	if t.continuation.EndsIncarnation() {
 		c.phase = jobOver
@@ -282,7 +282,7 @@ func (t *cut) abort(c *Coordinator, cause error) {
 		c.mitigator.RecordPause(t.freezeTime, c.now)
 	}
 	if t.phase >= cutPresaving {
-		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, getBlamedHost(cause), fmt.Sprintf("aborted: %v", cause)))
+		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, getFaultyHost(cause), fmt.Sprintf("aborted: %v", cause)))
 	}
 	var retried []Task
 	for _, task := range t.tasks {

@@ -75,14 +75,14 @@ func (e *ending) decide(result *gangpb.JobResult, gracePeriod time.Duration) {
 	}
 }
 
-// decideFromStopRequest adds note, unless it is empty, to the request's reason.
-func (e *ending) decideFromStopRequest(note string) {
+// decideFromStopRequest adds detail, unless it is empty, to the request's reason.
+func (e *ending) decideFromStopRequest(detail string) {
 	result, gracePeriod := proto.CloneOf(e.stopRequest), terminationGracePeriod
 	if result.IsForced {
 		gracePeriod = 0
 	}
-	if note != "" {
-		result.Reason += "; " + note
+	if detail != "" {
+		result.Reason += "; " + detail
 	}
 	e.decide(result, gracePeriod)
 }

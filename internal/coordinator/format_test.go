@@ -41,7 +41,7 @@ func formatRequest(message proto.Message) string {
 	switch request := message.(type) {
 	case *workerpb.Command:
 		appendIf(true, "operation=%d", request.Operation)
-		appendIf(request.GetSettle() != nil && request.SavedOperation == request.Operation, "committed")
+		appendIf(request.GetFinish() != nil && request.SavedOperation == request.Operation, "committed")
 		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:
 		appendIf(request.Deadline != nil, "deadline=%v", request.Deadline.AsDuration())

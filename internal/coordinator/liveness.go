@@ -48,7 +48,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		return
 	}
 	wasHeld := c.isHeld()
-	c.detector.overload.NoteAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
+	c.detector.overload.RecordAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
 	state.mayOverflowStaging = report.MayOverflowStaging
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })

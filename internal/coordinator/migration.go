@@ -240,7 +240,7 @@ func (m *migration) placeRanks(c *Coordinator) {
 	for position, rank := range m.ranks {
 		c.job.Ranks[rank].Host = m.destinations[position]
 	}
-	c.adoptPlacement()
+	c.trackPlacement()
 	c.requireHosts(&m.operation, m.source)
 	c.runStep(m, m.involvedHosts, pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: c.describeJob()}}})
 }

@@ -181,7 +181,7 @@ func (c *Coordinator) endOperation(owner protocol, cause error) {
 	owner.end(c, cause)
 	if !c.isOver() {
 		for _, host := range current.involvedHosts {
-			c.settleHost(host, current.number)
+			c.finishOnHost(host, current.number)
 		}
 	}
 }
@@ -194,15 +194,15 @@ func (c *Coordinator) interruptOperations() {
 	}
 }
 
-// settleHost tells host that an operation is over, and repeats that while the host has ranks. A
+// finishOnHost tells host that an operation is over, and repeats that while the host has ranks. A
 // host outside the job drops its part when the leader withdraws the incarnation from it.
-func (c *Coordinator) settleHost(host string, operation uint64) {
-	command := &workerpb.Command{Step: &workerpb.Command_Settle{Settle: &workerpb.Settle{}}}
+func (c *Coordinator) finishOnHost(host string, operation uint64) {
+	command := &workerpb.Command{Step: &workerpb.Command_Finish{Finish: &workerpb.Finish{}}}
 	c.broadcast([]string{host}, operation, command, func(_ results, failure *workerpb.Failure) {
 		switch {
 		case failure == nil || c.hosts[host] == nil:
 		case failure.Kind == workerpb.Transient:
-			c.runAfter(retryDelay, func() { c.settleHost(host, operation) })
+			c.runAfter(retryDelay, func() { c.finishOnHost(host, operation) })
 		default:
 			c.handleFailure(failure)
 		}

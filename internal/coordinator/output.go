@@ -118,18 +118,18 @@ func (*outputSave) end(c *Coordinator, cause error) {
 	switch {
 	case e.saveCount < maxFinalSaveCount:
 	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
-		c.abandonOutput(e.stopRequest, cause)
+		c.endWithoutOutput(e.stopRequest, cause)
 	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
 		if !errors.Is(cause, ErrRefused) {
 			failure := workerpb.NewFailure(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
 			failure.Host = c.job.Coordinator
-			if blamed := getBlamedHost(cause); slices.Contains(e.outputHosts, blamed) {
-				failure.Host = blamed
+			if faultyHost := getFaultyHost(cause); slices.Contains(e.outputHosts, faultyHost) {
+				failure.Host = faultyHost
 			}
 			c.restartAfter(failure)
 		}
 	case c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
-		c.abandonOutput(e.result, cause)
+		c.endWithoutOutput(e.result, cause)
 	}
 }
 
@@ -140,8 +140,8 @@ func getFinalSavePeriod(cause error) time.Duration {
 	return finalSavePeriod
 }
 
-// abandonOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
-func (c *Coordinator) abandonOutput(result *gangpb.JobResult, cause error) {
+// endWithoutOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
+func (c *Coordinator) endWithoutOutput(result *gangpb.JobResult, cause error) {
 	result = proto.CloneOf(result)
 	result.Reason += "; " + c.job.Checkpoint.DescribeUnsavedOutput(cause.Error())
 	c.endWithoutSaving(result)

@@ -15,7 +15,7 @@ func (c *Coordinator) requestRestart(reason string, suspectHosts ...string) {
 	c.endIncarnation(&gangpb.RequestRestartRequest{Reason: reason, Cause: cause, SuspectHosts: suspectHosts})
 }
 
-// restartAfter ends the incarnation, and passes on whom cause blames.
+// restartAfter ends the incarnation, and passes on the host to which cause is attributed.
 func (c *Coordinator) restartAfter(cause error) {
 	failure := workerpb.ClassifyError(cause, workerpb.Transient)
 	if failure.Reporter == "" {

@@ -37,8 +37,8 @@ import (
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
 //
-// OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [blame=HOST]". Requests that no
-// operation waits for, such as Settle, are printed and then succeed at once.
+// OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [faulty=HOST]". Requests that no
+// operation waits for, such as Finish, are printed and then succeed at once.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := &scenario{}
@@ -189,8 +189,8 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 			}}
 		case kind != "":
 			failureKind := workerpb.FailureKind(workerpb.FailureKind_value["FAILURE_KIND_"+strings.ToUpper(kind)])
-			blamed := cmp.Or(getArgument[string](t, data, "blame"), request.Host)
-			reply.Message = &workerpb.Result{Failure: workerpb.NewHostFailure(failureKind, blamed, errors.New(kind+" failure"))}
+			faultyHost := cmp.Or(getArgument[string](t, data, "faulty"), request.Host)
+			reply.Message = &workerpb.Result{Failure: workerpb.NewHostFailure(failureKind, faultyHost, errors.New(kind+" failure"))}
 		default:
 			reply.Message = s.buildSuccess(request)
 			if result, isResult := reply.Message.(*workerpb.Result); isResult {
@@ -260,7 +260,7 @@ func (s *scenario) perform(effects coordinator.Effects) {
 func isAwaited(message proto.Message) bool {
 	switch request := message.(type) {
 	case *workerpb.Command:
-		return request.GetSettle() == nil
+		return request.GetFinish() == nil
 	case *gangpb.PlanCheckpointRequest:
 		return request.Deadline == nil
 	case *gangpb.FinishMigrationRequest:

@@ -111,7 +111,7 @@ func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 	s.history.Add(duration)
 }
 
-// backOffAfterAbort delays the next attempt and avoids the host that the failure blames.
+// backOffAfterAbort delays the next attempt and avoids the host to which the failure is attributed.
 func (c *Coordinator) backOffAfterAbort(cause error) {
 	s := &c.schedule
 	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
@@ -140,7 +140,7 @@ func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
 	}
 }
 
-func getBlamedHost(cause error) string {
+func getFaultyHost(cause error) string {
 	return workerpb.ClassifyError(cause, workerpb.Transient).Host
 }
 

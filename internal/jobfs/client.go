@@ -32,7 +32,7 @@ type ClientConfig struct {
 	CacheDirectory string
 	Logger         *slog.Logger
 	// OnFailure, if set, is called once, on its own goroutine, when a mount can no longer be served.
-	// Requests then block until the mount is abandoned. The job must restart.
+	// Requests then block until the mount is disconnected. The job must restart.
 	OnFailure func(error)
 }
 
@@ -73,20 +73,20 @@ func (c *Client) Mount(ctx context.Context, config MountConfig) (*Mount, error) 
 		err = c.registerMount(mount)
 	}
 	if err != nil {
-		mount.Abandon()
+		mount.Disconnect()
 		return nil, errors.Join(fmt.Errorf("mount job directory for rank %d: %w", config.Rank, err), mount.Unmount())
 	}
 	return mount, nil
 }
 
-// Close abandons and unmounts all mounts.
+// Close disconnects and unmounts all mounts.
 func (c *Client) Close() {
 	c.cancel()
 	c.mu.Lock()
 	mounts := slices.Collect(maps.Keys(c.mounts))
 	c.mu.Unlock()
 	for _, mount := range mounts {
-		mount.Abandon()
+		mount.Disconnect()
 		if err := mount.Unmount(); err != nil {
 			c.config.Logger.Warn("unmount of job directory failed", "rank", mount.config.Rank, "error", err)
 		}

@@ -31,7 +31,7 @@ func TestSmallWritesShareRequestsAndJoinTheCut(t *testing.T) {
 	job.checkpoint(mounts...)
 	job.restart()
 	for index, name := range []string{"a", "b"} {
-		_ = unix.Close(descriptors[index]) // Its mount is abandoned.
+		_ = unix.Close(descriptors[index]) // Its mount is disconnected.
 		expectEqual(t, "contents of "+name, job.mount(1, index).readText(name), strings.Repeat(record, recordCount))
 	}
 }

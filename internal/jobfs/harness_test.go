@@ -161,13 +161,13 @@ type testImage struct{ *sparsetest.Image }
 
 func (testImage) Close() {}
 
-// openVolumeLocked creates the volume of a host. The first one of an incarnation adopts all saved images.
+// openVolumeLocked creates the volume of a host. The first one of an incarnation imports all saved images.
 func (j *testJob) openVolumeLocked(host int) *Volume {
 	volume := NewVolume(VolumeConfig{ScratchDirectory: j.directory, OnFailure: func(err error) { j.failures <- err }})
 	if j.volumes == nil {
 		j.volumes = map[int]*Volume{}
 		for _, image := range j.volumeImages {
-			volume.Adopt(must(LoadVolumeImage(context.Background(), testImage{image})))
+			volume.Import(must(LoadVolumeImage(context.Background(), testImage{image})))
 		}
 	}
 	j.volumes[host] = volume
@@ -184,7 +184,7 @@ func (j *testJob) getVolume(host int) *Volume {
 func (j *testJob) moveVolume(source, destination int) {
 	if snapshot := must(j.getVolume(source).Snapshot()); snapshot != nil {
 		image, _ := writeTestVolume(snapshot)
-		j.getVolume(destination).Adopt(must(LoadVolumeImage(context.Background(), testImage{image})))
+		j.getVolume(destination).Import(must(LoadVolumeImage(context.Background(), testImage{image})))
 	}
 	j.getVolume(source).Clear()
 }

@@ -54,7 +54,7 @@ func TestRandomLocksMatchPlainDirectory(t *testing.T) {
 func TestLocksSurviveRestartAndMigration(t *testing.T) {
 	for name, replaceMount := range map[string]func(*testJob, testMount){
 		"restart":   func(job *testJob, old testMount) { job.checkpoint(old); job.restart() },
-		"migration": func(_ *testJob, old testMount) { old.Abandon() },
+		"migration": func(_ *testJob, old testMount) { old.Disconnect() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			job := startJob(t, createFiles(t.TempDir(), map[string]string{"file": ""}))

@@ -35,7 +35,7 @@ for line in sys.stdin: print(eval(line), flush=True)'`)
 	p := mappingProcess{must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))}
 	check(command.Start())
 	t.Cleanup(func() {
-		mount.Abandon()
+		mount.Disconnect()
 		_, _ = p.input.Close(), command.Wait()
 	})
 	return p
@@ -109,7 +109,7 @@ func TestConflictingSharedMappingIsFatal(t *testing.T) {
 			var caller sync.WaitGroup
 			caller.Go(func() { _ = unix.Truncate(other.getPath("shared"), 3) })
 			t.Cleanup(func() {
-				other.Abandon()
+				other.Disconnect()
 				caller.Wait()
 			})
 		},

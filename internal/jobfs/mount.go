@@ -40,7 +40,7 @@ type Mount struct {
 	client     *Client
 	connection *connection
 	id         uint64
-	// ctx ends when the mount is abandoned or unmounted.
+	// ctx ends when the mount is disconnected or unmounted.
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
 	device        *fusedev.Device
@@ -96,7 +96,7 @@ func (m *Mount) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.noteLockedInodes(response.LockedInodes...)
+	m.recordLockedInodes(response.LockedInodes...)
 	if m.device, err = fusedev.Mount(m.config.Path, m.handleRequest); err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (m *Mount) FinishRestore(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("finish restore of job directory of rank %d: %w", m.config.Rank, err)
 	}
-	m.noteLockedInodes(response.LockedInodes...)
+	m.recordLockedInodes(response.LockedInodes...)
 	m.isActive.Store(true)
 	for _, inode := range response.OutdatedInodes {
 		m.device.InvalidatePages(inode)
@@ -187,12 +187,12 @@ func (m *Mount) answerInvalidation(inode uint64) {
 	}
 }
 
-// Abandon makes pending and later requests fail without reaching the server. The rank's locks and
+// Disconnect makes pending and later requests fail without reaching the server. The rank's locks and
 // unlinked files stay for its next mount. A process that waits for a request cannot be killed, so
-// call Abandon before killing a VM whose server may be unreachable.
-func (m *Mount) Abandon() { m.detach(true) }
+// call Disconnect before killing a VM whose server may be unreachable.
+func (m *Mount) Disconnect() { m.detach(true) }
 
-// Unmount removes the mount. Unless it was abandoned, this releases its locks and unlinked files.
+// Unmount removes the mount. Unless it was disconnected, this releases its locks and unlinked files.
 func (m *Mount) Unmount() error {
 	m.detach(false)
 	m.unmountOnce.Do(func() {

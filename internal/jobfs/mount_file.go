@@ -22,9 +22,9 @@ const (
 // fileHandle is an open file description. Only the sequential request handler uses reads and writes.
 type fileHandle struct {
 	isReadOnly bool
-	// isMappingNoted is set once the server knows that the handle fills the page cache.
-	isMappingNoted atomic.Bool
-	reads, writes  accessPattern
+	// isMappingRegistered is set once the server knows that the handle fills the page cache.
+	isMappingRegistered atomic.Bool
+	reads, writes       accessPattern
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {

@@ -23,7 +23,7 @@ func decodeLockRequest(request fusedev.Request, message []byte) *jobfspb.LockReq
 	return &jobfspb.LockRequest{Lock: lock, Owner: lockowner.Convert(input.Owner), Handle: input.Fh, Wait: request.Opcode == fusedev.OpSetlkw}
 }
 
-func (m *Mount) noteLockedInodes(inodes ...uint64) {
+func (m *Mount) recordLockedInodes(inodes ...uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, inode := range inodes {

@@ -49,8 +49,8 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 	// The kernel names a lock owner in every read except those that fill the page cache.
 	if read.isForMapping = input.ReadFlags&fuse.READ_LOCKOWNER == 0; read.isForMapping {
 		read.readAhead = mappingReadAhead
-		if !handle.isMappingNoted.Load() {
-			m.noteMappingAndRead(read, handle)
+		if !handle.isMappingRegistered.Load() {
+			m.registerMappingAndRead(read, handle)
 			return
 		}
 	} else {
@@ -94,13 +94,13 @@ func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
 	return isRead
 }
 
-// noteMappingAndRead fills no page before the server knows that it has to invalidate it.
-func (m *Mount) noteMappingAndRead(read fileRead, handle *fileHandle) {
+// registerMappingAndRead fills no page before the server knows that it has to invalidate it.
+func (m *Mount) registerMappingAndRead(read fileRead, handle *fileHandle) {
 	m.hasMappings.Store(true)
 	remote := m.newRequest(read.Request)
-	remote.Operation = &jobfspb.Request_NoteMapping{NoteMapping: &jobfspb.Mapping{IsWritable: !handle.isReadOnly}}
+	remote.Operation = &jobfspb.Request_RegisterMapping{RegisterMapping: &jobfspb.Mapping{IsWritable: !handle.isReadOnly}}
 	m.connection.send(remote, nil, func(*jobfspb.Response, []byte) {
-		handle.isMappingNoted.Store(true)
+		handle.isMappingRegistered.Store(true)
 		go m.serveRead(read)
 	})
 }

@@ -157,7 +157,7 @@ func TestSnapshotStoresOnlyChangedPages(t *testing.T) {
 	expectEqual(t, "bytes of one data page, the tree and the volume's index", job.checkpoint(mount), 3*4096)
 }
 
-func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {
+func TestFailureBlocksRequestsUntilDisconnect(t *testing.T) {
 	for name, injectFailure := range map[string]func(*testJob){
 		"connection": func(job *testJob) { check(job.serverConns[0].Close()) },
 		"storage":    func(job *testJob) { check(job.server.storage.scratch.Close()) },
@@ -186,8 +186,8 @@ func TestFailureBlocksRequestsUntilAbandon(t *testing.T) {
 				t.Fatalf("truncate and read returned %v, expected them to block", err)
 			case <-time.After(50 * time.Millisecond):
 			}
-			mount.Abandon()
-			expectEqual(t, "a call fails after Abandon", <-results != nil, true)
+			mount.Disconnect()
+			expectEqual(t, "a call fails after Disconnect", <-results != nil, true)
 		})
 	}
 }
@@ -199,7 +199,7 @@ func TestJobDoesNotDependOnHostWithoutRunningRanks(t *testing.T) {
 	expectEqual(t, "contents", destination.readText("file"), "source")
 	survivor := job.mount(2, 1)
 	job.moveVolume(0, 2)
-	source.Abandon()
+	source.Disconnect()
 	check(job.serverConns[1].Close())
 	expectEqual(t, "contents after the move", survivor.readText("file"), "source")
 	survivor.writeText("file", "new")

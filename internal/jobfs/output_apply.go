@@ -121,8 +121,8 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	// Other removals wait until all files are durable, so that a failed transfer of a renamed file
 	// leaves its old name.
 	a.removeTemporaryFiles(".")
-	obstacles, otherRemovals := a.planRemovals()
-	if err := a.applyRemovals(obstacles); err != nil {
+	conflicts, otherRemovals := a.planRemovals()
+	if err := a.applyRemovals(conflicts); err != nil {
 		return err
 	}
 	a.markPath(".", originExisting)

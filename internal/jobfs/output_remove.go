@@ -101,7 +101,7 @@ func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
 
 // planRemovals returns the removals that must precede the writes because a new entry needs the path,
 // and all others. In both, a directory follows its contents.
-func (a *applier) planRemovals() (obstacles, others []removal) {
+func (a *applier) planRemovals() (conflicts, others []removal) {
 	modes := make(map[string]uint32, len(a.changes.entries))
 	for _, entry := range a.changes.entries {
 		modes[string(entry.Path)] = entry.Mode
@@ -128,12 +128,12 @@ func (a *applier) planRemovals() (obstacles, others []removal) {
 			listedPath = path.Dir(listedPath)
 		}
 		if listedPath == candidate.localPath || !isDirectory(modes[listedPath]) {
-			obstacles = append(obstacles, candidate)
+			conflicts = append(conflicts, candidate)
 		} else {
 			others = append(others, candidate)
 		}
 	}
-	return obstacles, others
+	return conflicts, others
 }
 
 // findObsoleteOutput appends the earlier output at and below localPath that modes does not list with

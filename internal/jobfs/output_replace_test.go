@@ -99,7 +99,7 @@ type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
-func TestTransferRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
+func TestTransferRemovesOnlyOrphanedTemporaryFiles(t *testing.T) {
 	directory := t.TempDir()
 	job := startJob(t, directory)
 	job.runScript(t, job.mount(0, 0), "mkdir results; yes | head -c 100000 >results/history")

@@ -17,7 +17,7 @@ var (
 	// ErrMappingConflict reports that a rank wrote a file through a shared mapping while another
 	// rank had the file mapped or changed it. Page writeback cannot merge their changes.
 	ErrMappingConflict = errors.New("conflicting use of a shared file mapping by two ranks")
-	// ErrClosed reports the use of a closed server or client, or of an abandoned mount.
+	// ErrClosed reports the use of a closed server or client, or of an disconnected mount.
 	ErrClosed = errors.New("job directory is closed")
 )
 

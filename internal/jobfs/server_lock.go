@@ -19,7 +19,7 @@ const (
 //
 // Within one mount the kernel's owner value identifies the holder. That value does not survive a
 // restore, so the restored VM names the earlier owners (package lockowner). If the image of either
-// lacks them, an inherited lock belongs to the process with the same guest PID, whose next request adopts it.
+// lacks them, an inherited lock belongs to the process with the same guest PID, whose next request inherits it.
 type heldLock struct {
 	kind       jobfspb.Lock_Type
 	start, end uint64
@@ -179,14 +179,14 @@ func (s *Server) finishProbe(mount *attachment) {
 
 func (s *Server) getLock(c *call, request *jobfspb.LockRequest) {
 	if request.InheritedOwner != 0 {
-		adoptLocks(c, request)
+		transferLocks(c, request)
 	} else if conflict, ok := findConflict(c.node.getSharing().locks, newRequestedLock(c.mount, request)); ok {
 		c.response.ConflictingLock = conflict.encode()
 	}
 }
 
-// adoptLocks transfers the locks of request.InheritedOwner on an earlier mount to request.Owner.
-func adoptLocks(c *call, request *jobfspb.LockRequest) {
+// transferLocks transfers the locks of request.InheritedOwner on an earlier mount to request.Owner.
+func transferLocks(c *call, request *jobfspb.LockRequest) {
 	c.mount.hasNamedOwners = true
 	locks := c.node.getSharing().locks
 	for index, lock := range locks {

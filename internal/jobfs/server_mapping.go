@@ -15,8 +15,8 @@ import (
 // FUSE does not report mmap and munmap, so a file counts as mapped from the first page fault until the
 // rank closes it.
 
-// noteMapping ends the leases under which a client could overlook the mapping.
-func (s *Server) noteMapping(c *call, mapping *jobfspb.Mapping) error {
+// registerMapping ends the leases under which a client could overlook the mapping.
+func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 	sharing := c.node.getSharing()
 	open := sharing.opens[c.mount]
 	if open == nil {

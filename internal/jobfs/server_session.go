@@ -265,8 +265,8 @@ func (s *Server) dispatchInodeCall(c *call) error {
 		s.releaseProcessLocks(c, operation.ReleaseProcessLocks)
 	case *jobfspb.Request_CancelLockWait:
 		s.cancelLockWait(c, operation.CancelLockWait)
-	case *jobfspb.Request_NoteMapping:
-		return s.noteMapping(c, operation.NoteMapping)
+	case *jobfspb.Request_RegisterMapping:
+		return s.registerMapping(c, operation.RegisterMapping)
 	default:
 		return fmt.Errorf("request %d of rank %d has an unknown operation", c.request.Id, c.mount.rank)
 	}

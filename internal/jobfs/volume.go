@@ -47,7 +47,7 @@ type Volume struct {
 	createdCount int
 	// snapshots are those that have not ended, oldest first.
 	snapshots []*VolumeSnapshot
-	// announce, if set, tells the server about adopted objects.
+	// announce, if set, tells the server about imported objects.
 	announce func([]*jobfspb.ObjectKey)
 }
 
@@ -90,7 +90,7 @@ func (v *Volume) IsEmpty() bool {
 	return len(v.objects) == 0
 }
 
-// Clear deletes all objects, because another host has adopted them.
+// Clear deletes all objects, because another host has imported them.
 func (v *Volume) Clear() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -288,16 +288,16 @@ func (v *Volume) deleteObject(key objectKey, keepWritable bool) {
 	}
 }
 
-// Adopt adds the objects of image, none of which the volume has, and takes ownership of image. It reads
+// Import adds the objects of image, none of which the volume has, and takes ownership of image. It reads
 // nothing: the next snapshot's image includes them.
-func (v *Volume) Adopt(image *VolumeImage) {
+func (v *Volume) Import(image *VolumeImage) {
 	defer image.Close()
 	var keys []*jobfspb.ObjectKey
 	v.mu.Lock()
 	for _, saved := range image.objects {
 		image.retain()
-		adopted := &object{objectKey: objectKey{saved.Key.Inode, saved.Key.Id}, userCount: 1, image: image, slot: saved.Slot, end: saved.End}
-		v.objects[adopted.inode], keys = append(v.objects[adopted.inode], adopted), append(keys, saved.Key)
+		imported := &object{objectKey: objectKey{saved.Key.Inode, saved.Key.Id}, userCount: 1, image: image, slot: saved.Slot, end: saved.End}
+		v.objects[imported.inode], keys = append(v.objects[imported.inode], imported), append(keys, saved.Key)
 	}
 	image.objects = nil
 	announce := v.announce
@@ -307,7 +307,7 @@ func (v *Volume) Adopt(image *VolumeImage) {
 	}
 }
 
-// setAnnouncer calls announce with the volume's objects, and later with those that it adopts.
+// setAnnouncer calls announce with the volume's objects, and later with those that it imports.
 func (v *Volume) setAnnouncer(announce func([]*jobfspb.ObjectKey)) {
 	var keys []*jobfspb.ObjectKey
 	v.mu.Lock()

@@ -23,7 +23,7 @@ type Image interface {
 type VolumeImage struct {
 	image     Image
 	userCount atomic.Int64
-	// objects is the index, until a volume adopts the image.
+	// objects is the index, until a volume imports the image.
 	objects []*jobfspb.VolumeIndex_Object
 }
 

@@ -78,7 +78,7 @@ type frozenObject struct {
 
 // Write stores the snapshot as one image and ends it. The volume owns the image that writeImage returns,
 // and frees the scratch space of the snapshot. The base is the image that holds most of the volume, and
-// the objects of other images are copied, so a host saves one image however many it has adopted.
+// the objects of other images are copied, so a host saves one image however many it has imported.
 func (s *VolumeSnapshot) Write(ctx context.Context, writeImage WriteImageFunc) error {
 	defer s.Discard()
 	select {

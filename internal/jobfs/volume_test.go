@@ -120,7 +120,7 @@ func TestHostSavesOneImageAfterMovesAndRestarts(t *testing.T) {
 		}
 		mounts[2].flush()
 		job.moveVolume(2, 1)
-		mounts[2].Abandon()
+		mounts[2].Disconnect()
 		job.checkpoint(mounts[:2]...)
 		expectEqual(t, "volume images", len(job.volumeImages), 2)
 		job.restart()
@@ -184,6 +184,6 @@ func TestFailedVolumeFailsTheFlushAndTheSnapshot(t *testing.T) {
 	_, err := job.getVolume(0).Snapshot()
 	expectEqual(t, "the snapshot fails", err != nil, true)
 	expectEqual(t, "the flush fails", mount.Flush(t.Context()) != nil, true)
-	mount.Abandon()
-	expectEqual(t, "the write fails after Abandon", <-results != nil, true)
+	mount.Disconnect()
+	expectEqual(t, "the write fails after Disconnect", <-results != nil, true)
 }

@@ -36,7 +36,7 @@ func TestOverload(t *testing.T) {
 		var now time.Duration
 		for _, answer := range test.answers {
 			now = answer[0] * time.Second
-			overload.NoteAnswer(now, answer[1]*time.Second, liveness.DefaultTimeout)
+			overload.RecordAnswer(now, answer[1]*time.Second, liveness.DefaultTimeout)
 		}
 		if factor := overload.GetFactor(now); factor != test.expectedFactor {
 			t.Errorf("%s: the factor is %d, expected %d", name, factor, test.expectedFactor)
@@ -49,7 +49,7 @@ func TestWatchdogWaitsForSilence(t *testing.T) {
 		var watchdog liveness.Watchdog
 		var timeout *liveness.Timeout
 		startTime := time.Now()
-		time.AfterFunc(2*time.Second, watchdog.NoteAnswer)
+		time.AfterFunc(2*time.Second, watchdog.RecordAnswer)
 		if !watchdog.WaitForSilence(t.Context(), timeout.Get) || time.Since(startTime).Round(time.Second) != 5*time.Second {
 			t.Errorf("WaitForSilence returned after %v, expected true after 5s", time.Since(startTime))
 		}

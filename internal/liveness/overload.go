@@ -5,8 +5,8 @@ import "time"
 const (
 	// overloadPeerCount peers that were silent together, and all returned, show an overload.
 	overloadPeerCount = 3
-	// overloadMemory is how long such evidence extends the timeout.
-	overloadMemory = 30 * time.Second
+	// overloadRetention is how long such evidence extends the timeout.
+	overloadRetention = 30 * time.Second
 	// silenceMargin is the ratio of the extended timeout to the silence that was seen.
 	silenceMargin = 3
 )
@@ -25,8 +25,8 @@ type peerReturn struct {
 	time, silence time.Duration
 }
 
-// NoteAnswer records that a peer answered at now, after silence. timeout is not extended.
-func (o *Overload) NoteAnswer(now, silence, timeout time.Duration) {
+// RecordAnswer records that a peer answered at now, after silence. timeout is not extended.
+func (o *Overload) RecordAnswer(now, silence, timeout time.Duration) {
 	if silence < timeout/2 {
 		return
 	}
@@ -43,7 +43,7 @@ func (o *Overload) NoteAnswer(now, silence, timeout time.Duration) {
 	for factor < MaxFactor && time.Duration(factor)*timeout < silenceMargin*shortest {
 		factor *= 2
 	}
-	o.expiries[factor] = now + overloadMemory
+	o.expiries[factor] = now + overloadRetention
 }
 
 // GetFactor returns the factor of the timeout at now: 1, 2, 4 or MaxFactor.

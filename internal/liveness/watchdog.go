@@ -15,8 +15,8 @@ type Watchdog struct {
 	hasAnswer atomic.Bool
 }
 
-// NoteAnswer ends the silence.
-func (w *Watchdog) NoteAnswer() {
+// RecordAnswer ends the silence.
+func (w *Watchdog) RecordAnswer() {
 	w.hasAnswer.Store(true)
 }
 

@@ -22,19 +22,19 @@ type clusterService struct {
 	manager *manager
 }
 
-// errSettling makes querySettled try again.
-var errSettling = errors.New("agents are still connecting to the new leader")
+// errLeaderStarting makes queryAfterStartup try again.
+var errLeaderStarting = errors.New("agents are still connecting to the new leader")
 
-// querySettled is query for an answer that depends on which hosts are up.
-func querySettled[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
+// queryAfterStartup is query for an answer that depends on which hosts are up.
+func queryAfterStartup[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
 	for {
 		reply, err := query(ctx, m, func(core *leader.Core, caller pki.Identity) (none Reply, err error) {
-			if core.IsSettling() {
-				return none, errSettling
+			if core.IsStarting() {
+				return none, errLeaderStarting
 			}
 			return apply(core, caller)
 		})
-		if !errors.Is(err, errSettling) {
+		if !errors.Is(err, errLeaderStarting) {
 			return reply, err
 		}
 		time.Sleep(leader.TickInterval)
@@ -42,7 +42,7 @@ func querySettled[Reply proto.Message](ctx context.Context, m *manager, apply fu
 }
 
 func (s *clusterService) CreateJob(ctx context.Context, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
-	return querySettled(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CreateJobResponse, error) {
+	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CreateJobResponse, error) {
 		return core.CreateJob(caller, request)
 	})
 }
@@ -96,7 +96,7 @@ func (s *clusterService) RemoveJob(ctx context.Context, request *gangpb.JobReque
 }
 
 func (s *clusterService) ListHosts(ctx context.Context, _ *emptypb.Empty) (*gangpb.ListHostsResponse, error) {
-	return querySettled(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListHostsResponse, error) {
+	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListHostsResponse, error) {
 		return &gangpb.ListHostsResponse{Hosts: core.ListHosts()}, nil
 	})
 }

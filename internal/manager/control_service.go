@@ -69,7 +69,7 @@ func (s *controlService) ReportDamagedCopy(ctx context.Context, request *gangpb.
 
 func (s *controlService) ReportOutput(ctx context.Context, job *gangpb.Job) (*emptypb.Empty, error) {
 	// A holder that has not connected yet would be dropped from the record.
-	return querySettled(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
+	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
 		return &emptypb.Empty{}, core.ReportOutput(caller.Name, job)
 	})
 }

@@ -37,7 +37,7 @@ func TestLosingTheLeaderRestartsNoJob(t *testing.T) {
 	c.expectEventCount(gangpb.EventHostFailed, 0)
 }
 
-func TestStalledLeaderBlamesNoHost(t *testing.T) {
+func TestStalledLeaderFailsNoHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.startHosts(4)

@@ -193,7 +193,7 @@ func (r *request) isWorthRepeating(coordinator *leader.Coordinator, err error) b
 	}) == nil
 }
 
-// callCoordinator abandons the call when the incarnation or the term ends, because a paused agent
+// callCoordinator cancels the call when the incarnation or the term ends, because a paused agent
 // would never answer it.
 func (r *request) callCoordinator(coordinator *leader.Coordinator, send sendFunc) error {
 	agent, err := r.getAgent(coordinator.Address)

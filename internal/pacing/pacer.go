@@ -90,9 +90,9 @@ func (p *Pacer) IsBacklogged() bool {
 	return len(p.waiting) >= backlogFrameCount
 }
 
-// NoteUrgentFrame reports that this host sends or receives an urgent frame of length bytes. Other transfers
+// RecordUrgentFrame reports that this host sends or receives an urgent frame of length bytes. Other transfers
 // from and to this host then yield.
-func (p *Pacer) NoteUrgentFrame(length int) {
+func (p *Pacer) RecordUrgentFrame(length int) {
 	if p != nil && length >= minUrgentBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()

@@ -123,7 +123,7 @@ func TestUrgentFramesOfEitherHostPreemptASave(t *testing.T) {
 			checkRate(t, "the save alone", measureRates(sleepFor(2*time.Second), save)[0], 0.7*linkRate, 1.01*linkRate)
 			checkRate(t, "the pre-empted save", measureRates(func() {
 				for range 400 {
-					host.NoteUrgentFrame(frameBytes)
+					host.RecordUrgentFrame(frameBytes)
 					time.Sleep(10 * time.Millisecond)
 				}
 			}, save)[0], 0.2*mebibyte, 3*mebibyte)
@@ -205,7 +205,7 @@ func TestSaveDoesNotWaitForRanksThatNeverCompute(t *testing.T) {
 func TestWaitEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender := newTestLink(t, linkRate).addSender(0)
-		sender.NoteUrgentFrame(frameBytes)
+		sender.RecordUrgentFrame(frameBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), preemptionTime/2)
 		defer cancel()
 		if _, err := sender.Admit(ctx, NewTransfer(Demand{Class: Save}), "receiver", frameBytes); !errors.Is(err, context.DeadlineExceeded) {

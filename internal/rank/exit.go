@@ -144,7 +144,7 @@ func (r *Rank) Stop(ctx context.Context) error {
 		return nil
 	}
 	r.frozen = nil
-	// Kill waits for a guest that is blocked on the job directory, which only Abandon would release.
+	// Kill waits for a guest that is blocked on the job directory, which only Disconnect would release.
 	r.tasks.Go(machine.Kill)
 	return r.waitUntilExited(ctx)
 }

@@ -70,7 +70,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	var err error
 	g.network, err = h.Network.OpenJob(vnet.JobConfig{
 		ID: job.Id, Incarnation: job.Incarnation, Secret: job.NetworkSecret, HostName: h.Name,
-		Placement: listLocations(job), OnPoison: g.reportBroken, FailureTimeout: h.FailureTimeout,
+		Placement: listLocations(job), OnStreamFailure: g.reportBroken, FailureTimeout: h.FailureTimeout,
 	})
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func classifyError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, vnet.ErrPoisoned):
+	case errors.Is(err, vnet.ErrStreamFailed):
 		return workerpb.NewFailure(workerpb.Broken, err)
 	case errors.Is(err, vnet.ErrUnsupported) || isPermanentlyUnsupported(err):
 		return workerpb.NewFailure(workerpb.Fatal, err)

@@ -39,7 +39,7 @@ type Rank struct {
 	group *group
 	// index is the position of the VM in Job.ranks.
 	index int
-	// ctx ends when the rank is abandoned.
+	// ctx ends when the rank is disconnected.
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
@@ -63,7 +63,7 @@ type Rank struct {
 	// unsupportedCount counts the captures in a row that found state that cannot be saved.
 	unsupportedCount int
 
-	// exited is closed once the VM has ended and its output is flushed, or it is abandoned.
+	// exited is closed once the VM has ended and its output is flushed, or it is disconnected.
 	exited chan struct{}
 
 	mu      sync.Mutex
@@ -217,18 +217,18 @@ func (r *Rank) signalMember(machine *vm.VM, m *member, signal syscall.Signal) {
 	}
 }
 
-// Abandon implements worker.Rank.
-func (r *Rank) Abandon() {
+// Disconnect implements worker.Rank.
+func (r *Rank) Disconnect() {
 	r.markStopping()
 	r.cancel()
 	if r.mount != nil {
-		r.mount.Abandon()
+		r.mount.Disconnect()
 	}
 }
 
 // Close implements worker.Rank.
 func (r *Rank) Close() {
-	r.Abandon()
+	r.Disconnect()
 	r.EndCapture()
 	if r.endpoint != nil {
 		r.endpoint.Close()

@@ -84,7 +84,7 @@ func (r *Rank) Start(ctx context.Context, operation uint64) error {
 	case r.loaded != nil:
 		return r.finishRestore(ctx, operation)
 	default:
-		return r.rewire(ctx, operation)
+		return r.reconnectStreams(ctx, operation)
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	}
 	r.endpoint.SetGuestPID(machine.GetPID())
 	r.reclaimCPUs()
-	r.adoptMachine(machine)
+	r.attachMachine(machine)
 	return nil
 }
 
@@ -151,7 +151,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 			return err
 		}
 		r.restoration, r.frozen = nil, frozen
-		r.adoptMachine(machine)
+		r.attachMachine(machine)
 		return errors.Join(r.publishCPUTimes(machine), r.mount.SetLockedCacheSlots(state.LockedCacheSlots), r.mount.FinishRestore(ctx))
 	})
 }
@@ -184,8 +184,8 @@ func (r *Rank) restoreExit(ctx context.Context, operation uint64, exit *workerpb
 	return nil
 }
 
-// rewire replaces the streams that lead to ranks that have moved.
-func (r *Rank) rewire(ctx context.Context, operation uint64) error {
+// reconnectStreams replaces the streams that lead to ranks that have moved.
+func (r *Rank) reconnectStreams(ctx context.Context, operation uint64) error {
 	return r.endpoint.ReconnectAndInstall(ctx, operation, func(sockets map[uint64]*os.File) error {
 		if r.frozen == nil || len(sockets) == 0 {
 			return nil
@@ -194,7 +194,7 @@ func (r *Rank) rewire(ctx context.Context, operation uint64) error {
 	})
 }
 
-func (r *Rank) adoptMachine(machine *vm.VM) {
+func (r *Rank) attachMachine(machine *vm.VM) {
 	if r.isShared() {
 		r.watchMembers(machine)
 	} else {
@@ -212,7 +212,7 @@ func (r *Rank) adoptMachine(machine *vm.VM) {
 	}
 }
 
-// reportStreamsClosed does nothing if forwarding has ended because the VM is abandoned.
+// reportStreamsClosed does nothing if forwarding has ended because the VM is disconnected.
 func (r *Rank) reportStreamsClosed(machine *vm.VM) {
 	if r.ctx.Err() == nil {
 		machine.ReportStreamsClosed()

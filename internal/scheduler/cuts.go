@@ -47,7 +47,7 @@ func (h *CutHistory) EstimateRequiredTime(interval time.Duration) time.Duration 
 }
 
 // ComputeWaitMargin returns the time before its deadline at which a cut waits for others no longer.
-// The shortest recent cut is the one that met the least contention. Those that have waited in vain all
+// The shortest recent cut is the one that met the least contention. Those that have waited without effect all
 // start together, so it gets half as much again. See journal/staggering.md.
 func (h *CutHistory) ComputeWaitMargin(interval time.Duration) time.Duration {
 	if len(h.durations) == 0 {
@@ -74,10 +74,10 @@ type Cut struct {
 // has its hosts to itself then gives up part of the slack (journal/cut-slack.md).
 //
 // A disk completes a sync only after the writes before it, so a short cut that meets a long one takes
-// as long. It therefore allows for the longest of the booked cuts on its hosts, up to a third of deadline.
-func (c Cut) computeLatestDelay(deadline time.Duration, booked []Cut) time.Duration {
+// as long. It therefore allows for the longest of the reserved cuts on its hosts, up to a third of deadline.
+func (c Cut) computeLatestDelay(deadline time.Duration, reserved []Cut) time.Duration {
 	var blocking time.Duration
-	for _, other := range booked {
+	for _, other := range reserved {
 		for host := range c.Shares {
 			blocking = max(blocking, time.Duration(other.Shares[host]*float64(other.Duration)))
 		}
@@ -90,7 +90,7 @@ func (c Cut) computeLatestDelay(deadline time.Duration, booked []Cut) time.Durat
 	return max(deadline-max(c.Duration, min(blocking, deadline/3))-slack, 0)
 }
 
-// competitor is a booked cut that, beside another, exceeds some host's budget by excess.
+// competitor is a reserved cut that, beside another, exceeds some host's budget by excess.
 type competitor struct {
 	start, end time.Time
 	excess     float64
@@ -98,14 +98,14 @@ type competitor struct {
 
 // ScheduleCut returns the delay from now after which cut should start, so that it commits within
 // deadline and starts within periodEnd, when the job's period ends. Down to a quarter of the delay that
-// deadline permits, it is the one at which contention with the booked cuts and earliness cost least.
-func ScheduleCut(now time.Time, deadline, periodEnd time.Duration, cut Cut, booked []Cut) time.Duration {
-	permittedDelay := cut.computeLatestDelay(deadline, booked)
+// deadline permits, it is the one at which contention with the reserved cuts and earliness cost least.
+func ScheduleCut(now time.Time, deadline, periodEnd time.Duration, cut Cut, reserved []Cut) time.Duration {
+	permittedDelay := cut.computeLatestDelay(deadline, reserved)
 	latestDelay := min(permittedDelay, max(periodEnd, 0))
 	var competitors []competitor
 	// The cost is linear between the delays at which the cut touches another.
 	delays := []time.Duration{latestDelay}
-	for _, other := range booked {
+	for _, other := range reserved {
 		if excess := cut.computePeakLoad([]Cut{other}) - 1; excess > 0 {
 			end := other.Start.Add(other.Duration)
 			competitors = append(competitors, competitor{other.Start, end, excess})
@@ -135,10 +135,10 @@ func computeContention(start time.Time, duration time.Duration, competitors []co
 	return seconds
 }
 
-// MustWait reports whether a cut that is due would contend with booked cuts that have started. Cuts
+// MustWait reports whether a cut that is due would contend with reserved cuts that have started. Cuts
 // that share a disk all end with the last of them. They then seem long, start early, and meet again.
-func (c Cut) MustWait(now time.Time, booked []Cut) bool {
-	started := slices.DeleteFunc(slices.Clone(booked), func(other Cut) bool { return other.Start.After(now) })
+func (c Cut) MustWait(now time.Time, reserved []Cut) bool {
+	started := slices.DeleteFunc(slices.Clone(reserved), func(other Cut) bool { return other.Start.After(now) })
 	return c.computePeakLoad(started) > maxStartLoad
 }
 

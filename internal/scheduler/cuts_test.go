@@ -16,17 +16,17 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 		seconds := func(high int, label string) time.Duration {
 			return time.Duration(rapid.IntRange(1, high).Draw(t, label)) * time.Second
 		}
-		var booked []Cut
+		var reserved []Cut
 		for range rapid.IntRange(1, 12).Draw(t, "job count") {
 			deadline, host := seconds(600, "deadline"), formatHostName(rapid.IntRange(0, 2).Draw(t, "host"))
 			cut := Cut{Duration: seconds(60, "duration"), Shares: map[string]float64{host: 1}}
-			latest := cut.computeLatestDelay(deadline, booked)
-			delay := ScheduleCut(now, deadline, deadline, cut, booked)
+			latest := cut.computeLatestDelay(deadline, reserved)
+			delay := ScheduleCut(now, deadline, deadline, cut, reserved)
 			if delay < 0 || delay > latest || delay > 0 && delay+cut.Duration*3/2 > deadline {
 				t.Fatalf("delay is %v for deadline %v and duration %v", delay, deadline, cut.Duration)
 			}
 			getOverlap := func(delay time.Duration) (overlap time.Duration) {
-				for _, other := range booked {
+				for _, other := range reserved {
 					if start := other.Start.Sub(now); other.Shares[host] > 0 {
 						overlap += max(0, min(start+other.Duration, delay+cut.Duration)-max(start, delay))
 					}
@@ -39,7 +39,7 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 				}
 			}
 			cut.Start = now.Add(delay)
-			booked = append(booked, cut)
+			reserved = append(reserved, cut)
 		}
 	})
 }
@@ -47,8 +47,8 @@ func TestCutsMeetDeadlinesAndHaveTheLeastCost(t *testing.T) {
 func TestContentionDoesNotShortenTheShortestPeriod(t *testing.T) {
 	const periodEnd = modelInterval / maxCutsPerInterval
 	now, shares := time.Unix(0, 0), map[string]float64{"host": 1}
-	booked := []Cut{{Start: now.Add(periodEnd / 2), Duration: periodEnd, Shares: shares}}
-	if delay := ScheduleCut(now, modelInterval, periodEnd, Cut{Duration: time.Second, Shares: shares}, booked); delay != periodEnd {
+	reserved := []Cut{{Start: now.Add(periodEnd / 2), Duration: periodEnd, Shares: shares}}
+	if delay := ScheduleCut(now, modelInterval, periodEnd, Cut{Duration: time.Second, Shares: shares}, reserved); delay != periodEnd {
 		t.Errorf("delay is %v, expected %v", delay, periodEnd)
 	}
 }
@@ -92,12 +92,12 @@ func createModelJobs(origin time.Time, random *rand.Rand) (jobs []*modelJob) {
 }
 
 // advance does what a coordinator and the leader do in one tick. idleTimes says when each disk becomes idle.
-func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, booked []Cut) {
+func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, reserved []Cut) {
 	canWait := modelInterval-now.Sub(j.savedTime) > j.history.ComputeWaitMargin(modelInterval)
 	switch {
 	case now.Before(j.cut.Start) || now.Before(j.requestEnd):
-	case j.requestCount == 0 && canWait && j.cut.MustWait(now, booked):
-		j.cut.Duration = 0 // It is no longer booked.
+	case j.requestCount == 0 && canWait && j.cut.MustWait(now, reserved):
+		j.cut.Duration = 0 // It is no longer reserved.
 	case j.requestCount == 0:
 		j.cut.Start, j.cut.Duration = now, j.history.EstimateDuration(modelInterval)
 		j.write(now, idleTimes, j.seconds)
@@ -107,7 +107,7 @@ func (j *modelJob) advance(now time.Time, idleTimes map[string]time.Time, booked
 		j.history.Add(now.Sub(j.cut.Start))
 		j.requestCount, j.savedTime, j.cut.Duration = 0, j.cut.Start, j.history.EstimateDuration(modelInterval)
 		j.cutCount++
-		j.cut.Start = now.Add(ScheduleCut(now, j.savedTime.Add(modelInterval).Sub(now), modelInterval, j.cut, booked))
+		j.cut.Start = now.Add(ScheduleCut(now, j.savedTime.Add(modelInterval).Sub(now), modelInterval, j.cut, reserved))
 	}
 }
 
@@ -127,13 +127,13 @@ func TestJobsThatStartTogetherStayWithinTheirInterval(t *testing.T) {
 		jobs, idleTimes := createModelJobs(origin, rand.New(rand.NewPCG(seed, 0))), map[string]time.Time{}
 		for now := origin; now.Sub(origin) < intervalCount*modelInterval; now = now.Add(modelTick) {
 			for index, j := range jobs {
-				var booked []Cut
+				var reserved []Cut
 				for _, other := range jobs {
 					if other != j && other.cut.Duration > 0 {
-						booked = append(booked, other.cut)
+						reserved = append(reserved, other.cut)
 					}
 				}
-				if j.advance(now, idleTimes, booked); now.Sub(j.savedTime) > modelInterval {
+				if j.advance(now, idleTimes, reserved); now.Sub(j.savedTime) > modelInterval {
 					t.Fatalf("seed %d, after %v: job %d has made %d cuts, and saved the last %v ago", seed, now.Sub(origin), index, j.cutCount, now.Sub(j.savedTime))
 				}
 			}
@@ -178,16 +178,16 @@ func TestCostlyCutStartsLaterUnlessItSharesAHost(t *testing.T) {
 	now, shares := time.Unix(0, 0), map[string]float64{"a": 0.5}
 	for _, c := range []struct {
 		loss, expectedSlack time.Duration
-		booked              []Cut
+		reserved            []Cut
 	}{
 		{0, 8 * time.Second, nil},
 		{3 * time.Second, 5 * time.Second, nil},
 		{12 * time.Second, 2 * time.Second, nil},
 		{12 * time.Second, 8 * time.Second, []Cut{{Start: now, Duration: time.Second, Shares: shares}}},
 	} {
-		actual := ScheduleCut(now, deadline, deadline, Cut{Duration: duration, Shares: shares, Loss: c.loss}, c.booked)
+		actual := ScheduleCut(now, deadline, deadline, Cut{Duration: duration, Shares: shares, Loss: c.loss}, c.reserved)
 		if expected := deadline - duration - c.expectedSlack - fixedSlack; actual != expected {
-			t.Errorf("a cut that costs %v starts after %v beside %d others, expected %v", c.loss, actual, len(c.booked), expected)
+			t.Errorf("a cut that costs %v starts after %v beside %d others, expected %v", c.loss, actual, len(c.reserved), expected)
 		}
 	}
 }

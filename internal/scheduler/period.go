@@ -22,7 +22,7 @@ type FailureHistory struct {
 }
 
 // estimateSecondsToFailure returns the mean time until one of hostCount hosts fails. It counts one
-// failure more than was seen, so that a short history without any is no proof of reliability.
+// failure more than was seen, so that a short history without any is no evidence of reliability.
 func (h FailureHistory) estimateSecondsToFailure(hostCount int) float64 {
 	return h.ObservedTime.Seconds() * float64(h.HostCount) / float64(h.FailureCount+1) / float64(max(hostCount, 1))
 }

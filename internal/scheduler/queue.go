@@ -103,7 +103,7 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	hosts, err := p.cluster.Place(job.Request)
 	if err != nil {
 		p.shortages[job.Request.getShape()] = err.Error()
-		p.noteBlocked(job)
+		p.recordBlocked(job)
 		if !slices.ContainsFunc(p.placed, func(other PlacedJob) bool { return other.Priority < job.Priority }) {
 			return Admission{Job: job, Reason: err.Error()}
 		}
@@ -136,9 +136,9 @@ func (p *admissionPass) preempt(job *QueuedJob, preemption *Preemption, reason s
 	return admission
 }
 
-// noteBlocked protects job from starvation, unless an earlier job has that protection or job waits
+// recordBlocked protects job from starvation, unless an earlier job has that protection or job waits
 // for hosts to return, in which case keeping slots free would not help it.
-func (p *admissionPass) noteBlocked(job *QueuedJob) {
+func (p *admissionPass) recordBlocked(job *QueuedJob) {
 	if p.blocked != nil {
 		return
 	}

@@ -112,11 +112,11 @@ func (e *embedded) startAsLearner(ctx context.Context, members map[string]string
 	return errors.Join(e.recordOwnRevision(ctx), os.RemoveAll(discarded))
 }
 
-// noteOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this
+// recordOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this
 // member has acknowledged and no longer has, which proves that its disk is old. At its next start it
 // could elect a leader that lacks committed entries, so it must remember not to use this log. Only the
 // text tells this panic from those of a failing disk, so a test provokes it in the real Raft.
-func (e *embedded) noteOutdatedLog(entry zapcore.Entry) error {
+func (e *embedded) recordOutdatedLog(entry zapcore.Entry) error {
 	if entry.Level != zapcore.PanicLevel || !strings.HasPrefix(entry.Message, "tocommit(") {
 		return nil
 	}

@@ -44,7 +44,7 @@ const (
 func (e *embedded) buildServerConfig(state clusterState, members map[string]string) etcdconfig.ServerConfig {
 	config := newDefaultServerConfig()
 	config.Name, config.DataDir = e.config.Name, e.config.Directory
-	config.Logger = newEtcdLogger(e.config.Logger).WithOptions(zap.Hooks(e.noteOutdatedLog))
+	config.Logger = newEtcdLogger(e.config.Logger).WithOptions(zap.Hooks(e.recordOutdatedLog))
 	config.PeerURLs = types.URLs{formatPeerURL(e.getPeerAddress())}
 	config.NewCluster, config.InitialClusterToken = state == newCluster, e.config.Credentials.GetAuthorityFingerprint()
 	config.InitialPeerURLsMap = types.URLsMap{}

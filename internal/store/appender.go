@@ -15,7 +15,7 @@ const (
 	// minBatchPageCount is the size of a writer's first batches. Small batches spread a small image
 	// over many connections; they grow to batchPageCount with the image.
 	minBatchPageCount = 32
-	// streamTimeout is the silence after which a writer abandons its stream.
+	// streamTimeout is the silence after which a writer aborts its stream.
 	streamTimeout = 3 * time.Second
 )
 
@@ -101,7 +101,7 @@ func (a *appender) streamBatch(transfer *pacing.Transfer, runs []pageRun, data [
 	}
 }
 
-// finish waits until all pages are written and streamed. If err is not nil, it abandons them.
+// finish waits until all pages are written and streamed. If err is not nil, it aborts them.
 func (a *appender) finish(ctx context.Context, err error) error {
 	defer a.stopStream()
 	defer context.AfterFunc(ctx, func() { a.group.cancel(ctx.Err()) })()
@@ -114,14 +114,14 @@ func (a *appender) finish(ctx context.Context, err error) error {
 }
 
 // release ends the protection of the appended pages, and offers the segment to the next writer.
-func (a *appender) release(isAbandoned bool) {
+func (a *appender) release(isAborted bool) {
 	l := a.lineage
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.writerStartPages, a.start.segmentID)
 	l.appendAddress = address{a.batch.segmentID, a.batch.getEndPage()}
-	if isAbandoned {
-		l.noteGarbageLocked()
+	if isAborted {
+		l.recordGarbageLocked()
 	}
 }
 

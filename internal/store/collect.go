@@ -70,13 +70,13 @@ func (s *Store) collect() {
 	}
 }
 
-// noteDiskFull makes every lineage due for a sweep, however little it would free, and likewise
+// recordDiskFull makes every lineage due for a sweep, however little it would free, and likewise
 // every lineage that gets garbage within diskFullDuration.
-func (s *Store) noteDiskFull() {
+func (s *Store) recordDiskFull() {
 	s.diskFullTime.Store(new(time.Now()))
 	for _, l := range s.listLineages() {
 		l.mu.Lock()
-		l.noteGarbageLocked()
+		l.recordGarbageLocked()
 		l.mu.Unlock()
 	}
 }

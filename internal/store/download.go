@@ -58,7 +58,7 @@ func (s *sourceSet) listByPreference() []source {
 	return append(healthy, failed...)
 }
 
-func (s *sourceSet) noteFailure(failed source) {
+func (s *sourceSet) recordFailure(failed source) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failureTimes == nil {
@@ -219,7 +219,7 @@ func (i *Image) readSources(ctx context.Context, blocks []block, data []byte) er
 			if len(d.missing) == 0 || ctx.Err() != nil {
 				return d.wrapContextError(ctx)
 			}
-			i.sources.noteFailure(candidate)
+			i.sources.recordFailure(candidate)
 			if err != nil {
 				unanswered, failures = append(unanswered, candidate), append(failures, err)
 			}

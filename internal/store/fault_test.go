@@ -241,7 +241,7 @@ func TestPausedPeer(t *testing.T) {
 		t.Parallel()
 		checkContents(t, other.open(t, v.GetReference(), paused, primary.address), v.model)
 	})
-	t.Run("the writer abandons its stream", func(t *testing.T) {
+	t.Run("the writer aborts its stream", func(t *testing.T) {
 		t.Parallel()
 		newer := primary.write(t, v, paused, change{data: generateData(newRandom(3), 8*mebibyte)})
 		checkContents(t, newer.Image, newer.model)

@@ -122,7 +122,7 @@ func (h *testHost) open(t testing.TB, reference Reference, sources ...string) *I
 
 // sweep frees all garbage, however little there is.
 func (h *testHost) sweep() {
-	h.noteDiskFull()
+	h.recordDiskFull()
 	h.collect()
 }
 

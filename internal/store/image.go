@@ -42,7 +42,7 @@ func (s *Store) OpenImageWithSuspects(ctx context.Context, jobID string, referen
 		image.lineage.addPeer(sourceAddress)
 	}
 	for _, suspectAddress := range suspects {
-		image.sources.noteFailure(peer{image.lineage, suspectAddress})
+		image.sources.recordFailure(peer{image.lineage, suspectAddress})
 	}
 	if top := image.root.top; !top.isHole() {
 		if err := image.readBlocks(ctx, []block{top}, make([]byte, pageSize), keepIfPossible); err != nil {

@@ -136,11 +136,11 @@ func (l *lineage) closeRoot(r *root) {
 func (l *lineage) dropRootIfUnusedLocked(r *root) {
 	if r.openCount == 0 && !r.isPinned {
 		delete(l.roots, r.top)
-		l.noteGarbageLocked()
+		l.recordGarbageLocked()
 	}
 }
 
-func (l *lineage) noteGarbageLocked() {
+func (l *lineage) recordGarbageLocked() {
 	l.hasGarbage = true
 	l.store.wakeCollector()
 }

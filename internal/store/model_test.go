@@ -128,7 +128,7 @@ func runModel(t *testing.T, random *rand.Rand, hosts []*testHost) {
 			}
 		}
 		swept := hosts[random.IntN(len(hosts))]
-		swept.noteDiskFull() // Starts a sweep in the background.
+		swept.recordDiskFull() // Starts a sweep in the background.
 		checkContents(t, current.Image, current.model)
 		if slices.Contains(holders, swept) {
 			swept.collect()

@@ -51,7 +51,7 @@ func (p peer) call(ctx context.Context, send func(*connection) error, buffer []b
 func (p peer) read(ctx context.Context, request *storepb.Request, buffer []byte, timeout time.Duration) (received []byte, err error) {
 	received, err = p.call(ctx, func(c *connection) error { return c.send(request, nil) }, buffer, timeout)
 	if decodeClass(request) == pacing.Urgent {
-		p.lineage.store.config.Pacer.NoteUrgentFrame(len(received))
+		p.lineage.store.config.Pacer.RecordUrgentFrame(len(received))
 	}
 	return received, err
 }

@@ -114,7 +114,7 @@ func (l *lineage) writeSegments(runs []pageRun, data []byte, policy cachePolicy)
 func (l *lineage) writeToCache(runs []pageRun, data []byte) error {
 	err := classifyWriteError(l.writeRuns(runs, data))
 	if errors.Is(err, ErrDiskFull) {
-		l.store.noteDiskFull()
+		l.store.recordDiskFull()
 	}
 	return err
 }
@@ -135,7 +135,7 @@ func (l *lineage) writeRuns(runs []pageRun, data []byte) error {
 			files[run.segmentID] = file
 		}
 		length, err := l.writeRun(files[run.segmentID], run, data)
-		l.noteWritten(pageRun{run.address, uint64(length) / pageSize})
+		l.recordWritten(pageRun{run.address, uint64(length) / pageSize})
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func (l *lineage) writeRun(file vfs.File, run pageRun, data []byte) (length int,
 	return file.WriteAt(data[:run.getLength()], run.getOffset())
 }
 
-func (l *lineage) noteWritten(run pageRun) {
+func (l *lineage) recordWritten(run pageRun) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if state := l.segments[run.segmentID]; state != nil && run.pageCount > 0 {

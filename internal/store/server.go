@@ -70,7 +70,7 @@ func (s *Store) serveRequest(c *connection) error {
 	}
 	class := decodeClass(&request)
 	if class == pacing.Urgent {
-		s.config.Pacer.NoteUrgentFrame(len(payload))
+		s.config.Pacer.RecordUrgentFrame(len(payload))
 	}
 	var responsePayload []byte
 	switch {

@@ -260,9 +260,9 @@ func (w *Writer) Abort() {
 	}
 }
 
-func (w *Writer) closeLocked(isAbandoned bool) {
+func (w *Writer) closeLocked(isAborted bool) {
 	w.isClosed, w.leaves, w.cleared = true, nil, nil
-	w.appender.release(isAbandoned)
+	w.appender.release(isAborted)
 	w.base.Close()
 }
 

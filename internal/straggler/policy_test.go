@@ -52,7 +52,7 @@ func TestNoiseOnOneCoreIsEndedByARepin(t *testing.T) {
 	}
 }
 
-func TestUselessRepinEscalatesToMigration(t *testing.T) {
+func TestIneffectiveRepinEscalatesToMigration(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	s.hasSpareCores = true
 	s.disturbHost("host-1", onset, disturbance{steal: 0.5})
@@ -350,7 +350,7 @@ func TestForeignNoiseMovesTheHostsRanksTogether(t *testing.T) {
 	}
 }
 
-func TestUselessThrottleEscalatesToMigration(t *testing.T) {
+func TestIneffectiveThrottleEscalatesToMigration(t *testing.T) {
 	s := newSimulation(3, 4, 1, true)
 	s.disturbHost("host-1", onset, disturbance{cpu: 0.5, commodityCPUs: 1})
 	s.run(time.Minute)

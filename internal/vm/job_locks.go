@@ -48,8 +48,8 @@ func (c *capture) captureLockOwners(p *capturedProcess) error {
 	return nil
 }
 
-// addLockAdoption gives a restored descriptor the locks that it had in the job directory.
-func addLockAdoption(batch *ptrace.Batch, d *vmpb.Descriptor) {
+// addLockTransfer gives a restored descriptor the locks that it had in the job directory.
+func addLockTransfer(batch *ptrace.Batch, d *vmpb.Descriptor) {
 	if d.DescriptionLockOwner != 0 {
 		addLockOwnerQuery(batch, d, unix.F_GETLK, d.ProcessLockOwner)
 		addLockOwnerQuery(batch, d, unix.F_OFD_GETLK, d.DescriptionLockOwner)

@@ -271,7 +271,7 @@ func (r *Restoration) Finish(ctx context.Context, files map[FileID]*os.File) (*V
 	r.vm.captureMu.Lock()
 	defer r.vm.captureMu.Unlock()
 	err := r.runStep(ctx, "finish the restore", func() error {
-		if err := r.adoptHostFiles(ctx); err != nil {
+		if err := r.registerHostFiles(ctx); err != nil {
 			return err
 		}
 		if err := r.finishProcesses(files); err != nil {

@@ -338,7 +338,7 @@ func (p *restorer) addDescriptorState(j *injector) {
 		firstFree = uint64(d.Number) + 1
 		addOtherEntries(j, d)
 		j.addSignalOwner(int(d.Number), d.SignalOwner, d.OwnerSignal)
-		addLockAdoption(j.Batch, d)
+		addLockTransfer(j.Batch, d)
 		for _, lock := range d.Locks {
 			addLock(j, uint64(d.Number), lock)
 		}

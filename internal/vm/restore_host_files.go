@@ -78,11 +78,11 @@ func canOmitMount(state *vmpb.State, target string) bool {
 	})
 }
 
-// adoptHostFiles verifies that no file was replaced while the restorers opened it by path. It tells
+// registerHostFiles verifies that no file was replaced while the restorers opened it by path. It tells
 // the VM which files it uses, because /proc shows neither the original path of a substitute nor,
 // without privileges, the contents of a file that is replaced later.
-func (r *Restoration) adoptHostFiles(ctx context.Context) error {
-	adopt := func(file *hostfile.File, procPath string, saved *vmpb.HostFile) {
+func (r *Restoration) registerHostFiles(ctx context.Context) error {
+	register := func(file *hostfile.File, procPath string, saved *vmpb.HostFile) {
 		r.files.hostKeys[saved] = fileview.Key{Device: file.Version.Device, Inode: file.Version.Inode}
 		r.vm.hostFiles[hostFileKey{inodeKey{file.Version.Device, file.Version.Inode}, procPath}] = hostFile{file, string(saved.Path)}
 	}
@@ -90,11 +90,11 @@ func (r *Restoration) adoptHostFiles(ctx context.Context) error {
 		if err := probe.verify(ctx); err != nil {
 			return err
 		}
-		adopt(probe.file, string(probe.saved.Path), probe.saved)
+		register(probe.file, string(probe.saved.Path), probe.saved)
 	}
 	for _, saved := range r.state.HostFiles {
 		if substitute := r.substitutes[saved.Id]; substitute != nil {
-			adopt(substitute, memfdPrefix+substitute.SubstituteName, saved)
+			register(substitute, memfdPrefix+substitute.SubstituteName, saved)
 		}
 	}
 	return nil

@@ -115,7 +115,7 @@ func (r *Restoration) startTracking(p *restorer) error {
 		}
 	}
 	absent := uniteExtents(decodeExtents(p.saved.OmittedPages), listBorrowedPages(p.saved).listAddresses())
-	return tracked.tracker.AdoptBase(anonymous, decodeExtents(p.saved.StablePages), absent)
+	return tracked.tracker.SetBase(anonymous, decodeExtents(p.saved.StablePages), absent)
 }
 
 // replaceTracker takes ownership of userfaultfd, which may be nil.

@@ -42,7 +42,7 @@ func (e *Endpoint) Capture(ctx context.Context) (*vnetpb.Endpoint, []*vnetpb.Str
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.cut == c {
-		e.rewiring = newRewiring(state.Streams)
+		e.reconnection = newReconnection(state.Streams)
 	}
 	return state, counters, nil
 }
@@ -191,7 +191,7 @@ func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.Se
 		return nil, 0, err
 	}
 	if counters.State == unix.BPF_TCP_CLOSE && (!s.writeShutdown || !peerQueue.WriteShutdown) {
-		return nil, 0, e.job.poison(fmt.Errorf("the TCP connection between ranks %d and %d was reset or timed out", e.rank, s.peerRank))
+		return nil, 0, e.job.failStreams(fmt.Errorf("the TCP connection between ranks %d and %d was reset or timed out", e.rank, s.peerRank))
 	}
 	receivedBytes := counters.Bytes_received - s.connection.readOffset
 	if peerQueue.WriteShutdown && receivedBytes == peerQueue.WrittenBytes+1 {
@@ -214,7 +214,7 @@ func (e *Endpoint) waitForLastBytes(ctx context.Context, descriptor int, s strea
 	}
 	err := e.job.host.buffers.drainClosedPeer(ctx, descriptor)
 	if errors.Is(err, errLastBytesDropped) {
-		return e.job.poison(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
+		return e.job.failStreams(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
 	}
 	return err
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// settleTimeout bounds the total wait of one rank in readSettledCounters.
-	settleTimeout = 5 * time.Millisecond
+	// idleWaitTimeout bounds the total wait of one rank in readIdleCounters.
+	idleWaitTimeout = 5 * time.Millisecond
 	// maxSendQueueResponseBytes splits the answer about many full streams into several frames.
 	maxSendQueueResponseBytes = 32 << 20
 )
@@ -61,12 +61,12 @@ func (e *Endpoint) CaptureSendQueues(files []ExternalFile, scope Scope) error {
 		}
 	}
 	e.mu.Lock()
-	e.cut, e.rewiring = nil, nil
+	e.cut, e.reconnection = nil, nil
 	e.pruneLocked(c.files)
 	streams := e.copyStreamsLocked(scope)
 	e.mu.Unlock()
 
-	deadline := time.Now().Add(settleTimeout)
+	deadline := time.Now().Add(idleWaitTimeout)
 	for _, s := range streams {
 		if s.isInBacklog {
 			continue
@@ -105,7 +105,7 @@ func captureSendQueue(s stream, file ExternalFile, deadline time.Time) (*vnetpb.
 		return nil, err
 	}
 	defer closeDescriptors(descriptor)
-	counters, err := readSettledCounters(descriptor, deadline)
+	counters, err := readIdleCounters(descriptor, deadline)
 	if err != nil {
 		return nil, err
 	}

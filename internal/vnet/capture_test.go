@@ -216,8 +216,8 @@ func TestMigrationLeavesOtherStreamsAlone(t *testing.T) {
 	exchangeBytes(a, b)
 }
 
-// runRandomRewirings keeps both directions full while the ranks move at random.
-func runRandomRewirings(t *testing.T, c *cluster, roundCount, maxInFlightBytes int) {
+// runRandomReconnections keeps both directions full while the ranks move at random.
+func runRandomReconnections(t *testing.T, c *cluster, roundCount, maxInFlightBytes int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	a, b := c.connectRanks(0, 1)
 	for round := range roundCount {
@@ -230,7 +230,7 @@ func runRandomRewirings(t *testing.T, c *cluster, roundCount, maxInFlightBytes i
 		if random.IntN(20) == 0 {
 			c.migrate(random.IntN(2), random.IntN(2))
 		} else {
-			c.rewire()
+			c.reconnectStreams()
 		}
 	}
 	b.readUpTo(a.writtenBytes)
@@ -242,16 +242,16 @@ func runRandomRewirings(t *testing.T, c *cluster, roundCount, maxInFlightBytes i
 	checkNoError(t, c.checkStreams())
 }
 
-func TestRewiringDoesNotGrowBuffers(t *testing.T) {
+func TestReconnectionDoesNotGrowBuffers(t *testing.T) {
 	t.Parallel()
-	runRandomRewirings(t, newCluster(t, 2, 0, 1), 10, 48<<20)
+	runRandomReconnections(t, newCluster(t, 2, 0, 1), 10, 48<<20)
 }
 
-func TestRewiringFitsDefaultUnprivilegedLimit(t *testing.T) {
+func TestReconnectionFitsDefaultUnprivilegedLimit(t *testing.T) {
 	t.Parallel()
 	const limitBytes = 2 * 212992
 	c := startGuests(newLimitedNetwork(t, bufferPolicy{limitBytes}, 2, 0, 1))
-	runRandomRewirings(t, c, 300, limitBytes)
+	runRandomReconnections(t, c, 300, limitBytes)
 }
 
 func TestAgentIsRootOnlyInUserNamespace(t *testing.T) {

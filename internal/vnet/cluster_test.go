@@ -29,7 +29,7 @@ type network struct {
 	hostIndexes []int  // By rank.
 	incarnation uint64
 	operation   uint64
-	poisons     chan error
+	failures    chan error
 }
 
 func newNetwork(t testing.TB, hostCount int, hostIndexes ...int) *network {
@@ -38,7 +38,7 @@ func newNetwork(t testing.TB, hostCount int, hostIndexes ...int) *network {
 
 func newLimitedNetwork(t testing.TB, buffers bufferPolicy, hostCount int, hostIndexes ...int) *network {
 	skipWithoutRoot(t)
-	n := &network{t: t, hostIndexes: hostIndexes, poisons: make(chan error, 1024)}
+	n := &network{t: t, hostIndexes: hostIndexes, failures: make(chan error, 1024)}
 	for range hostCount {
 		host := newHost(must(net.Listen("tcp", "127.0.0.1:0")), slog.Default(), buffers)
 		t.Cleanup(host.Close)
@@ -62,12 +62,12 @@ func (n *network) getPlacement() []Location {
 
 func (n *network) buildJobConfig(hostIndex int) JobConfig {
 	return JobConfig{
-		ID:          "job",
-		Incarnation: n.incarnation,
-		Secret:      []byte("secret"),
-		HostName:    n.getLocation(hostIndex).Host,
-		Placement:   n.getPlacement(),
-		OnPoison:    func(err error) { n.poisons <- err },
+		ID:              "job",
+		Incarnation:     n.incarnation,
+		Secret:          []byte("secret"),
+		HostName:        n.getLocation(hostIndex).Host,
+		Placement:       n.getPlacement(),
+		OnStreamFailure: func(err error) { n.failures <- err },
 	}
 }
 
@@ -206,8 +206,8 @@ func (g *guest) destroy() {
 	g.endpoint.Close()
 }
 
-// rewire replaces every stream as a move does, but keeps the guests.
-func (c *cluster) rewire() {
+// reconnectStreams replaces every stream as a move does, but keeps the guests.
+func (c *cluster) reconnectStreams() {
 	c.t.Helper()
 	_, err := c.capture(Scope{})
 	checkNoError(c.t, err)

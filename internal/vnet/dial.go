@@ -165,7 +165,7 @@ func (s *session) isOpen() (isOpen bool) {
 	return isOpen
 }
 
-// dialAheadOfGuest notes a guest's connect to location. A connect waits for its set-up, so a rank that
+// dialAheadOfGuest records a guest's connect to location. A connect waits for its set-up, so a rank that
 // connects to all others would dial their hosts one after another. Once it appears to do that, the
 // remaining hosts are dialed at once, in the background.
 func (e *Endpoint) dialAheadOfGuest(location Location) {

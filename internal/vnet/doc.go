@@ -13,8 +13,8 @@
 //     set-up once all ranks are frozen.
 //   - A socket that was readable at the cut is readable when its guest resumes. UCX crashes if a read
 //     fails with EAGAIN after a poll (journal/staying-rank-crash.md).
-//   - A failure of the real network never makes a set-up call fail. The call waits, or the job is
-//     poisoned.
+//   - A failure of the real network never makes a set-up call fail. The call waits, or the job's
+//     streams fail.
 //   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used
 //     in the host's network namespace. Neither can Fast Open reconnect it: see markConnected.
 //   - Every request between hosts is authenticated with the job's secret and its incarnation.
@@ -32,6 +32,6 @@ var (
 	ErrTransientState = errors.New("cannot checkpoint the network")
 	// ErrUnsupported reports a socket that can never be captured.
 	ErrUnsupported = errors.New("unsupported socket")
-	// ErrPoisoned reports that a stream failed. The incarnation must restart.
-	ErrPoisoned = errors.New("a stream between ranks failed")
+	// ErrStreamFailed reports that a stream failed. The incarnation must restart.
+	ErrStreamFailed = errors.New("a stream between ranks failed")
 )

@@ -35,7 +35,7 @@ type Endpoint struct {
 	stopDraining  context.CancelFunc // Ends startDrainingLocked.
 	changed       chan struct{}      // Closed and replaced when a blocked accept must look again.
 	cut           *cut
-	rewiring      *rewiring
+	reconnection  *reconnection
 }
 
 type streamEnd struct {
@@ -137,8 +137,8 @@ func (e *Endpoint) EndFreeze() {
 	}
 	e.stopDraining()
 	e.cut = nil
-	if e.rewiring != nil && !e.rewiring.isRestore {
-		e.rewiring = nil
+	if e.reconnection != nil && !e.reconnection.isRestore {
+		e.reconnection = nil
 	}
 }
 
@@ -179,7 +179,7 @@ func (e *Endpoint) attachSocketLocked(s *stream, kernelSocket *socket) {
 }
 
 func (e *Endpoint) removeStreamLocked(s *stream) {
-	e.job.host.monitor.noteClosed(s.connection)
+	e.job.host.monitor.recordClosed(s.connection)
 	e.sockets.drop(s.fileID)
 	delete(e.streams, s.end)
 	delete(e.streamsByFile, s.fileID)
@@ -200,7 +200,7 @@ func (e *Endpoint) Close() {
 	}
 	e.sockets.dropAll()
 	e.pruneLocked(nil)
-	e.cut, e.rewiring = nil, nil
+	e.cut, e.reconnection = nil, nil
 	e.mu.Unlock()
 	e.goroutines.Wait()
 }

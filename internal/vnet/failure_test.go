@@ -24,10 +24,10 @@ func (e *end) resetSilently() {
 	e.reset()
 }
 
-func expectPoisoned(t *testing.T, err error) {
+func expectStreamFailure(t *testing.T, err error) {
 	t.Helper()
-	if !errors.Is(err, ErrPoisoned) {
-		t.Errorf("error is %v, expected ErrPoisoned", err)
+	if !errors.Is(err, ErrStreamFailed) {
+		t.Errorf("error is %v, expected ErrStreamFailed", err)
 	}
 }
 
@@ -42,8 +42,8 @@ func TestResetIsReportedAfterBothGuestsExited(t *testing.T) {
 		e.close()
 		e.getGuest().exit()
 	}
-	expectPoisoned(t, c.jobs[0].CheckStreams())
-	expectPoisoned(t, c.jobs[1].CheckStreams())
+	expectStreamFailure(t, c.jobs[0].CheckStreams())
+	expectStreamFailure(t, c.jobs[1].CheckStreams())
 }
 
 func TestResetOfOneEndIsReported(t *testing.T) {
@@ -51,21 +51,21 @@ func TestResetOfOneEndIsReported(t *testing.T) {
 	a, _ := c.connectRanks(0, 1)
 	a.resetSilently()
 	a.getGuest().exit()
-	expectPoisoned(t, c.jobs[0].CheckStreams())
+	expectStreamFailure(t, c.jobs[0].CheckStreams())
 }
 
-func TestResetPoisonsIdleJobAndFailsCut(t *testing.T) {
+func TestResetFailsIdleJobAndCut(t *testing.T) {
 	c := newCluster(t, 2, 0, 1)
 	a, _ := c.connectRanks(0, 1)
 	a.reset()
 	select {
-	case err := <-c.poisons:
-		expectPoisoned(t, err)
+	case err := <-c.failures:
+		expectStreamFailure(t, err)
 	case <-time.After(testTimeout):
-		t.Error("OnPoison was not called")
+		t.Error("OnStreamFailure was not called")
 	}
 	_, err := c.capture(Scope{})
-	expectPoisoned(t, err)
+	expectStreamFailure(t, err)
 }
 
 func TestResetOfHalfClosedStreamFailsCut(t *testing.T) {
@@ -74,7 +74,7 @@ func TestResetOfHalfClosedStreamFailsCut(t *testing.T) {
 	a.getGuest().mustCall(unix.SYS_SHUTDOWN, a.descriptor, unix.SHUT_WR)
 	b.reset()
 	_, err := c.capture(Scope{})
-	expectPoisoned(t, err)
+	expectStreamFailure(t, err)
 }
 
 func TestCrashWithUnreadBytesIsNotStreamFailure(t *testing.T) {

@@ -28,8 +28,8 @@ type JobConfig struct {
 	HostName string
 	// Placement is indexed by rank.
 	Placement []Location
-	// OnPoison is called at most once, on its own goroutine, with an error that wraps ErrPoisoned.
-	OnPoison func(error)
+	// OnStreamFailure is called at most once, on its own goroutine, with an error that wraps ErrStreamFailed.
+	OnStreamFailure func(error)
 	// FailureTimeout bounds the wait for the answer to a probe.
 	FailureTimeout *liveness.Timeout
 }
@@ -50,7 +50,7 @@ type Job struct {
 	clock       liveness.Clock
 	silentSince map[string]time.Duration // Uptimes by host name, for hosts whose latest probe failed.
 	dialedHosts map[string]bool          // The hosts to which this host has tried to open a stream.
-	poisonError error
+	streamError error
 }
 
 // OpenJob starts to serve an incarnation.
@@ -137,21 +137,21 @@ func (j *Job) findEndpoint(rank int) *Endpoint {
 	return j.endpoints[rank]
 }
 
-// poison records the first failure of a stream, and returns it.
-func (j *Job) poison(cause error) error {
+// failStreams records the first failure of a stream, and returns it.
+func (j *Job) failStreams(cause error) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.poisonError == nil {
-		j.poisonError = fmt.Errorf("%w: %w", ErrPoisoned, cause)
-		if j.config.OnPoison != nil && j.ctx.Err() == nil {
-			go j.config.OnPoison(j.poisonError)
+	if j.streamError == nil {
+		j.streamError = fmt.Errorf("%w: %w", ErrStreamFailed, cause)
+		if j.config.OnStreamFailure != nil && j.ctx.Err() == nil {
+			go j.config.OnStreamFailure(j.streamError)
 		}
 	}
-	return j.poisonError
+	return j.streamError
 }
 
-func (j *Job) getPoisonError() error {
+func (j *Job) getStreamError() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.poisonError
+	return j.streamError
 }

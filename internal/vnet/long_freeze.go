@@ -68,7 +68,7 @@ func (e *Endpoint) drainIfPeerClosed(ctx context.Context, files map[uint64]Exter
 		return err
 	}
 	if err = e.job.host.buffers.drainClosedPeer(ctx, descriptor); errors.Is(err, errLastBytesDropped) {
-		return e.job.poison(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
+		return e.job.failStreams(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
 	}
 	return err
 }

@@ -98,9 +98,9 @@ func (m *monitor) disarmLocked(end connectionEnd) {
 	}
 }
 
-// noteClosed records that the guest closed or shut down c, which may be nil. If the connection had
+// recordClosed records that the guest closed or shut down c, which may be nil. If the connection had
 // ended before, it stays in the list of listEnded.
-func (m *monitor) noteClosed(c *connection) {
+func (m *monitor) recordClosed(c *connection) {
 	if c != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -180,8 +180,8 @@ func (r *mpiRank) reconnect(ctx context.Context, operation uint64) error {
 	})
 }
 
-// rewire replaces every stream of the captured job, and resumes it.
-func (j *mpiJob) rewire() {
+// reconnectStreams replaces every stream of the captured job, and resumes it.
+func (j *mpiJob) reconnectStreams() {
 	j.t.Helper()
 	j.commitPlacement(j.hostIndexes)
 	checkNoError(j.t, j.runForEachRank(func(ctx context.Context, rank int) error {

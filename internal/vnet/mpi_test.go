@@ -79,13 +79,13 @@ func TestMPI(t *testing.T) {
 			})
 			arguments := []string{filepath.Join(mpi.BuildExamples(t), "message_check"), "--rounds", "12", "--pause-ms", "5", "--burst-kib", "2048"}
 			expected := start(t, arguments...).wait()
-			t.Run("rewired_from_start_to_exit", func(t *testing.T) {
+			t.Run("reconnected_from_start_to_exit", func(t *testing.T) {
 				job := start(t, arguments...)
 				for round := 0; job.capture(Scope{}) != nil; round++ {
-					job.rewire()
+					job.reconnectStreams()
 					time.Sleep(time.Duration(round%20) * time.Millisecond)
 				}
-				t.Logf("%d rewirings", job.operation)
+				t.Logf("%d reconnections", job.operation)
 				expectOutput(t, job.wait(), expected)
 			})
 			t.Run("moved_from_start_to_exit", func(t *testing.T) {
@@ -141,7 +141,7 @@ func spreadRanks(rankCount, hostCount int) []int {
 	return hostIndexes
 }
 
-// BenchmarkMPIJob measures launch, MPI_Init, one cut and one rewiring of all streams.
+// BenchmarkMPIJob measures launch, MPI_Init, one cut and one reconnection of all streams.
 // All eight hosts share this process's descriptor limit.
 func BenchmarkMPIJob(b *testing.B) {
 	for _, mpi := range mpitest.ListImplementations(b) {
@@ -175,8 +175,8 @@ func measureJob(b *testing.B, n *network, environment []string, probe string) {
 		endCount += len(state.Streams)
 	}
 	reportLap("cut-ms")
-	job.rewire()
-	reportLap("rewire-ms")
+	job.reconnectStreams()
+	reportLap("reconnect-ms")
 	b.ReportMetric(float64(endCount/2), "streams")
 	for _, r := range job.ranks {
 		checkNoError(b, r.vm.Signal(unix.SIGUSR2))

@@ -41,7 +41,7 @@ func (j *Job) ListUnreachableHosts(silence time.Duration) []string {
 
 // CheckStreams returns nil if every stream that ended on this host was closed by one of its guests.
 // It asks the other hosts, so call it before the job is closed on any of them. The error wraps
-// ErrPoisoned, unless a host whose answer is needed could not be reached.
+// ErrStreamFailed, unless a host whose answer is needed could not be reached.
 func (j *Job) CheckStreams() error {
 	ctx, cancel := context.WithTimeout(j.ctx, j.config.FailureTimeout.Get())
 	defer cancel()
@@ -59,8 +59,8 @@ func (j *Job) checkStreams(ctx context.Context) error {
 		group.Go(func() error { return j.probeHost(ctx, location, ends) })
 	}
 	err := group.Wait()
-	if poisonError := j.getPoisonError(); poisonError != nil {
-		return poisonError
+	if streamError := j.getStreamError(); streamError != nil {
+		return streamError
 	}
 	if err != nil {
 		return fmt.Errorf("find out why streams ended: %w", err)
@@ -76,7 +76,7 @@ func (j *Job) getLocationsByHost() map[string]Location {
 	return locations
 }
 
-func (j *Job) noteDialedHost(host string) {
+func (j *Job) recordDialedHost(host string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.dialedHosts[host] = true
@@ -150,7 +150,7 @@ func (j *Job) recordProbe(host string, start time.Time, err error) {
 	}
 }
 
-// probeHost asks a host whether its guests closed the connections of ends, and poisons the job if not.
+// probeHost asks a host whether its guests closed the connections of ends, and fails the job if not.
 func (j *Job) probeHost(ctx context.Context, location Location, ends []connectionEnd) error {
 	probe := &vnetpb.ProbeRequest{}
 	for _, end := range ends {
@@ -161,7 +161,7 @@ func (j *Job) probeHost(ctx context.Context, location Location, ends []connectio
 		return err
 	}
 	if count := len(response.FailedEnds); count > 0 {
-		_ = j.poison(fmt.Errorf("%d TCP connections between hosts %s and %s were reset or timed out", count, j.config.HostName, location.Host))
+		_ = j.failStreams(fmt.Errorf("%d TCP connections between hosts %s and %s were reset or timed out", count, j.config.HostName, location.Host))
 		return nil
 	}
 	j.host.monitor.forgetEnded(ends)

@@ -47,10 +47,10 @@ func (c tcpCounters) expectsData() bool {
 	return c.State == unix.BPF_TCP_ESTABLISHED || c.State == unix.BPF_TCP_FIN_WAIT1 || c.State == unix.BPF_TCP_FIN_WAIT2
 }
 
-// readSettledCounters waits, until deadline at most, for a socket that is sending to go idle. An
+// readIdleCounters waits, until deadline at most, for a socket that is sending to go idle. An
 // acknowledgment that arrives during peekSendQueue marks unsent bytes as sent, which costs a
 // retransmission timeout.
-func readSettledCounters(descriptor int, deadline time.Time) (tcpCounters, error) {
+func readIdleCounters(descriptor int, deadline time.Time) (tcpCounters, error) {
 	for {
 		counters, err := readTCPCounters(descriptor)
 		if err != nil || counters.Notsent_bytes == 0 || counters.Unacked == 0 || time.Now().After(deadline) {

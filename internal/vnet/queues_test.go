@@ -37,7 +37,7 @@ func TestDrainReportsDroppedSendQueue(t *testing.T) {
 		continue
 	}
 	// A delayed acknowledgment would draw the reset before the drain. An orphan times out long after the last.
-	must(readSettledCounters(sender, time.Now().Add(time.Minute)))
+	must(readIdleCounters(sender, time.Now().Add(time.Minute)))
 	// In repair mode a close drops the send queue and sends nothing, as an orphan's timeout does.
 	checkNoError(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_REPAIR, 1))
 	checkNoError(t, unix.Close(sender))

@@ -15,7 +15,7 @@ const readinessPollTimeout = 10 * time.Millisecond
 
 // waitUntilReadable returns once each new socket is readable if the one that it replaces was. The
 // bytes come from the other end, whose agent writes them without waiting for anything.
-func (e *Endpoint) waitUntilReadable(ctx context.Context, r *rewiring) error {
+func (e *Endpoint) waitUntilReadable(ctx context.Context, r *reconnection) error {
 	for _, saved := range r.streams {
 		if saved.UrgentMark != nil && saved.FileId != 0 {
 			if err := e.waitForEvent(ctx, r, saved, unix.POLLPRI); err != nil {
@@ -34,7 +34,7 @@ func (e *Endpoint) waitUntilReadable(ctx context.Context, r *rewiring) error {
 }
 
 // waitForEvent also receives an out-of-band byte that the guest had received.
-func (e *Endpoint) waitForEvent(ctx context.Context, r *rewiring, saved *vnetpb.Stream, event int16) error {
+func (e *Endpoint) waitForEvent(ctx context.Context, r *reconnection, saved *vnetpb.Stream, event int16) error {
 	e.mu.Lock()
 	descriptor, err := e.sockets.duplicate(r.replacements[saved.FileId])
 	e.mu.Unlock()

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestReadableSocketIsReadableAfterRewiring(t *testing.T) {
-	const rewiringCount = 100
+func TestReadableSocketIsReadableAfterReconnection(t *testing.T) {
+	const reconnectionCount = 100
 	t.Parallel()
 	runOnBothTransports(t, func(t *testing.T, c *cluster) {
 		a, b := c.connectRanks(0, 1)
@@ -18,7 +18,7 @@ func TestReadableSocketIsReadableAfterRewiring(t *testing.T) {
 		b.write(100)
 		a.readUpTo(1)
 		b.readUpTo(1)
-		for range rewiringCount {
+		for range reconnectionCount {
 			_, err := c.capture(Scope{})
 			checkNoError(t, err)
 			c.commitPlacement(c.hostIndexes)

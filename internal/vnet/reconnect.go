@@ -12,9 +12,9 @@ import (
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
-// rewiring replaces the sockets of captured streams. The initiator of each stream requests the new
+// reconnection replaces the sockets of captured streams. The initiator of each stream requests the new
 // connection. The two ends swap their inbound bytes, and each writes the other's into its socket.
-type rewiring struct {
+type reconnection struct {
 	streams       []*vnetpb.Stream
 	nativeSockets []*vnetpb.NativeSocket
 	isRestore     bool
@@ -28,8 +28,8 @@ type rewiring struct {
 	replacements map[uint64]uint64         // New file IDs by old ones. The sockets are in Endpoint.sockets.
 }
 
-func newRewiring(streams []*vnetpb.Stream) *rewiring {
-	r := &rewiring{streams: streams, awaited: map[uint64]*vnetpb.Stream{}, replacements: map[uint64]uint64{}}
+func newReconnection(streams []*vnetpb.Stream) *reconnection {
+	r := &reconnection{streams: streams, awaited: map[uint64]*vnetpb.Stream{}, replacements: map[uint64]uint64{}}
 	for _, saved := range streams {
 		if isAwaited(saved) {
 			r.awaited[saved.End.GetStreamId()] = saved
@@ -50,7 +50,7 @@ func isAwaited(saved *vnetpb.Stream) bool {
 //
 // The results of many ranks together can exceed RLIMIT_NOFILE; ReconnectAndInstall bounds them.
 func (e *Endpoint) Reconnect(ctx context.Context, operation uint64) (map[uint64]*os.File, error) {
-	r, err := e.rewire(ctx, operation)
+	r, err := e.reconnectStreams(ctx, operation)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (e *Endpoint) Reconnect(ctx context.Context, operation uint64) (map[uint64]
 // ReconnectAndInstall is Reconnect with a host-wide bound on descriptors. It passes the sockets to
 // install, which must not wait for another rank, and closes them afterwards.
 func (e *Endpoint) ReconnectAndInstall(ctx context.Context, operation uint64, install func(map[uint64]*os.File) error) error {
-	r, err := e.rewire(ctx, operation)
+	r, err := e.reconnectStreams(ctx, operation)
 	if err != nil {
 		return err
 	}
@@ -77,11 +77,11 @@ func (e *Endpoint) ReconnectAndInstall(ctx context.Context, operation uint64, in
 	return install(files)
 }
 
-func (e *Endpoint) rewire(ctx context.Context, operation uint64) (*rewiring, error) {
+func (e *Endpoint) reconnectStreams(ctx context.Context, operation uint64) (*reconnection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
-	r, err := e.startRewiring(operation)
+	r, err := e.startReconnection(operation)
 	if err == nil {
 		err = e.replaceStreams(ctx, r)
 	}
@@ -97,23 +97,23 @@ func (e *Endpoint) rewire(ctx context.Context, operation uint64) (*rewiring, err
 	return r, nil
 }
 
-func (e *Endpoint) startRewiring(operation uint64) (*rewiring, error) {
+func (e *Endpoint) startReconnection(operation uint64) (*reconnection, error) {
 	if current := e.job.getOperation(); operation < current {
 		return nil, fmt.Errorf("the placement is from the later operation %d", current)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.rewiring == nil {
-		e.rewiring = newRewiring(nil)
+	if e.reconnection == nil {
+		e.reconnection = newReconnection(nil)
 	}
-	if e.rewiring.isStarted {
-		return nil, fmt.Errorf("the captured streams were already reconnected in operation %d", e.rewiring.operation)
+	if e.reconnection.isStarted {
+		return nil, fmt.Errorf("the captured streams were already reconnected in operation %d", e.reconnection.operation)
 	}
-	e.rewiring.isStarted, e.rewiring.operation = true, operation
-	return e.rewiring, nil
+	e.reconnection.isStarted, e.reconnection.operation = true, operation
+	return e.reconnection, nil
 }
 
-func (e *Endpoint) replaceStreams(ctx context.Context, r *rewiring) error {
+func (e *Endpoint) replaceStreams(ctx context.Context, r *reconnection) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(e.job.getParallelCallCount())
 	for _, saved := range r.streams {
@@ -140,7 +140,7 @@ func (e *Endpoint) replaceStreams(ctx context.Context, r *rewiring) error {
 }
 
 // replaceFinishedStream uses a socket pair whose other end is closed once it has written inbound.
-func (e *Endpoint) replaceFinishedStream(ctx context.Context, r *rewiring, saved *vnetpb.Stream) error {
+func (e *Endpoint) replaceFinishedStream(ctx context.Context, r *reconnection, saved *vnetpb.Stream) error {
 	pair, err := e.job.host.createSocketPair()
 	if err != nil {
 		return err
@@ -154,10 +154,10 @@ func (e *Endpoint) replaceFinishedStream(ctx context.Context, r *rewiring, saved
 	if saved.ResetPending { // Closing a socket with unread data resets its peer.
 		unread.bytes = []byte{0}
 	}
-	return e.adoptSocket(ctx, r, saved, pair[0], unread)
+	return e.attachSocket(ctx, r, saved, pair[0], unread)
 }
 
-func (e *Endpoint) requestReconnection(ctx context.Context, r *rewiring, saved *vnetpb.Stream) error {
+func (e *Endpoint) requestReconnection(ctx context.Context, r *reconnection, saved *vnetpb.Stream) error {
 	reconnect := &vnetpb.ReconnectRequest{StreamId: saved.End.StreamId, Operation: r.operation, Preload: saved.Inbound, UrgentMark: saved.UrgentMark}
 	request := &vnetpb.Request{Rank: saved.PeerRank, Kind: &vnetpb.Request_Reconnect{Reconnect: reconnect}}
 	opened, err := e.openSocket(ctx, request, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
@@ -169,7 +169,7 @@ func (e *Endpoint) requestReconnection(ctx context.Context, r *rewiring, saved *
 	if opened.status != vnetpb.Status_STATUS_OK {
 		return fmt.Errorf("rank %d rejected stream %#x: %s", saved.PeerRank, reconnect.StreamId, opened.status)
 	}
-	return e.adoptSocket(ctx, r, saved, opened.socket, opened.preload)
+	return e.attachSocket(ctx, r, saved, opened.socket, opened.preload)
 }
 
 func (e *Endpoint) admitReconnection(reconnect *vnetpb.ReconnectRequest, takeSocket socketSource) (vnetpb.Status, error) {
@@ -179,19 +179,19 @@ func (e *Endpoint) admitReconnection(reconnect *vnetpb.ReconnectRequest, takeSoc
 	}
 	kernelSocket, err := takeSocket(getInboundData(saved))
 	if err == nil {
-		err = e.adoptSocket(e.ctx, r, saved, kernelSocket, inboundData{reconnect.Preload, reconnect.UrgentMark})
+		err = e.attachSocket(e.ctx, r, saved, kernelSocket, inboundData{reconnect.Preload, reconnect.UrgentMark})
 	}
 	r.admitted <- err
 	return status, err
 }
 
-func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*rewiring, *vnetpb.Stream, vnetpb.Status) {
+func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*reconnection, *vnetpb.Stream, vnetpb.Status) {
 	if reconnect.Operation < e.job.getOperation() {
 		return nil, nil, vnetpb.Status_STATUS_STALE
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	r := e.rewiring
+	r := e.reconnection
 	if r == nil || !r.isStarted {
 		return nil, nil, vnetpb.Status_STATUS_NOT_READY
 	}
@@ -203,9 +203,9 @@ func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*rewi
 	return r, saved, vnetpb.Status_STATUS_OK
 }
 
-// adoptSocket writes outbound to kernelSocket and makes it carry the saved stream. It takes
+// attachSocket writes outbound to kernelSocket and makes it carry the saved stream. It takes
 // ownership of kernelSocket.
-func (e *Endpoint) adoptSocket(ctx context.Context, r *rewiring, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
+func (e *Endpoint) attachSocket(ctx context.Context, r *reconnection, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
 	err := e.job.host.prepareSocket(ctx, saved, kernelSocket, outbound)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -236,19 +236,19 @@ func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSo
 
 // shutDownSocket repeats a guest's shutdown, which takes effect even when it reports ENOTCONN.
 func (h *Host) shutDownSocket(descriptor int, c *connection, how int) {
-	h.monitor.noteClosed(c)
+	h.monitor.recordClosed(c)
 	_ = unix.Shutdown(descriptor, how)
 }
 
 // storeReplacementLocked keeps kernelSocket for the guest. oldFileID is 0 for a socket in a backlog.
-func (e *Endpoint) storeReplacementLocked(r *rewiring, oldFileID uint64, kernelSocket *socket) {
+func (e *Endpoint) storeReplacementLocked(r *reconnection, oldFileID uint64, kernelSocket *socket) {
 	e.sockets.put(kernelSocket.fileID, kernelSocket.descriptor)
 	if oldFileID != 0 {
 		r.replacements[oldFileID] = kernelSocket.fileID
 	}
 }
 
-func (e *Endpoint) replaceNativeSockets(r *rewiring) error {
+func (e *Endpoint) replaceNativeSockets(r *reconnection) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, saved := range r.nativeSockets {
@@ -261,10 +261,10 @@ func (e *Endpoint) replaceNativeSockets(r *rewiring) error {
 	return nil
 }
 
-func (e *Endpoint) takeReplacements(r *rewiring) (map[uint64]*os.File, error) {
+func (e *Endpoint) takeReplacements(r *reconnection) (map[uint64]*os.File, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.rewiring = nil
+	e.reconnection = nil
 	files := make(map[uint64]*os.File, len(r.replacements))
 	for oldFileID, fileID := range r.replacements {
 		descriptor, err := e.sockets.take(fileID)

@@ -29,8 +29,8 @@ func (e *Endpoint) restore(state *vnetpb.Endpoint) error {
 	rankCount := len(e.job.getPlacement())
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.connectCount, e.rewiring = state.ConnectCount, newRewiring(state.Streams)
-	e.rewiring.isRestore, e.rewiring.nativeSockets = true, state.NativeSockets
+	e.connectCount, e.reconnection = state.ConnectCount, newReconnection(state.Streams)
+	e.reconnection.isRestore, e.reconnection.nativeSockets = true, state.NativeSockets
 	for _, saved := range state.Streams {
 		s := decodeStream(saved)
 		if s.peerRank >= rankCount {
@@ -59,7 +59,7 @@ func (e *Endpoint) restoreListenerLocked(saved *vnetpb.Listener) error {
 	if err != nil {
 		return err
 	}
-	e.storeReplacementLocked(e.rewiring, saved.FileId, guestEnd)
+	e.storeReplacementLocked(e.reconnection, saved.FileId, guestEnd)
 	return nil
 }
 

@@ -34,12 +34,12 @@ type socketCall struct {
 func (e *Endpoint) Serve(listener *os.File) {
 	descriptor, err := duplicateDescriptor(listener)
 	if err != nil {
-		_ = e.job.poison(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
+		_ = e.job.failStreams(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
 		return
 	}
 	e.goroutines.Go(func() {
 		if err := e.serveNotifications(descriptor); err != nil && e.ctx.Err() == nil {
-			_ = e.job.poison(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
+			_ = e.job.failStreams(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
 		}
 	})
 }
@@ -97,7 +97,7 @@ func (e *Endpoint) answerNotification(n *notification) {
 		n.respond(seccompResponse{errno: -int32(errno)})
 	case e.ctx.Err() == nil && n.checkValid() == nil:
 		// The thread stays blocked until the restart, so that it cannot act on the failure.
-		_ = e.job.poison(fmt.Errorf("system call %d of rank %d: %w", n.number, e.rank, err))
+		_ = e.job.failStreams(fmt.Errorf("system call %d of rank %d: %w", n.number, e.rank, err))
 	}
 }
 
@@ -169,7 +169,7 @@ func (e *Endpoint) shutDownStream(call socketCall, s *stream) error {
 	defer e.mu.Unlock()
 	s.readShutdown = s.readShutdown || how != unix.SHUT_WR
 	s.writeShutdown = s.writeShutdown || how != unix.SHUT_RD
-	e.job.host.monitor.noteClosed(s.connection)
+	e.job.host.monitor.recordClosed(s.connection)
 	return unix.Shutdown(call.descriptor, how)
 }
 

@@ -88,7 +88,7 @@ func (j *Job) openLocalSocket(rank int, admit admitFunc) (result openedSocket, e
 }
 
 func (j *Job) openRemoteSocket(ctx context.Context, location Location, request *vnetpb.Request) (openedSocket, error) {
-	j.noteDialedHost(location.Host)
+	j.recordDialedHost(location.Host)
 	s, err := j.acquireStreamSession(ctx, location)
 	if err != nil {
 		j.host.logger.Debug("stream set-up will be retried", "job", j.config.ID, "error", err)

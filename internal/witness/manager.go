@@ -64,7 +64,7 @@ func (m *Manager) ObserveHost(host string, revisions *gangpb.DiskRevisions) {
 func (m *Manager) ObservePeers(peers []*witnesspb.Record) error {
 	return m.update(func(record *witnesspb.Record) {
 		for _, peer := range peers {
-			// An empty disk adopts the lineage of the others.
+			// An empty disk inherits the lineage of the others.
 			if lineage := record.GetSeen().GetLineage(); lineage == "" || lineage == peer.GetSeen().GetLineage() {
 				record.Seen = mergeRevisions(record.GetSeen(), peer.GetSeen())
 			}

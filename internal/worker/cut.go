@@ -124,7 +124,7 @@ func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaT
 }
 
 // start saves the pending snapshot of images in the background, and then calls record.
-func (s *saver) start(name string, images *chain, replica string, record func(*gangpb.SavedImage)) {
+func (s *saver) start(name string, images *imageSeries, replica string, record func(*gangpb.SavedImage)) {
 	s.startImage(name, replica, func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error) {
 		if images.snapshot == nil {
 			return nil, 0, fmt.Errorf("it was not captured in operation %d", s.current.number)

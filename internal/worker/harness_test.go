@@ -35,7 +35,7 @@ type rankState struct {
 	// memory is the rank's whole state. It is saved in the first page of its image.
 	memory                        uint64
 	isStarted, isFrozen, isClosed bool
-	isAbandoned                   bool
+	isDisconnected                bool
 	resumeCount, discardCount     int
 	signalCount                   int
 	// failsNextFreeze makes one Freeze fail. blocksCapture makes BeginCapture wait for its context.
@@ -127,7 +127,7 @@ func (r *fakeRank) CountChangedBytes() uint64              { return 0 }
 func (r *fakeRank) Close()                                 { r.update(func(s *rankState) { s.isClosed = true }) }
 func (r *fakeRank) ForkBase()                              {}
 func (r *fakeRank) Stop(context.Context) error             { return nil }
-func (r *fakeRank) Abandon()                               { r.update(func(s *rankState) { s.isAbandoned = true }) }
+func (r *fakeRank) Disconnect()                            { r.update(func(s *rankState) { s.isDisconnected = true }) }
 func (r *fakeRank) ListPIDs() map[uint32]int32             { return nil }
 func (r *fakeRank) IsRunning() bool                        { return true }
 func (r *fakeRank) GetExit() *workerpb.RankExit            { return nil }
@@ -268,7 +268,7 @@ func (h *harness) startIncarnation() {
 	h.t.Helper()
 	for _, host := range []*testHost{h.a, h.b} {
 		host.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
-		h.runSteps(host, 1, h.newPrepare(), newStart(), newSettle())
+		h.runSteps(host, 1, h.newPrepare(), newStart(), newFinish())
 	}
 }
 
@@ -339,8 +339,8 @@ func newStart() *workerpb.Command {
 	return &workerpb.Command{Step: &workerpb.Command_Start{Start: &workerpb.Start{}}}
 }
 
-func newSettle() *workerpb.Command {
-	return &workerpb.Command{Step: &workerpb.Command_Settle{Settle: &workerpb.Settle{}}}
+func newFinish() *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Finish{Finish: &workerpb.Finish{}}}
 }
 
 func newFreeze(movingRanks ...uint32) *workerpb.Command {

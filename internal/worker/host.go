@@ -208,7 +208,7 @@ func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerp
 	return result, nil
 }
 
-// describeFailure blames this host for err, unless err blames another or the program.
+// describeFailure attributes err to this host, unless err is attributed to another or to the program.
 func (c *Config) describeFailure(err error) *workerpb.Failure {
 	failure := workerpb.ClassifyError(err, workerpb.Transient)
 	if failure.Host == "" && failure.Kind != workerpb.Fatal {

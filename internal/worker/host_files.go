@@ -105,7 +105,7 @@ func (j *job) newCheckpointSource(description *gangpb.Job) hostfile.Source {
 // archiver writes the image of the job's host files, on the coordinator's host.
 type archiver struct {
 	job    *job
-	images *chain
+	images *imageSeries
 	// archive describes images.base.
 	archive hostfile.Archive
 	// restored describes the checkpoint from which the incarnation started, until the first save.
@@ -121,7 +121,7 @@ func (a *archiver) inheritArchive(ctx context.Context) error {
 	}
 	image, err := OpenSavedImage(ctx, a.job.config.Store, a.restored, saved)
 	if err == nil {
-		a.images.base = image // Not adopt, which would discard the snapshot that is being written.
+		a.images.base = image // Not setBase, which would discard the snapshot that is being written.
 		if err = a.images.fetchBase(ctx); err == nil {
 			a.archive, err = hostfile.ReadArchive(ctx, image)
 		}

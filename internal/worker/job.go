@@ -29,16 +29,16 @@ type member struct {
 	index int
 	// name is the MPI rank, or the range of those that share the VM.
 	name   string
-	images *chain
-	// cancelAbandon keeps the job's end from abandoning the rank.
-	cancelAbandon func() bool
+	images *imageSeries
+	// cancelDisconnect keeps the job's end from disconnecting the rank.
+	cancelDisconnect func() bool
 	// deliveredSignal is the sequence of the newest signal that the rank has received. It does not change
 	// during a pause.
 	deliveredSignal uint64
 }
 
 func (m *member) close() {
-	m.cancelAbandon()
+	m.cancelDisconnect()
 	m.Close()
 	m.images.release()
 }
@@ -145,7 +145,7 @@ func (j *job) execute(command *workerpb.Command, result *workerpb.Result) error 
 	case *workerpb.Command_Repin:
 		result.Repinned = j.repinRanks(step.Repin.Ranks)
 		return nil
-	case *workerpb.Command_Settle:
+	case *workerpb.Command_Finish:
 		return j.runStep(command, result)
 	}
 	// The fault tests inject their faults at these two records.
@@ -183,12 +183,12 @@ func (j *job) addMember(ctx context.Context, index int, isRestored bool) (*membe
 		return nil, err
 	}
 	// A step may wait for a guest that waits for a dead file server, also while the guest is being
-	// loaded and is no member yet. Only Abandon releases it.
-	return &member{Rank: rank, index: index, name: j.formatVM(index), images: j.newChain(), cancelAbandon: context.AfterFunc(j.ctx, rank.Abandon)}, nil
+	// loaded and is no member yet. Only Disconnect releases it.
+	return &member{Rank: rank, index: index, name: j.formatVM(index), images: j.newImageSeries(), cancelDisconnect: context.AfterFunc(j.ctx, rank.Disconnect)}, nil
 }
 
-func (j *job) newChain() *chain {
-	return newChain(j.config.Store, j.id)
+func (j *job) newImageSeries() *imageSeries {
+	return newImageSeries(j.config.Store, j.id)
 }
 
 func (j *job) findMember(index int) *member {

@@ -14,7 +14,7 @@ import (
 )
 
 // scanMemory gives each moving rank the snapshot of a pre-copy round. The first round forks the rank's
-// chain, so that neither a save nor a later cut waits for the migration, or the migration for them.
+// series, so that neither a save nor a later cut waits for the migration, or the migration for them.
 func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *workerpb.Result) (err error) {
 	if len(step.DestinationAddresses) != len(step.Ranks) {
 		return fmt.Errorf("%d destination addresses, expected %d", len(step.DestinationAddresses), len(step.Ranks))
@@ -155,7 +155,7 @@ func (j *job) receiveRank(ctx context.Context, current *operation, image *worker
 	return m.loadImage(ctx, opened, opened, final)
 }
 
-// placeRanks adopts the new placement. From here on, only the destination's copies can run.
+// placeRanks applies the new placement. From here on, only the destination's copies can run.
 func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 	if j.group == nil {
 		return fmt.Errorf("the ranks that operation %d prepared are gone", current.number)
@@ -171,7 +171,7 @@ func (j *job) placeRanks(current *operation, description *gangpb.Job) error {
 	}
 	j.mu.Unlock()
 	for _, m := range current.departing {
-		m.Abandon()
+		m.Disconnect()
 	}
 	for index, placement := range description.Ranks {
 		if placement.Host == j.config.Name && j.findMember(index) == nil {

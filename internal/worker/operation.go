@@ -45,7 +45,7 @@ type operation struct {
 // rankSeries is the images that one operation takes of one rank.
 type rankSeries struct {
 	index  int
-	images *chain
+	images *imageSeries
 	// signalSequence is that of the newest signal that the rank had when it was frozen.
 	signalSequence uint64
 	// destinationAddress is, in a migration, that of the store to which the images are streamed.
@@ -73,7 +73,7 @@ func (o *operation) update(change func()) {
 	change()
 }
 
-// beginCheckpointSeries gives a cut the chains of members, in place of those that its presave had.
+// beginCheckpointSeries gives a cut the series of members, in place of those that its presave had.
 func (o *operation) beginCheckpointSeries(members []*member) {
 	o.releaseSeries()
 	for _, m := range members {

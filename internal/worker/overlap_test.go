@@ -57,7 +57,7 @@ func TestCutDoesNotWaitForAPrecopy(t *testing.T) {
 	setMemory(rank, 7)
 	h.openOperation = 2
 	saved := h.runSteps(h.a, 3, newFreeze(), newCapture(), newResume(), h.newSave())
-	h.runSteps(h.a, 3, newSettle())
+	h.runSteps(h.a, 3, newFinish())
 	close(unblocked)
 	if result := <-copied; result.Failure != nil {
 		t.Fatal(result.Failure)
@@ -77,6 +77,6 @@ func TestProbeMeasuresTheLinkFromTheSource(t *testing.T) {
 	if minRate := float64(step.MaxBytes/4*3) / time.Since(startTime).Seconds(); result.BytesPerSecond < minRate {
 		t.Errorf("the probe gives %v, expected at least %.0f bytes per second", result, minRate)
 	}
-	h.runSteps(h.a, 2, newSettle())
+	h.runSteps(h.a, 2, newFinish())
 	h.expectFailure(probe(), workerpb.Transient)
 }

@@ -24,8 +24,8 @@ func (c *Config) watchPeer(ctx context.Context, host, address string, timeout ti
 	timeout = cmp.Or(timeout, c.FailureTimeout.Get())
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watchdog liveness.Watchdog
-	go c.pingRepeatedly(ctx, address, watchdog.NoteAnswer)
-	go c.watchStore(ctx, address, watchdog.NoteAnswer)
+	go c.pingRepeatedly(ctx, address, watchdog.RecordAnswer)
+	go c.watchStore(ctx, address, watchdog.RecordAnswer)
 	go func() {
 		if watchdog.WaitForSilence(ctx, func() time.Duration { return timeout }) {
 			cancel(workerpb.NewLinkFailure(c.Name, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
@@ -34,7 +34,7 @@ func (c *Config) watchPeer(ctx context.Context, host, address string, timeout ti
 	return ctx, func() { cancel(nil) }
 }
 
-func (c *Config) watchStore(ctx context.Context, address string, noteAnswer func()) {
+func (c *Config) watchStore(ctx context.Context, address string, recordAnswer func()) {
 	for {
 		answerCount := c.Store.CountAnswers(address)
 		select {
@@ -43,12 +43,12 @@ func (c *Config) watchStore(ctx context.Context, address string, noteAnswer func
 		case <-time.After(peerPingInterval):
 		}
 		if c.Store.CountAnswers(address) != answerCount {
-			noteAnswer()
+			recordAnswer()
 		}
 	}
 }
 
-func (c *Config) pingRepeatedly(ctx context.Context, address string, noteAnswer func()) {
+func (c *Config) pingRepeatedly(ctx context.Context, address string, recordAnswer func()) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -56,7 +56,7 @@ func (c *Config) pingRepeatedly(ctx context.Context, address string, noteAnswer 
 		case <-time.After(peerPingInterval):
 		}
 		if c.Ping(ctx, address) == nil {
-			noteAnswer()
+			recordAnswer()
 		}
 	}
 }

@@ -41,7 +41,7 @@ type Group interface {
 	Close()
 }
 
-// Rank is one VM. ListPIDs, IsRunning, GetExit, ListSamples, Signal and Abandon may be called at any time. The caller
+// Rank is one VM. ListPIDs, IsRunning, GetExit, ListSamples, Signal and Disconnect may be called at any time. The caller
 // serializes the other methods, except that Freeze and Resume may overlap ForkBase, Precopy, Presave,
 // CountChangedBytes and EndCapture. The methods of its snapshots may overlap all of them, and may follow Close.
 //
@@ -75,8 +75,8 @@ type Rank interface {
 	CountChangedBytes() uint64
 	// Stop kills the rank and returns once its output has reached the coordinator's host.
 	Stop(ctx context.Context) error
-	// Abandon cuts the rank off from the job's shared state, because it runs elsewhere or is stale.
-	Abandon()
+	// Disconnect cuts the rank off from the job's shared state, because it runs elsewhere or is stale.
+	Disconnect()
 	// Close kills the rank, and frees its slot once it is reaped.
 	Close()
 

@@ -26,7 +26,7 @@ const (
 
 // Predecessor is a Rank that can leave memory to the VM that restores it on the same host.
 type Predecessor interface {
-	// Retire follows Abandon, and freezes the rank for good. Only KeepPages, if it succeeds, and Close follow it.
+	// Retire follows Disconnect, and freezes the rank for good. Only KeepPages, if it succeeds, and Close follow it.
 	Retire(ctx context.Context) (isRetired bool)
 	// KeepPages copies the memory that seems unchanged since image. The copy outlives the rank.
 	KeepPages(ctx context.Context, image HashedImage) KeptPages
@@ -62,7 +62,7 @@ func retireMembers(members []*member) *predecessorSet {
 	var tasks sync.WaitGroup
 	for _, m := range members {
 		tasks.Go(func() {
-			m.Abandon()
+			m.Disconnect()
 			if predecessor, ok := m.Rank.(Predecessor); !ok || !predecessor.Retire(ctx) {
 				m.close()
 				return

@@ -28,16 +28,16 @@ type sharedState struct {
 	admitLog diskspace.AdmitFunc
 	exchange *pmi.Exchange
 
-	directoryImages *chain
-	logImages       *chain
+	directoryImages *imageSeries
+	logImages       *imageSeries
 	hostFiles       *archiver
 	// restoredLog is the image that log continues from, or nil.
 	restoredLog *store.Image
 }
 
 func (j *job) openShared(current *operation, description *gangpb.Job) error {
-	shared := &sharedState{directoryImages: j.newChain(), logImages: j.newChain(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
-	shared.hostFiles = &archiver{job: j, images: j.newChain(), restored: description}
+	shared := &sharedState{directoryImages: j.newImageSeries(), logImages: j.newImageSeries(), admitLog: diskspace.NewGuard(j.directory, diskspace.MPI)}
+	shared.hostFiles = &archiver{job: j, images: j.newImageSeries(), restored: description}
 	err := DescribeRestoreError(description, gangpb.ImageDirectory, j.openDirectory(current.ctx, shared, description))
 	if err == nil {
 		err = DescribeRestoreError(description, gangpb.ImageLogs, j.openLog(current.ctx, shared, description))
@@ -59,7 +59,7 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 	if err != nil {
 		return err
 	}
-	shared.directoryImages.adopt(image)
+	shared.directoryImages.setBase(image)
 	shared.inputs = NewSharedInputs(j.config.Store, description)
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
 		SharedInputs:     shared.inputs.ListReaders(),
@@ -85,7 +85,7 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 		if err != nil {
 			return err
 		}
-		shared.logImages.adopt(base)
+		shared.logImages.setBase(base)
 		image, exchangeState = shared.restoredLog, &pmipb.ExchangeState{}
 		if err := sparse.ReadMessage(ctx, image, pmiRegion, pmiFormatVersion, exchangeState); err != nil {
 			return err

@@ -52,7 +52,7 @@ func (j *job) getVolume() *volume {
 	return j.volume
 }
 
-// assignVolumes returns the host that adopts each volume of the checkpoint: one that has ranks, as few
+// assignVolumes returns the host that imports each volume of the checkpoint: one that has ranks, as few
 // other volumes as possible and, if possible, a copy. Every host computes the same result.
 func assignVolumes(description *gangpb.Job) []string {
 	volumeCounts := map[string]int{}
@@ -83,7 +83,7 @@ func assignVolumes(description *gangpb.Job) []string {
 	return hosts
 }
 
-// restoreVolumes adopts this host's share of the checkpoint's volumes.
+// restoreVolumes imports this host's share of the checkpoint's volumes.
 func (j *job) restoreVolumes(ctx context.Context, description *gangpb.Job) error {
 	for index, host := range assignVolumes(description) {
 		if host != j.config.Name {
@@ -101,12 +101,12 @@ func (j *job) restoreVolumes(ctx context.Context, description *gangpb.Job) error
 		j.volume.mu.Lock()
 		j.volume.newestReference, j.volume.committed = saved.Reference, j.describeCopies(saved, description.Addresses)
 		j.volume.mu.Unlock()
-		j.adoptVolume(loaded)
+		j.importVolume(loaded)
 	}
 	return nil
 }
 
-// loadedVolume is the image of a volume that this host may adopt.
+// loadedVolume is the image of a volume that this host may import.
 type loadedVolume struct {
 	image *store.Image
 	// objects has its own handle of image.
@@ -134,11 +134,11 @@ func (l *loadedVolume) close() {
 	}
 }
 
-// adoptVolume takes ownership of loaded, and fetches its blocks in the background. The next save needs
+// importVolume takes ownership of loaded, and fetches its blocks in the background. The next save needs
 // them all, and reports it if one cannot be read.
-func (j *job) adoptVolume(loaded *loadedVolume) {
+func (j *job) importVolume(loaded *loadedVolume) {
 	loaded.image.WaitForSources()
-	j.volume.Adopt(loaded.objects)
+	j.volume.Import(loaded.objects)
 	j.actions.Go(func() {
 		defer loaded.image.Close()
 		_ = loaded.image.Fetch(pacing.WithClass(j.ctx, pacing.Save))
@@ -180,11 +180,11 @@ func (v *volume) recordImage(image, base *store.Image) {
 // WriteVolume stores snapshot in blocks and ends it. It returns a handle of the image, and the bytes that
 // it added.
 func WriteVolume(ctx context.Context, blocks *store.Store, jobID string, snapshot *jobfs.VolumeSnapshot) (*store.Image, uint64, error) {
-	return writeVolume(ctx, &chain{store: blocks, jobID: jobID}, snapshot, func(_, _ *store.Image) {})
+	return writeVolume(ctx, &imageSeries{store: blocks, jobID: jobID}, snapshot, func(_, _ *store.Image) {})
 }
 
 // writeVolume calls record with the new image and its base before a later snapshot is written.
-func writeVolume(ctx context.Context, images *chain, snapshot *jobfs.VolumeSnapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
+func writeVolume(ctx context.Context, images *imageSeries, snapshot *jobfs.VolumeSnapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
 	err = snapshot.Write(ctx, func(baseImage jobfs.Image, fill func(sparse.Writer) error) (jobfs.Image, error) {
 		base, _ := baseImage.(*store.Image)
 		writer, err := images.store.NewWriter(ctx, images.jobID, base, store.WriterOptions{StreamTo: images.streamTo})
@@ -245,7 +245,7 @@ func (s *saver) startVolume() {
 	}
 	replica := j.volume.selectReplica(s.plan, s.current.volumeRanks)
 	write := func(ctx context.Context, _ string) (*store.Image, uint64, error) {
-		return writeVolume(ctx, j.newChain(), snapshot, j.volume.recordImage)
+		return writeVolume(ctx, j.newImageSeries(), snapshot, j.volume.recordImage)
 	}
 	s.startImage("files of host "+j.config.Name, replica, write, func(saved *gangpb.SavedImage) {
 		s.result.DirectoryVolume = saved
@@ -264,7 +264,7 @@ func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Re
 	if snapshot == nil {
 		return err
 	}
-	carrier, images := current.series[slices.Min(slices.Collect(maps.Keys(current.series)))], j.newChain()
+	carrier, images := current.series[slices.Min(slices.Collect(maps.Keys(current.series)))], j.newImageSeries()
 	if isFinal {
 		images.streamTo = carrier.destinationAddress
 	}
@@ -338,7 +338,7 @@ func fetchChanges(ctx context.Context, image, older *store.Image) error {
 // placeVolume completes the move of a volume, on its source and on its destination.
 func (j *job) placeVolume(current *operation) {
 	if current.arrivingVolume != nil {
-		j.adoptVolume(current.arrivingVolume)
+		j.importVolume(current.arrivingVolume)
 		current.arrivingVolume = nil
 	}
 	if len(j.listMembers()) == 0 {

@@ -150,7 +150,7 @@ func (m *member) loadImage(ctx context.Context, image *store.Image, reader spars
 		defer previous.Close()
 	}
 	m.images.base = nil
-	m.images.adopt(image)
+	m.images.setBase(image)
 	// The load keeps what it downloads. Beside a fetch, it would read those blocks from the disk again.
 	if err := m.Load(ctx, reader, changed, final); err != nil {
 		return err

@@ -93,7 +93,7 @@ func TestLostImageIsFatalOnlyAfterARestart(t *testing.T) {
 	}
 }
 
-func TestFailedSaveBlamesTheReplica(t *testing.T) {
+func TestFailedSaveIsAttributedToTheReplica(t *testing.T) {
 	h := newHarness(t, longInterval)
 	setMemory(h.a.getRank(0), 1)
 	h.check(h.b.store.Close())
@@ -101,7 +101,7 @@ func TestFailedSaveBlamesTheReplica(t *testing.T) {
 	result := h.execute(h.a, h.addFence(2, h.newSave()))
 	h.expectFailure(result, workerpb.Transient)
 	if result.Failure.Host != "b" {
-		t.Errorf("failure %v blames host %q, expected b", result.Failure, result.Failure.Host)
+		t.Errorf("failure %v is attributed to host %q, expected b", result.Failure, result.Failure.Host)
 	}
 	h.expectRunning(h.a.getRank(0), true)
 }
@@ -111,17 +111,17 @@ func TestOnlyACommitEndsTheHold(t *testing.T) {
 	rank := h.a.getRank(0)
 	h.waitUntil(rank, "held", isFrozen)
 	resumeCount := rank.getState().resumeCount
-	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume(), h.newSave(), newSettle())
+	h.runSteps(h.a, 2, newFreeze(), newCapture(), newResume(), h.newSave(), newFinish())
 	h.runSteps(h.a, 3, newFreeze(), newCapture(), newResume(), h.newSave())
 	if actual := rank.getState().resumeCount; actual != resumeCount {
 		t.Fatalf("resume count is %d before any commit, expected %d", actual, resumeCount)
 	}
 	h.savedOperation = 3
-	h.runSteps(h.a, 3, newSettle())
+	h.runSteps(h.a, 3, newFinish())
 	h.waitUntil(rank, "resumed and held again", func(s rankState) bool { return s.resumeCount > resumeCount && s.isFrozen })
 }
 
-func TestHoldAppliesAfterAFailedFreezeThatIsNeverSettled(t *testing.T) {
+func TestHoldAppliesAfterAFailedFreezeThatIsNeverFinished(t *testing.T) {
 	h := newHarness(t, 10*shortInterval)
 	rank := h.a.getRank(0)
 	rank.update(func(s *rankState) { s.failsNextFreeze = s.isRunning() })
@@ -129,38 +129,38 @@ func TestHoldAppliesAfterAFailedFreezeThatIsNeverSettled(t *testing.T) {
 	h.waitUntil(rank, "held", isFrozen)
 }
 
-func TestSettleInterruptsAStep(t *testing.T) {
+func TestFinishInterruptsAStep(t *testing.T) {
 	h := newHarness(t, longInterval)
 	rank := h.a.getRank(0)
 	rank.update(func(s *rankState) { s.blocksCapture = true })
 	freeze, frozen := h.addFence(2, newFreeze()), make(chan *workerpb.Result)
 	go func() { frozen <- h.execute(h.a, freeze) }()
 	h.waitUntil(rank, "in its capture", func(s rankState) bool { return s.isCapturing })
-	h.runSteps(h.a, 2, newSettle())
+	h.runSteps(h.a, 2, newFinish())
 	h.expectFailure(<-frozen, workerpb.Transient)
 	h.expectRunning(rank, true)
 }
 
-func TestSettleThatOvertakesAStepRejectsIt(t *testing.T) {
+func TestFinishThatOvertakesAStepRejectsIt(t *testing.T) {
 	h := newHarness(t, longInterval)
 	freeze := h.addFence(2, newFreeze())
-	h.runSteps(h.a, 2, newSettle())
+	h.runSteps(h.a, 2, newFinish())
 	h.expectFailure(h.execute(h.a, freeze), workerpb.Stale)
 	h.expectRunning(h.a.getRank(0), true)
 }
 
-func TestNewerOperationSettlesTheCurrentOne(t *testing.T) {
+func TestNewerOperationFinishesTheCurrentOne(t *testing.T) {
 	h := newHarness(t, longInterval)
 	rank := h.a.getRank(0)
 	h.runSteps(h.a, 2, newFreeze(), newCapture())
-	lateSave, lateSettle, freeze := h.addFence(2, h.newSave()), h.addFence(2, newSettle()), newFreeze()
+	lateSave, lateFinish, freeze := h.addFence(2, h.newSave()), h.addFence(2, newFinish()), newFreeze()
 	h.runSteps(h.a, 3, freeze)
 	if count := rank.getState().discardCount; count != 1 {
 		t.Errorf("%d snapshots were discarded, expected that of operation 2", count)
 	}
 	h.expectFailure(h.execute(h.a, lateSave), workerpb.Stale)
 	h.expectFailure(h.execute(h.a, freeze), workerpb.Stale)
-	h.execute(h.a, lateSettle)
+	h.execute(h.a, lateFinish)
 	h.expectRunning(rank, false)
 }
 
@@ -203,16 +203,16 @@ func (h *harness) completeMove() {
 	moved := proto.CloneOf(h.job)
 	moved.Ranks[0].Host = "b"
 	for _, host := range []*testHost{h.a, h.b} {
-		h.runSteps(host, 2, &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: moved}}}, newStart(), newSettle())
+		h.runSteps(host, 2, &workerpb.Command{Step: &workerpb.Command_Place{Place: &workerpb.Place{Job: moved}}}, newStart(), newFinish())
 	}
 }
 
 // A real rank that is loading can wait for a dead file server, and ignores its context meanwhile.
-func TestWithdrawalAbandonsAnArrivingRank(t *testing.T) {
+func TestWithdrawalDisconnectsAnArrivingRank(t *testing.T) {
 	h := newHarness(t, longInterval)
 	h.moveUpToCommit(0)
 	h.b.Assign(nil)
-	h.waitUntil(h.b.getRank(0), "abandoned", func(s rankState) bool { return s.isAbandoned })
+	h.waitUntil(h.b.getRank(0), "disconnected", func(s rankState) bool { return s.isDisconnected })
 }
 
 func TestCommittedMigrationRunsOnlyTheDestination(t *testing.T) {
@@ -231,8 +231,8 @@ func TestCommittedMigrationRunsOnlyTheDestination(t *testing.T) {
 func TestAbortedMigrationResumesOnlyTheSource(t *testing.T) {
 	h := newHarness(t, longInterval)
 	h.moveUpToCommit(0)
-	h.runSteps(h.a, 2, newSettle())
-	h.runSteps(h.b, 2, newSettle())
+	h.runSteps(h.a, 2, newFinish())
+	h.runSteps(h.b, 2, newFinish())
 	h.expectRunning(h.a.getRank(0), true)
 	h.expectRunning(h.b.getRank(1), true)
 	if destination := h.b.getRank(0).getState(); destination.isStarted || !destination.isClosed {

@@ -42,7 +42,7 @@ var defects = []defect{
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.cutPower(i.listNodes()...)
-		i.blameHosts(i.hosts...)
+		i.allowRestartsOn(i.hosts...)
 	}, PromiseOutput, nil},
 
 	{"drop in-flight bytes", []mutation.Substitution{

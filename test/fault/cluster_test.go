@@ -200,15 +200,15 @@ func (c *cluster) areJobsAdvancing(since time.Duration, avoidedHosts ...string) 
 // nodes serve, all jobs advance, and every image has two holders again.
 func (c *cluster) waitForRecovery() {
 	c.t.Helper()
-	var obstacle string
+	var blockingReason string
 	since := c.history.GetTime() + 100*time.Millisecond
 	isRecovered := pollUntil(waitTimeout, func() bool {
-		obstacle = c.findObstacle(since)
-		return obstacle == ""
+		blockingReason = c.findBlockingReason(since)
+		return blockingReason == ""
 	})
 	if !isRecovered {
 		c.dumpState()
-		c.t.Fatalf("no recovery after %v, at %v: %s", waitTimeout, c.history.GetTime(), obstacle)
+		c.t.Fatalf("no recovery after %v, at %v: %s", waitTimeout, c.history.GetTime(), blockingReason)
 	}
 }
 
@@ -220,7 +220,7 @@ func (c *cluster) startStoppedNodes() {
 	}
 }
 
-func (c *cluster) findObstacle(since time.Duration) string {
+func (c *cluster) findBlockingReason(since time.Duration) string {
 	c.startStoppedNodes()
 	for _, manager := range c.managers {
 		if !daemon.IsReady(manager.getDiskPath(".")) {

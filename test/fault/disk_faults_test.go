@@ -98,7 +98,7 @@ func (i *injection) destroyHolderAfterCommit() {
 	}
 	victim := i.getNode(job.Ranks[i.random.IntN(len(job.Ranks))].Host)
 	i.record.Time = i.history.GetTime()
-	i.blameHosts(victim)
+	i.allowRestartsOn(victim)
 	i.replaceDisk(victim)
 }
 

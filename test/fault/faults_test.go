@@ -31,7 +31,7 @@ var faultKinds = []faultKind{
 	{"pause at a step", 2, false, func(i *injection) { i.disturbAtStep(i.pickStepFault(), true) }},
 	{"second crash during recovery", 2, false, (*injection).crashDuringRecovery},
 	{"host power loss", 1, false, (*injection).cutHostPower},
-	{"cluster power loss", 1, false, func(i *injection) { i.cutPower(i.listNodes()...); i.blameHosts(i.hosts...) }},
+	{"cluster power loss", 1, false, func(i *injection) { i.cutPower(i.listNodes()...); i.allowRestartsOn(i.hosts...) }},
 	{"agent pause", 1, false, (*injection).pauseAgent},
 	{"host pause", 1, false, (*injection).pauseHost},
 	{"host pause of 0.8 s", 2, false, func(i *injection) { i.pauseBriefly(i.pickNode(i.hosts)) }},
@@ -83,8 +83,8 @@ func (c *cluster) mayDestroyCopies() bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Keys(c.workload.ListJobs())), func(number int) bool { return number <= c.lastCorruptedJob })
 }
 
-// blameHosts allows the jobs on nodes to restart. Managers among nodes allow nothing.
-func (i *injection) blameHosts(nodes ...*node) {
+// allowRestartsOn allows the jobs on nodes to restart. Managers among nodes allow nothing.
+func (i *injection) allowRestartsOn(nodes ...*node) {
 	for _, n := range nodes {
 		if slices.Contains(i.hosts, n) {
 			i.record.Fault.Hosts = append(i.record.Fault.Hosts, n.name)
@@ -96,14 +96,14 @@ func (i *injection) pickNode(nodes []*node) *node {
 	return nodes[i.random.IntN(len(nodes))]
 }
 
-// pickVictim returns a random host, and blames it.
+// pickVictim returns a random host, and allows restarts on it.
 func (i *injection) pickVictim() *node {
 	victim := i.pickNode(i.hosts)
-	i.blameHosts(victim)
+	i.allowRestartsOn(victim)
 	return victim
 }
 
-// pickCommunicatingHosts returns two hosts with ranks of one job, if there are such, and blames them.
+// pickCommunicatingHosts returns two hosts with ranks of one job, if there are such, and allows restarts on them.
 func (i *injection) pickCommunicatingHosts() (first, second *node) {
 	first = i.pickNode(i.hosts)
 	second = i.pickNode(excludeNodes(i.hosts, first))
@@ -113,7 +113,7 @@ func (i *injection) pickCommunicatingHosts() (first, second *node) {
 			break
 		}
 	}
-	i.blameHosts(first, second)
+	i.allowRestartsOn(first, second)
 	return first, second
 }
 
@@ -161,7 +161,7 @@ func (i *injection) pauseHost() {
 	victim.setFrozen(false)
 }
 
-// pauseBriefly blames no host, so any restart is a violation.
+// pauseBriefly allows restarts on no host, so any restart is a violation.
 func (i *injection) pauseBriefly(victim *node) {
 	i.record.Fault.Detail = victim.name
 	victim.setFrozen(true)

@@ -91,7 +91,7 @@ func (c *checker) isAffected(j *jobHistory, fault Record, r restart, rollbacks [
 		return false
 	}
 	// A restore also needs the holders of its images. They count only if the job has had ranks or its
-	// coordinator on them during the fault, so the failure of a mere replica host excuses nothing.
+	// coordinator on them during the fault, so the failure of a mere replica host gives no exemption.
 	earlierHosts := j.listReportedHosts(restart{first: 1, last: r.last}, startTime, endTime)
 	holders := slices.DeleteFunc(j.listHolders(r.time), func(host string) bool { return !slices.Contains(earlierHosts, host) })
 	// A fault of all hosts hits every placement, even one that the client never saw.

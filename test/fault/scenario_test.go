@@ -43,11 +43,11 @@ func (i *injection) getScenarioJob() *gangpb.Job {
 	return i.workload.ListJobs()[scenarioJob]
 }
 
-// getLastRankHost returns the host of the scenario's last rank, and blames it.
+// getLastRankHost returns the host of the scenario's last rank, and allows restarts on it.
 func (i *injection) getLastRankHost() *node {
 	ranks := i.getScenarioJob().Ranks
 	host := i.getNode(ranks[len(ranks)-1].Host)
-	i.blameHosts(host)
+	i.allowRestartsOn(host)
 	return host
 }
 

@@ -138,7 +138,7 @@ func (i *injection) disturbAtStep(fault stepFault, pauses bool) {
 	if i.isSkipped = victim == nil; i.isSkipped {
 		return
 	}
-	i.blameHosts(victim)
+	i.allowRestartsOn(victim)
 	if fault.role == roleLeader {
 		i.waitForNewLeader()
 	} else if pauses || i.random.IntN(2) == 0 {
@@ -183,6 +183,6 @@ func (i *injection) crashDuringRecovery() {
 	first.kill()
 	pollUntil(replacementTimeout, func() bool { return second.Load() != nil })
 	i.logs.setTrigger(nil)
-	i.blameHosts(first, second.Load())
+	i.allowRestartsOn(first, second.Load())
 	i.sleepUpTo(2 * time.Second)
 }

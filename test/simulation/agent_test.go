@@ -316,7 +316,7 @@ func (d *driver) apply(event coordinator.Event) {
 
 func (d *driver) perform(effects coordinator.Effects) {
 	for _, event := range effects.Events {
-		d.noteEvent(d.target.job.name, event)
+		d.recordEvent(d.target.job.name, event)
 	}
 	for _, request := range effects.Requests {
 		d.send(request)

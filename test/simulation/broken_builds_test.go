@@ -82,7 +82,7 @@ var brokenBuilds = []struct {
 	{"admit onto migration destinations", "P4:", []mutation.Substitution{
 		{File: leaderDirectory + "job.go", Old: "charge(destination, 1)", New: "charge(destination, 0)"},
 	}},
-	{"blame the program for a peer's crash", "result: .* lost its peer", []mutation.Substitution{
+	{"attribute a peer's crash to the program", "result: .* lost its peer", []mutation.Substitution{
 		{File: coordinatorDirectory + "output.go", Old: "c.restartAfter(cause)",
 			New: "if c.ending.result.Cause.GetKind() == gangpb.CauseRankFailed { c.endWithoutSaving(c.ending.result) } else { c.restartAfter(cause) }"},
 	}},

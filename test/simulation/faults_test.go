@@ -31,7 +31,7 @@ func (s *simulation) areFaultsActive() bool {
 	return s.now >= warmupPeriod && s.now < warmupPeriod+faultPeriod
 }
 
-func (s *simulation) noteFault(kind, format string, arguments ...any) {
+func (s *simulation) recordFault(kind, format string, arguments ...any) {
 	s.counts["fault "+kind]++
 	s.tracef("FAULT "+kind+": "+format, arguments...)
 }
@@ -54,25 +54,25 @@ func (s *simulation) injectFault(h *host) {
 	case 4, 5:
 		s.pauseHost(h, duration)
 	case 6:
-		s.noteFault("partition", "%s from all for %v", h.name, duration)
+		s.recordFault("partition", "%s from all for %v", h.name, duration)
 		s.blockLink(&h.node, &s.leaderNode, duration)
 		s.isolateFromPeers(h, duration)
 	case 7:
-		s.noteFault("partition", "%s from other hosts for %v", h.name, duration)
+		s.recordFault("partition", "%s from other hosts for %v", h.name, duration)
 		s.isolateFromPeers(h, duration)
 	case 8, 9:
 		peer := drawElement(&s.engine, []*node{&s.leaderNode, &drawElement(&s.engine, s.hosts).node})
-		s.noteFault("partition", "%s from %s for %v", h.name, peer.name, duration)
+		s.recordFault("partition", "%s from %s for %v", h.name, peer.name, duration)
 		s.blockLink(&h.node, peer, duration)
 	case 10:
 		s.crashLeader(duration)
 	case 11:
 		s.pauseLeader(duration)
 	case 12:
-		s.noteFault("full disk", "%s for %v", h.name, duration)
+		s.recordFault("full disk", "%s for %v", h.name, duration)
 		h.store.fullUntil = s.now + duration
 	case 13:
-		s.noteFault("slow disk", "%s for %v", h.name, duration)
+		s.recordFault("slow disk", "%s for %v", h.name, duration)
 		h.store.slowUntil = s.now + duration
 	case 14:
 		s.disturbRank()
@@ -90,7 +90,7 @@ func (s *simulation) crashHost(h *host, isPowerLoss bool, downtime time.Duration
 	if a == nil {
 		return
 	}
-	s.noteFault("host crash", "%s for %v, power loss: %t", h.name, downtime, isPowerLoss)
+	s.recordFault("host crash", "%s for %v, power loss: %t", h.name, downtime, isPowerLoss)
 	if !isPowerLoss {
 		a.closeSession()
 	}
@@ -105,7 +105,7 @@ func (s *simulation) crashHost(h *host, isPowerLoss bool, downtime time.Duration
 }
 
 func (s *simulation) losePower(downtime time.Duration) {
-	s.noteFault("cluster power loss", "for up to %v", downtime)
+	s.recordFault("cluster power loss", "for up to %v", downtime)
 	s.crashLeader(s.drawDuration(0, downtime))
 	for _, h := range s.hosts {
 		s.crashHost(h, true, s.drawDuration(0, downtime))
@@ -114,7 +114,7 @@ func (s *simulation) losePower(downtime time.Duration) {
 
 // wipeDisk empties the host's store, during a crash or under a running agent.
 func (s *simulation) wipeDisk(h *host, downtime time.Duration) {
-	s.noteFault("wiped disk", "%s", h.name)
+	s.recordFault("wiped disk", "%s", h.name)
 	if s.drawBool(0.5) {
 		s.crashHost(h, true, downtime)
 	}
@@ -130,7 +130,7 @@ func (s *simulation) damageCopy(h *host) {
 	if index < 0 {
 		return
 	}
-	s.noteFault("damaged copy", "%s on %s", j.name, h.name)
+	s.recordFault("damaged copy", "%s on %s", j.name, h.name)
 	target := s.getImage(images[index])
 	disk.damaged = append(disk.damaged, target)
 	s.repeat(nil, 3*time.Second, func() bool {
@@ -147,7 +147,7 @@ func (s *simulation) pauseHost(h *host, duration time.Duration) {
 	if h.agent == nil {
 		return
 	}
-	s.noteFault("host pause", "%s for %v", h.name, duration)
+	s.recordFault("host pause", "%s for %v", h.name, duration)
 	h.process.pausedUntil = max(h.process.pausedUntil, s.now+duration)
 	for _, r := range s.listRanks() {
 		if r.host == h {
@@ -159,7 +159,7 @@ func (s *simulation) pauseHost(h *host, duration time.Duration) {
 
 func (s *simulation) pauseLeader(duration time.Duration) {
 	if s.term != nil {
-		s.noteFault("leader pause", "for %v", duration)
+		s.recordFault("leader pause", "for %v", duration)
 		s.term.process.pausedUntil = s.now + duration
 	}
 }
@@ -190,11 +190,11 @@ func (s *simulation) disturbRank() {
 	}
 	r := drawElement(&s.engine, ranks)
 	if j := r.target.job; !j.wasKilled && s.drawBool(0.5) {
-		s.noteFault("rank kill", "%v rank %d", r.target, r.index)
+		s.recordFault("rank kill", "%v rank %d", r.target, r.index)
 		j.wasKilled = true
 		r.exit(&workerpb.RankExit{Code: 137, Abnormal: true, UnexplainedKill: true, Description: "was killed by signal 9"})
 		return
 	}
-	s.noteFault("stream reset", "%v rank %d", r.target, r.index)
+	s.recordFault("stream reset", "%v rank %d", r.target, r.index)
 	r.input.isBroken = true
 }

@@ -56,7 +56,7 @@ func (s *simulation) crashLeader(downtime time.Duration) {
 	if s.term == nil {
 		return
 	}
-	s.noteFault("leader crash", "no leader for %v", downtime)
+	s.recordFault("leader crash", "no leader for %v", downtime)
 	isPowerLoss := s.drawBool(0.3)
 	for _, open := range s.term.sessions {
 		open.isClosed = open.isClosed || !isPowerLoss
@@ -93,7 +93,7 @@ func (s *simulation) storeChanges(changes []*statepb.Change) {
 	for _, change := range changes {
 		s.stored.clusterID = cmp.Or(change.GetClusterId(), s.stored.clusterID)
 		for _, event := range change.GetEvents() {
-			s.noteEvent("leader", event)
+			s.recordEvent("leader", event)
 		}
 		if record := change.GetHost(); record != nil {
 			s.stored.hosts[record.GetDescription().GetName()] = record

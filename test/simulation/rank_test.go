@@ -260,7 +260,7 @@ func (r *rank) finishCapture() ([]*vnetpb.StreamCounters, error) {
 	}
 	c.state.inbox = slices.Concat(r.state.inbox, r.input.queue)
 	if len(c.state.inbox) > 0 && r.areFaultsActive() && r.drawBool(r.rates.captureFailure) {
-		r.noteFault("incomplete capture", "%v rank %d", r.target, r.index)
+		r.recordFault("incomplete capture", "%v rank %d", r.target, r.index)
 		c.state.inbox = c.state.inbox[:len(c.state.inbox)-1]
 	}
 	var counters []*vnetpb.StreamCounters

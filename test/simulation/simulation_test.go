@@ -122,7 +122,7 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 		s.rates = faultRates{}
 		s.scheduleRandomly(1, func() {
 			h := drawElement(&s.engine, s.hosts)
-			s.noteFault("permanent partition", "%s from other hosts", h.name)
+			s.recordFault("permanent partition", "%s from other hosts", h.name)
 			s.isolateFromPeers(h, forever)
 		})
 	} else {
@@ -164,7 +164,7 @@ func (s *simulation) listRanks() []*rank {
 	return ranks
 }
 
-func (s *simulation) noteEvent(source string, event *gangpb.Event) {
+func (s *simulation) recordEvent(source string, event *gangpb.Event) {
 	s.counts[event.Type]++
 	s.tracef("%s: %s %s", source, event.Job, event.Message)
 }

@@ -10,10 +10,10 @@ import (
 // scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator
 // and the leader do.
 func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
-	cut, booked := j.describeCut(previous), j.listBookedCuts()
+	cut, reserved := j.describeCut(previous), j.listReservedCuts()
 	cut.Duration = j.cutHistory.EstimateRequiredTime(j.interval)
 	period := scheduler.ComputeCutPeriod(j.interval, j.cutCost, len(j.hosts), j.failures)
-	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), deadline, deadline-j.interval+period, cut, booked)))
+	cut.Start = j.getTime().Add(max(j.interval/10, scheduler.ScheduleCut(j.getTime(), deadline, deadline-j.interval+period, cut, reserved)))
 	j.nextCut = cut
 }
 
@@ -31,13 +31,13 @@ func (j *job) describeCut(writes transfer) scheduler.Cut {
 	return cut
 }
 
-func (j *job) listBookedCuts() (booked []scheduler.Cut) {
+func (j *job) listReservedCuts() (reserved []scheduler.Cut) {
 	for _, other := range j.listRunningJobs() {
 		if other != j {
-			booked = append(booked, other.nextCut)
+			reserved = append(reserved, other.nextCut)
 		}
 	}
-	return booked
+	return reserved
 }
 
 // selectReplica returns the bytes that the rank's replica lacks.
@@ -74,7 +74,7 @@ func (j *job) startCut() {
 	writes := j.planWrites(changedBytes)
 	cut := j.describeCut(writes)
 	canWait := j.interval-(j.runTime-j.savedRunTime) > j.cutHistory.ComputeWaitMargin(j.interval)
-	if canWait && cut.MustWait(j.getTime(), j.listBookedCuts()) {
+	if canWait && cut.MustWait(j.getTime(), j.listReservedCuts()) {
 		j.nextCut = scheduler.Cut{Start: j.getTime().Add(scheduler.GetRetryDelay(j.interval))}
 		return
 	}

@@ -38,7 +38,7 @@ type burstState struct {
 // of a small call. See journal/job-directory-speed.md.
 func (d *Device) handleBurst(epoll int) error {
 	isBurst := time.Since(d.burst.lastReplyTime) < busyPollTimeout && time.Now().After(d.burst.contendedUntil)
-	if err := d.handleQueuedAndNoteReply(); err != nil {
+	if err := d.handleQueuedAndRecordReply(); err != nil {
 		return err
 	}
 	if !isBurst || d.burst.lastReplyTime.IsZero() || !isAnyDevicePolling.CompareAndSwap(false, true) {
@@ -48,7 +48,7 @@ func (d *Device) handleBurst(epoll int) error {
 	// Otherwise each request would still wake the thread of the runtime's poller.
 	err := unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, d.descriptor, nil)
 	for err == nil && time.Since(d.burst.lastReplyTime) < busyPollTimeout && d.burst.yieldCPU() {
-		err = d.handleQueuedAndNoteReply()
+		err = d.handleQueuedAndRecordReply()
 	}
 	return errors.Join(err, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, d.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
 }
@@ -65,7 +65,7 @@ func (b *burstState) yieldCPU() bool {
 	return false
 }
 
-func (d *Device) handleQueuedAndNoteReply() error {
+func (d *Device) handleQueuedAndRecordReply() error {
 	previousCount := d.burst.replyCount.Load()
 	err := d.handleQueued(math.MaxInt)
 	if d.burst.hasTransferredLarge.Swap(false) {
@@ -76,7 +76,7 @@ func (d *Device) handleQueuedAndNoteReply() error {
 	return err
 }
 
-func (b *burstState) noteTransfer(byteCount int) {
+func (b *burstState) recordTransfer(byteCount int) {
 	if byteCount > maxSmallTransferBytes {
 		b.hasTransferredLarge.Store(true)
 	}

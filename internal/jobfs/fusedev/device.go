@@ -155,7 +155,7 @@ func (d *Device) handleNext(buffer *messageBuffer) error {
 	if err != nil {
 		return err
 	}
-	d.burst.noteTransfer(length)
+	d.burst.recordTransfer(length)
 	message := buffer[:length]
 	header, _ := Decode[fuse.InHeader](message)
 	request := Request{InHeader: header, device: d}
@@ -199,7 +199,7 @@ func (d *Device) writeReply(unique uint64, errno unix.Errno, data []byte) {
 	header.Length = uint32(unsafe.Sizeof(header)) + uint32(len(data))
 	d.invalidations.removeRequest(unique)
 	d.burst.replyCount.Add(1)
-	d.burst.noteTransfer(len(data))
+	d.burst.recordTransfer(len(data))
 	_ = d.conn.Control(func(uintptr) {
 		_, _ = unix.Writev(d.descriptor, [][]byte{getBytes(&header), data})
 	})

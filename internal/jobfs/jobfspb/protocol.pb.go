@@ -109,7 +109,7 @@ type Request struct {
 	//	*Request_GetLock
 	//	*Request_ReleaseProcessLocks
 	//	*Request_CancelLockWait
-	//	*Request_NoteMapping
+	//	*Request_RegisterMapping
 	//	*Request_AcknowledgeInvalidation
 	//	*Request_LeaseRanges
 	//	*Request_RecordWrites
@@ -409,10 +409,10 @@ func (x *Request) GetCancelLockWait() uint64 {
 	return 0
 }
 
-func (x *Request) GetNoteMapping() *Mapping {
+func (x *Request) GetRegisterMapping() *Mapping {
 	if x != nil {
-		if x, ok := x.Operation.(*Request_NoteMapping); ok {
-			return x.NoteMapping
+		if x, ok := x.Operation.(*Request_RegisterMapping); ok {
+			return x.RegisterMapping
 		}
 	}
 	return nil
@@ -568,9 +568,9 @@ type Request_CancelLockWait struct {
 	CancelLockWait uint64 `protobuf:"varint,29,opt,name=cancel_lock_wait,json=cancelLockWait,proto3,oneof"`
 }
 
-type Request_NoteMapping struct {
+type Request_RegisterMapping struct {
 	// The mount is about to fill its page cache from inode, for a memory mapping.
-	NoteMapping *Mapping `protobuf:"bytes,31,opt,name=note_mapping,json=noteMapping,proto3,oneof"`
+	RegisterMapping *Mapping `protobuf:"bytes,31,opt,name=register_mapping,json=registerMapping,proto3,oneof"`
 }
 
 type Request_AcknowledgeInvalidation struct {
@@ -642,7 +642,7 @@ func (*Request_ReleaseProcessLocks) isRequest_Operation() {}
 
 func (*Request_CancelLockWait) isRequest_Operation() {}
 
-func (*Request_NoteMapping) isRequest_Operation() {}
+func (*Request_RegisterMapping) isRequest_Operation() {}
 
 func (*Request_AcknowledgeInvalidation) isRequest_Operation() {}
 
@@ -2225,7 +2225,7 @@ var File_internal_jobfs_jobfspb_protocol_proto protoreflect.FileDescriptor
 const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"%internal/jobfs/jobfspb/protocol.proto\x12\n" +
-	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xf1\v\n" +
+	"gang.jobfs\x1a\"internal/jobfs/jobfspb/image.proto\"\xf9\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aone_way\x18\x02 \x01(\bR\x06oneWay\x12\x14\n" +
@@ -2259,8 +2259,8 @@ const file_internal_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\bset_lock\x18\x1a \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\asetLock\x124\n" +
 	"\bget_lock\x18\x1b \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\agetLock\x12M\n" +
 	"\x15release_process_locks\x18\x1c \x01(\v2\x17.gang.jobfs.LockRequestH\x00R\x13releaseProcessLocks\x12*\n" +
-	"\x10cancel_lock_wait\x18\x1d \x01(\x04H\x00R\x0ecancelLockWait\x128\n" +
-	"\fnote_mapping\x18\x1f \x01(\v2\x13.gang.jobfs.MappingH\x00R\vnoteMapping\x12;\n" +
+	"\x10cancel_lock_wait\x18\x1d \x01(\x04H\x00R\x0ecancelLockWait\x12@\n" +
+	"\x10register_mapping\x18\x1f \x01(\v2\x13.gang.jobfs.MappingH\x00R\x0fregisterMapping\x12;\n" +
 	"\x18acknowledge_invalidation\x18  \x01(\bH\x00R\x17acknowledgeInvalidation\x12=\n" +
 	"\flease_ranges\x18! \x01(\v2\x18.gang.jobfs.RangeRequestH\x00R\vleaseRanges\x12>\n" +
 	"\rrecord_writes\x18\" \x01(\v2\x17.gang.jobfs.WriteRecordH\x00R\frecordWrites\x126\n" +
@@ -2468,7 +2468,7 @@ var file_internal_jobfs_jobfspb_protocol_proto_depIdxs = []int32{
 	18, // 11: gang.jobfs.Request.set_lock:type_name -> gang.jobfs.LockRequest
 	18, // 12: gang.jobfs.Request.get_lock:type_name -> gang.jobfs.LockRequest
 	18, // 13: gang.jobfs.Request.release_process_locks:type_name -> gang.jobfs.LockRequest
-	7,  // 14: gang.jobfs.Request.note_mapping:type_name -> gang.jobfs.Mapping
+	7,  // 14: gang.jobfs.Request.register_mapping:type_name -> gang.jobfs.Mapping
 	2,  // 15: gang.jobfs.Request.lease_ranges:type_name -> gang.jobfs.RangeRequest
 	3,  // 16: gang.jobfs.Request.record_writes:type_name -> gang.jobfs.WriteRecord
 	4,  // 17: gang.jobfs.Request.announce:type_name -> gang.jobfs.Announcement
@@ -2528,7 +2528,7 @@ func file_internal_jobfs_jobfspb_protocol_proto_init() {
 		(*Request_GetLock)(nil),
 		(*Request_ReleaseProcessLocks)(nil),
 		(*Request_CancelLockWait)(nil),
-		(*Request_NoteMapping)(nil),
+		(*Request_RegisterMapping)(nil),
 		(*Request_AcknowledgeInvalidation)(nil),
 		(*Request_LeaseRanges)(nil),
 		(*Request_RecordWrites)(nil),

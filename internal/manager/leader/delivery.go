@@ -49,7 +49,7 @@ func (c *Core) deliverOutput(j *job) {
 	switch {
 	case !c.isTaskIdle(&j.task) || !c.hasReached(j.task.retryAt):
 	case j.GetCheckpoint().IsDirectoryLost():
-		c.abandonDelivery(j, "no copy of it remains")
+		c.failDelivery(j, "no copy of it remains")
 	case c.findUnreachableDirectoryImage(j) == nil:
 		if target := c.selectTaskHost(&j.task, directory); target == nil {
 			j.task.failedHosts = nil
@@ -68,7 +68,7 @@ func (c *Core) completeDelivery(j *job, target *host, result CallResult) {
 	if result.Err != nil {
 		j.task.failedHosts = append(j.task.failedHosts, target.name)
 		if len(j.task.failedHosts) == maxDeliveryHostCount || c.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory()) == nil {
-			c.abandonDelivery(j, fmt.Sprintf("host %s: %s", target.name, status.Convert(result.Err).Message()))
+			c.failDelivery(j, fmt.Sprintf("host %s: %s", target.name, status.Convert(result.Err).Message()))
 		}
 		return
 	}
@@ -90,7 +90,7 @@ func (c *Core) completeDelivery(j *job, target *host, result CallResult) {
 	})
 }
 
-func (c *Core) abandonDelivery(j *job, reason string) {
+func (c *Core) failDelivery(j *job, reason string) {
 	reason = truncateText(reason, maxReasonLength)
 	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_FAILED, Reason: reason}
 	c.saveJob(j, &gangpb.Event{

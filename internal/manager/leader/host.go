@@ -100,9 +100,9 @@ func (c *Core) failHost(h *host, cause string) {
 	c.markHostDown(h, reason, &gangpb.Event{Type: eventType, Host: h.name, Message: reason})
 }
 
-// noteNewInstance records that the host's agent process was replaced, and its VMs are gone. That is
+// recordNewInstance records that the host's agent process was replaced, and its VMs are gone. That is
 // no failure of the host if the whole cluster was stopped.
-func (c *Core) noteNewInstance(h *host) {
+func (c *Core) recordNewInstance(h *host) {
 	if !h.liveness.isConfirmed && c.isColdStart() {
 		c.markHostDown(h, fmt.Sprintf("the agent of host %s restarted while no manager was leading", h.name))
 	} else {

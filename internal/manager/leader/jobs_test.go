@@ -73,7 +73,7 @@ func TestRepeatedCreateReturnsSameJobWithLiveUploadHosts(t *testing.T) {
 	}
 }
 
-func TestAbandonedUploadAndFinishedJobExpire(t *testing.T) {
+func TestIncompleteUploadAndFinishedJobExpire(t *testing.T) {
 	h := newHarness(t, 2)
 	response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: newSpec(2)})
 	h.check(err)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// settlingPeriod is the time for which a new leader delays answers that need all hosts.
-	settlingPeriod  = time.Second
+	// startupPeriod is the time for which a new leader delays answers that need all hosts.
+	startupPeriod   = time.Second
 	maxPingInterval = 500 * time.Millisecond
 	// The silence of more than one host in massSilenceRatio, and of more than minMassSilenceCount, is
 	// a mass silence. So is that of more than half.
@@ -60,9 +60,9 @@ func (c *Core) isColdStart() bool {
 	return !c.detector.hasSurvivor && c.uptime < c.detector.timeouts.Session
 }
 
-// IsSettling reports whether this leader is so new that agents are still on their way to it.
-func (c *Core) IsSettling() bool {
-	return c.uptime < settlingPeriod && slices.ContainsFunc(c.hosts, (*host).isSuspect)
+// IsStarting reports whether this leader is so new that agents are still on their way to it.
+func (c *Core) IsStarting() bool {
+	return c.uptime < startupPeriod && slices.ContainsFunc(c.hosts, (*host).isSuspect)
 }
 
 // isAwaited reports whether it will soon be known if the host is there.
@@ -71,13 +71,13 @@ func (c *Core) isAwaited(name string) bool {
 	return h != nil && (h.isSuspect() || !h.liveness.isConfirmed && c.isColdStart())
 }
 
-func (c *Core) noteReport(h *host) {
+func (c *Core) recordReport(h *host) {
 	c.cancelCall(&h.liveness.ping)
 	if h.liveness.isSilent {
 		c.requestReconcile()
 	}
 	if h.liveness.isConfirmed {
-		c.detector.overload.NoteAnswer(c.uptime, c.uptime-h.liveness.reportedAt, c.detector.configuredTimeout)
+		c.detector.overload.RecordAnswer(c.uptime, c.uptime-h.liveness.reportedAt, c.detector.configuredTimeout)
 	}
 	h.liveness = hostLiveness{isConfirmed: true, reportedAt: c.uptime, heardAt: c.uptime}
 }
@@ -135,13 +135,13 @@ func (c *Core) detectFailures() {
 }
 
 func (c *Core) checkSuspect(h *host) {
-	isExcused := c.uptime < c.detector.graceUntil || !h.liveness.isConfirmed && c.isColdStart()
+	isInGracePeriod := c.uptime < c.detector.graceUntil || !h.liveness.isConfirmed && c.isColdStart()
 	switch limits := c.detector.timeouts; {
-	case c.uptime-h.liveness.heardAt >= limits.Failure && !isExcused:
+	case c.uptime-h.liveness.heardAt >= limits.Failure && !isInGracePeriod:
 		c.failHost(h, fmt.Sprintf("no answer for %v", limits.Failure))
 	case c.uptime-h.liveness.reportedAt >= limits.Session:
 		c.failHost(h, fmt.Sprintf("no report for %v", limits.Session.Round(time.Second)))
-	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= settlingPeriod):
+	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= startupPeriod):
 		c.pingHost(h)
 	}
 }
@@ -161,7 +161,7 @@ func (c *Core) completePing(h *host, result CallResult) {
 		c.failHost(h, "its agent refuses connections")
 	case result.Err != nil:
 	case result.InstanceID != h.record.GetDescription().GetInstanceId():
-		c.noteNewInstance(h)
+		c.recordNewInstance(h)
 	default:
 		h.liveness.heardAt = c.uptime
 	}

@@ -78,12 +78,12 @@ func TestFailureStopsAChainUntilTheJobIsResumed(t *testing.T) {
 	h := newHarness(t, 3)
 	first := h.run(newSpec(1))
 	second := h.submit(newSpecAfter(first.GetId()))
-	third, abandoned := h.submit(newSpecAfter(second.GetId())), h.submit(newSpecAfter(first.GetId()))
+	third, canceled := h.submit(newSpecAfter(second.GetId())), h.submit(newSpecAfter(first.GetId()))
 	h.expectJob(second, "queued", 0, "waiting for job "+first.GetId())
 	h.commitOutput(first, &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1})
 	h.expectJob(third, "canceled", 0, fmt.Sprintf("`gang resume %s` continues the chain", first.GetId()))
 	h.expectRefusal(h.core.ResumeJob(admin, second.GetId()), codes.FailedPrecondition, "which ended as failed")
-	h.check(h.core.CancelJob(admin, abandoned.GetId()))
+	h.check(h.core.CancelJob(admin, canceled.GetId()))
 	h.flush()
 
 	h.failOver()
@@ -91,7 +91,7 @@ func TestFailureStopsAChainUntilTheJobIsResumed(t *testing.T) {
 	h.check(h.core.ResumeJob(admin, first.GetId()))
 	h.flush()
 	h.expectJob(third, "queued", 0, "waiting for job "+second.GetId())
-	h.expectJob(abandoned, "canceled", 0, "canceled by admin")
+	h.expectJob(canceled, "canceled", 0, "canceled by admin")
 	h.commitOutput(h.getJob(first.GetId()), success)
 	h.expectRefusal(h.core.RemoveJob(admin, first.GetId()), codes.FailedPrecondition, "needs its output")
 

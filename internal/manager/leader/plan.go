@@ -46,7 +46,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		if request.GetDeadline() == nil {
 			j.cutWriters = sources
 		}
-		delay = c.bookCut(j, slices.Concat(sources, replicas), request)
+		delay = c.reserveCut(j, slices.Concat(sources, replicas), request)
 	}
 	return &gangpb.CheckpointPlan{
 		Delay:            durationpb.New(delay),
@@ -116,9 +116,9 @@ func (c *Core) setReplicas(j *job, replicas []string) {
 	j.replicas = replicas
 }
 
-// bookCut reserves the time of the job's next cut, which writes one image for each entry of
-// writers, and returns the delay until it starts. A cut that can wait and must is not booked.
-func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointRequest) time.Duration {
+// reserveCut reserves the time of the job's next cut, which writes one image for each entry of
+// writers, and returns the delay until it starts. A cut that can wait and must is not reserved.
+func (c *Core) reserveCut(j *job, writers []string, request *gangpb.PlanCheckpointRequest) time.Duration {
 	interval := j.GetSpec().GetCheckpointInterval().AsDuration()
 	deadline := min(max(request.GetDeadline().AsDuration(), 0), MaxDuration)
 	duration := min(request.GetExpectedDuration().AsDuration(), MaxDuration)
@@ -126,20 +126,20 @@ func (c *Core) bookCut(j *job, writers []string, request *gangpb.PlanCheckpointR
 		// With no measurement, assume the longest cut that can be repeated without holds.
 		duration = interval / 2
 	}
-	var booked []scheduler.Cut
+	var reserved []scheduler.Cut
 	for _, other := range c.jobs {
 		if other != j && other.cut != nil {
-			booked = append(booked, *other.cut)
+			reserved = append(reserved, *other.cut)
 		}
 	}
 	cut := scheduler.Cut{Duration: duration, Shares: c.estimateShares(j, writers, duration), Loss: j.measureCutCost().MeanLoss}
-	if request.GetCanWait() && cut.MustWait(c.now, booked) {
+	if request.GetCanWait() && cut.MustWait(c.now, reserved) {
 		j.cut = nil
 		return scheduler.GetRetryDelay(interval)
 	}
 	// The deadline is one interval after the previous cut.
 	periodEnd := deadline - interval + c.computeCutPeriod(j)
-	delay := scheduler.ScheduleCut(c.now, deadline, periodEnd, cut, booked)
+	delay := scheduler.ScheduleCut(c.now, deadline, periodEnd, cut, reserved)
 	cut.Start = c.now.Add(delay)
 	j.cut = &cut
 	return delay

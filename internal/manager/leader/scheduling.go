@@ -78,8 +78,8 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 			firstBlocked = cmp.Or(firstBlocked, j)
 			continue
 		}
-		if obstacle := c.findObstacle(cluster, j); obstacle != "" {
-			c.setWaitReason(j, obstacle)
+		if blockingReason := c.findBlockingReason(cluster, j); blockingReason != "" {
+			c.setWaitReason(j, blockingReason)
 			continue
 		}
 		request := c.buildRequest(j)
@@ -130,12 +130,12 @@ func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request schedule
 func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
 	var queue []*scheduler.QueuedJob
 	for _, j := range jobs {
-		obstacle := c.findObstacle(cluster, j)
+		blockingReason := c.findBlockingReason(cluster, j)
 		if recovering != nil && recovering.GetSpec().GetPriority() >= j.GetSpec().GetPriority() {
-			obstacle = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
+			blockingReason = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
 		}
-		if obstacle != "" {
-			c.keepQueued(j, obstacle)
+		if blockingReason != "" {
+			c.keepQueued(j, blockingReason)
 			continue
 		}
 		timeLimit, _ := c.getRemainingTime(j)
@@ -194,15 +194,15 @@ func explainBatchShortage(name string) string {
 
 // keepQueued records why the job cannot start now, or refuses it if it must not wait.
 func (c *Core) keepQueued(j *job, reason string) {
-	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsSettling() {
+	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsStarting() {
 		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeRefused, Reason: "the job cannot start now: " + reason, Cause: &gangpb.Cause{Kind: gangpb.CauseRefused}})
 		return
 	}
 	c.setWaitReason(j, reason)
 }
 
-// findObstacle returns what, other than a lack of slots, keeps the job from starting, or "".
-func (c *Core) findObstacle(cluster *scheduler.Cluster, j *job) string {
+// findBlockingReason returns what, other than a lack of slots, keeps the job from starting, or "".
+func (c *Core) findBlockingReason(cluster *scheduler.Cluster, j *job) string {
 	for name, image := range iterateImages(j.GetCheckpoint()) {
 		if holders := listHolderHosts(image); !slices.ContainsFunc(holders, c.isHostLive) {
 			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), strings.Join(holders, ", "))

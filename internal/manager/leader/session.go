@@ -44,7 +44,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	if h == nil {
 		h = c.addHost(&statepb.HostRecord{Description: description, Down: true})
 	} else {
-		c.adoptDescription(h, description)
+		c.applyDescription(h, description)
 	}
 	c.lastSession++
 	h.session = c.lastSession
@@ -53,15 +53,15 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	return h.session, c.Report(name, h.session, report)
 }
 
-// adoptDescription acts on what has changed since a known host last connected. A change leaves the
+// applyDescription acts on what has changed since a known host last connected. A change leaves the
 // host down, until Report marks it as joined.
-func (c *Core) adoptDescription(h *host, description *gangpb.HostDescription) {
+func (c *Core) applyDescription(h *host, description *gangpb.HostDescription) {
 	previous := h.record.GetDescription()
 	if previous.GetInstanceId() == description.GetInstanceId() && previous.GetStoreId() == description.GetStoreId() {
 		c.detector.hasSurvivor = c.detector.hasSurvivor || !h.liveness.isConfirmed
 	} else {
 		if !h.isDown() {
-			c.noteNewInstance(h)
+			c.recordNewInstance(h)
 		}
 		c.expediteVerifications(h.name)
 		// The silence before a new process is no sign of overload.
@@ -86,7 +86,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	if h == nil || h.session != session {
 		return status.Errorf(codes.Aborted, "session of host %s was superseded", name)
 	}
-	c.noteReport(h)
+	c.recordReport(h)
 	if h.isDown() {
 		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = false },
 			&gangpb.Event{Type: gangpb.EventHostJoined, Host: name, Message: fmt.Sprintf("host %s joined", name)})

@@ -7,7 +7,7 @@
 // Invariants:
 //   - A page in base.clean that is registered and write-protected equals that base's image. The
 //     process can only remove protection. The tracker removes a page from the clean pages of every base
-//     and outstanding snapshot before it registers or protects it, and only Accept and AdoptBase add
+//     and outstanding snapshot before it registers or protects it, and only Accept and SetBase add
 //     pages, so a discarded or failed capture loses no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
@@ -114,10 +114,10 @@ func (t *Tracker) Close() {
 	}
 }
 
-// AdoptBase spares a restored process two full captures. The process is stopped, and its anonymous
+// SetBase spares a restored process two full captures. The process is stopped, and its anonymous
 // mappings equal the base of the first snapshot, except for the omitted pages. stable is the result of
 // Snapshot.ListStablePages for that base. All arguments are sorted and disjoint.
-func (t *Tracker) AdoptBase(anonymous []Mapping, stable, omitted []sparse.Extent) error {
+func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.userfaultfd == nil || !t.features.hasScan || len(stable) == 0 {

@@ -274,7 +274,7 @@ func TestLiveCaptureDoesNotMissDirectReadInProgress(t *testing.T) {
 	expectChangedBytes(t, f, 0)
 }
 
-func TestAdoptedBaseMakesTheFirstCaptureIncremental(t *testing.T) {
+func TestSetBaseMakesTheFirstCaptureIncremental(t *testing.T) {
 	const length = 4 * chunkSize
 	f := newFixture(t, withTracking, 2*length)
 	f.mapAnonymous(arenaStart, length)
@@ -290,7 +290,7 @@ func TestAdoptedBaseMakesTheFirstCaptureIncremental(t *testing.T) {
 	f.tracker, err = NewTracker(f.process.Pid, f.fetchUserfaultfd(), testRegion)
 	check(t, err)
 	defer f.tracker.Close()
-	check(t, f.tracker.AdoptBase(f.listMappings(), snapshot.ListStablePages(), []sparse.Extent{omitted}))
+	check(t, f.tracker.SetBase(f.listMappings(), snapshot.ListStablePages(), []sparse.Extent{omitted}))
 	f.fill(arenaStart, pageSize, 3)
 	if changedBytes := f.checkpoint(); changedBytes != 2*pageSize {
 		t.Errorf("the capture copied %d bytes, expected %d", changedBytes, 2*pageSize)

@@ -28,14 +28,14 @@ type openOperation struct {
 
 // Admit returns an error if command is a step of an operation that is over, or was admitted before.
 func (f *Fence) Admit(command *workerpb.Command) error {
-	isSettle := command.GetSettle() != nil
+	isFinish := command.GetFinish() != nil
 	open := command.OpenOperations
-	if !isSettle {
+	if !isFinish {
 		open = append(slices.Clip(open), command.Operation)
 	}
 	f.closeOperations(max(command.NewestOperation, command.Operation), open)
 	switch index := f.findOperation(command.Operation); {
-	case isSettle:
+	case isFinish:
 	case index < 0:
 		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", command.Operation))
 	case command.Sequence <= f.open[index].sequence:

@@ -62,13 +62,13 @@ func (c *HoldClock) IsRunning() bool {
 	return !c.runningSince.IsZero()
 }
 
-// NoteCut records that operation captures the ranks as they are now.
-func (c *HoldClock) NoteCut(now time.Time, operation uint64) {
+// RecordCut records that operation captures the ranks as they are now.
+func (c *HoldClock) RecordCut(now time.Time, operation uint64) {
 	c.cutOperation, c.cutRunTime = operation, c.getRunTime(now)
 }
 
-// NoteSaved records that the cut of operation has committed.
-func (c *HoldClock) NoteSaved(operation uint64) {
+// RecordSaved records that the cut of operation has committed.
+func (c *HoldClock) RecordSaved(operation uint64) {
 	if operation != 0 && operation == c.cutOperation {
 		c.savedRunTime, c.cutOperation, c.slackSteps = c.cutRunTime, 0, 0
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// switchoverGracePeriod is how long a migration's source outlives its assignment, so that its
-	// sockets stay open until its peers are rewired.
+	// sockets stay open until its peers are reconnected.
 	switchoverGracePeriod = 5 * time.Second
 	// unwatchedSaveTimeout is how long a host whose ranks have left keeps saving their images for a
 	// coordinator that takes no report.
@@ -95,8 +95,8 @@ func (s *Sequencer) close() {
 			s.endTask(t, errClosed)
 		}
 	}
-	for _, step := range s.settles {
+	for _, step := range s.finishSteps {
 		s.answer(step, nil)
 	}
-	s.settles = nil
+	s.finishSteps = nil
 }

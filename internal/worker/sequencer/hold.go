@@ -25,7 +25,7 @@ func (s *Sequencer) canHold() bool {
 }
 
 // enforceHold begins a hold, or ends one unless an operation has paused the ranks. The clock runs
-// during a pause whose freeze failed, and that operation may never be settled.
+// during a pause whose freeze failed, and that operation may never be finished.
 func (s *Sequencer) enforceHold() {
 	switch {
 	case !s.canHold():
@@ -36,8 +36,8 @@ func (s *Sequencer) enforceHold() {
 	}
 }
 
-// adoptWorkAtRisk makes the hold cover the arriving ranks.
-func (s *Sequencer) adoptWorkAtRisk(step *workerpb.Receive) {
+// inheritWorkAtRisk makes the hold cover the arriving ranks.
+func (s *Sequencer) inheritWorkAtRisk(step *workerpb.Receive) {
 	if len(s.ranks) == 0 || s.clock == nil {
 		// A host without ranks has not taken part in the cuts that its clock would count from.
 		s.clock = guard.NewHoldClock(step.Job.Spec.CheckpointInterval.AsDuration(), step.WorkAtRisk.GetPendingOperation())

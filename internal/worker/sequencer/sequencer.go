@@ -49,8 +49,8 @@ type Sequencer struct {
 	// operations hold state on this host. They are in the order of their first commands.
 	operations []*operation
 	tasks      []*task
-	// settles are Settle commands that wait for the release of their operations.
-	settles []*Step
+	// finishSteps are Finish commands that wait for the release of their operations.
+	finishSteps []*Step
 
 	// ranks are those that are placed on this host.
 	ranks []uint32
@@ -171,7 +171,7 @@ func (s *Sequencer) admit(step *Step) error {
 	staleErr := s.fence.Admit(command)
 	s.savedOperation = max(s.savedOperation, command.SavedOperation)
 	if s.clock != nil {
-		s.clock.NoteSaved(s.savedOperation)
+		s.clock.RecordSaved(s.savedOperation)
 	}
 	for _, o := range s.operations {
 		if !o.isOver() && s.fence.IsOver(o.number) {
@@ -182,8 +182,8 @@ func (s *Sequencer) admit(step *Step) error {
 	if staleErr != nil {
 		return staleErr
 	}
-	if command.GetSettle() != nil {
-		s.settles = append(s.settles, step)
+	if command.GetFinish() != nil {
+		s.finishSteps = append(s.finishSteps, step)
 		return nil
 	}
 	actions, err := listActions(command)
@@ -215,7 +215,7 @@ func (s *Sequencer) advance() Effects {
 		s.enforceHold()
 		for s.advanceOneTask() {
 		}
-		s.answerSettles()
+		s.answerFinishSteps()
 		s.closeIfUnneeded()
 	}
 	effects := s.effects
@@ -223,8 +223,8 @@ func (s *Sequencer) advance() Effects {
 	return effects
 }
 
-func (s *Sequencer) answerSettles() {
-	s.settles = slices.DeleteFunc(s.settles, func(step *Step) bool {
+func (s *Sequencer) answerFinishSteps() {
+	s.finishSteps = slices.DeleteFunc(s.finishSteps, func(step *Step) bool {
 		isReleased := s.findOperation(step.Command.Operation) == nil
 		if isReleased {
 			s.answer(step, nil)

@@ -64,7 +64,7 @@ func (s *Sequencer) canStart(t *task) bool {
 	case s.findFirstTask(o) != t:
 		return false
 	case o.phase == operationAdmitted && (s.owner != nil || slices.ContainsFunc(s.operations, (*operation).isOver)):
-		// The owner may rely on Action.IsAlone, and a predecessor may still use the same image chains or slots.
+		// The owner may rely on Action.IsAlone, and a predecessor may still use the same image series or slots.
 		return false
 	default:
 		return !kind.requires(usesRanks) || s.owner == nil || s.owner == o
@@ -153,7 +153,7 @@ func (s *Sequencer) prepareAction(action *Action) {
 	case BeginCapture:
 		if len(action.Step.Command.GetFreeze().MovingRanks) == 0 {
 			o.role = cutWriter
-			s.clock.NoteCut(s.now, o.number)
+			s.clock.RecordCut(s.now, o.number)
 		}
 	case ScanMemory:
 		if action.Step.Command.GetPresave() != nil {
@@ -164,7 +164,7 @@ func (s *Sequencer) prepareAction(action *Action) {
 			action.Step.Result.WorkAtRisk = s.clock.DescribeWorkAtRisk(s.now)
 		}
 	case LoadRanks:
-		s.adoptWorkAtRisk(action.Step.Command.GetReceive())
+		s.inheritWorkAtRisk(action.Step.Command.GetReceive())
 	case PlaceRanks:
 		s.setPlacement(action.Step.Command.GetPlace().Job)
 	case AwaitExits:

@@ -56,7 +56,7 @@ func (x *Failure) BuildCause() *gangpb.Cause {
 	return cause
 }
 
-// NewHostFailure returns a failure that blames host.
+// NewHostFailure returns a failure that is attributed to host.
 func NewHostFailure(kind FailureKind, host string, cause error) *Failure {
 	failure := NewFailure(kind, fmt.Errorf("host %s: %w", host, cause))
 	failure.Host = host

@@ -87,9 +87,9 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 // Command is one step of an operation.
 //
 //	start:     OpenShared, Prepare, Start
-//	cut:       [Presave,] Freeze, Capture, Resume, Save, (commit), Settle
+//	cut:       [Presave,] Freeze, Capture, Resume, Save, (commit), Finish
 //	migration: Scan, rounds of (Precopy, Receive, Scan[, Probe]), Freeze, Capture, Receive, (commit),
-//	           Place, Start, Settle
+//	           Place, Start, Finish
 //	end:       Stop, Capture, Save, (commit)
 //
 // A cut and a migration may be open together, but only one of them pauses the ranks at a time. Each
@@ -104,7 +104,7 @@ type Command struct {
 	// Increases with each command of the incarnation, so that a host executes none twice.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence" json:"sequence,omitempty"`
 	// Every operation up to the greater of newest_operation and operation is over, except those in
-	// open_operations and, unless the step is Settle, operation itself.
+	// open_operations and, unless the step is Finish, operation itself.
 	NewestOperation uint64   `protobuf:"varint,5,opt,name=newest_operation,json=newestOperation" json:"newest_operation,omitempty"`
 	OpenOperations  []uint64 `protobuf:"varint,6,rep,packed,name=open_operations,json=openOperations" json:"open_operations,omitempty"`
 	// Types that are valid to be assigned to Step:
@@ -115,7 +115,7 @@ type Command struct {
 	//	*Command_Freeze
 	//	*Command_Capture
 	//	*Command_Save
-	//	*Command_Settle
+	//	*Command_Finish
 	//	*Command_Precopy
 	//	*Command_Receive
 	//	*Command_Place
@@ -265,10 +265,10 @@ func (x *Command) GetSave() *Save {
 	return nil
 }
 
-func (x *Command) GetSettle() *Settle {
+func (x *Command) GetFinish() *Finish {
 	if x != nil {
-		if x, ok := x.Step.(*Command_Settle); ok {
-			return x.Settle
+		if x, ok := x.Step.(*Command_Finish); ok {
+			return x.Finish
 		}
 	}
 	return nil
@@ -401,8 +401,8 @@ type Command_Save struct {
 	Save *Save `protobuf:"bytes,15,opt,name=save,oneof"`
 }
 
-type Command_Settle struct {
-	Settle *Settle `protobuf:"bytes,16,opt,name=settle,oneof"`
+type Command_Finish struct {
+	Finish *Finish `protobuf:"bytes,16,opt,name=finish,oneof"`
 }
 
 type Command_Precopy struct {
@@ -461,7 +461,7 @@ func (*Command_Capture) isCommand_Step() {}
 
 func (*Command_Save) isCommand_Step() {}
 
-func (*Command_Settle) isCommand_Step() {}
+func (*Command_Finish) isCommand_Step() {}
 
 func (*Command_Precopy) isCommand_Step() {}
 
@@ -575,7 +575,7 @@ func (x *Prepare) GetJob() *gangpb.Job {
 	return nil
 }
 
-// Start launches new ranks, connects the streams of restored and rewired ones, and resumes all.
+// Start launches new ranks, connects the streams of restored and reconnected ones, and resumes all.
 type Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -696,7 +696,7 @@ func (*Capture) Descriptor() ([]byte, []int) {
 	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
-// Resume ends a cut's pause. A cut without this step keeps the ranks frozen until Settle.
+// Resume ends a cut's pause. A cut without this step keeps the ranks frozen until Finish.
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -796,27 +796,27 @@ func (x *Save) GetHostAddresses() map[string]string {
 	return nil
 }
 
-// Settle ends an operation: ranks resume, and what the operation did not commit is dropped.
-type Settle struct {
+// Finish ends an operation: ranks resume, and what the operation did not commit is dropped.
+type Finish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Settle) Reset() {
-	*x = Settle{}
+func (x *Finish) Reset() {
+	*x = Finish{}
 	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Settle) String() string {
+func (x *Finish) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Settle) ProtoMessage() {}
+func (*Finish) ProtoMessage() {}
 
-func (x *Settle) ProtoReflect() protoreflect.Message {
+func (x *Finish) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_worker_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -828,8 +828,8 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Settle.ProtoReflect.Descriptor instead.
-func (*Settle) Descriptor() ([]byte, []int) {
+// Deprecated: Use Finish.ProtoReflect.Descriptor instead.
+func (*Finish) Descriptor() ([]byte, []int) {
 	return file_internal_worker_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
@@ -2496,7 +2496,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x06freeze\x18\r \x01(\v2\x16.gang.worker.v1.FreezeH\x00R\x06freeze\x123\n" +
 	"\acapture\x18\x0e \x01(\v2\x17.gang.worker.v1.CaptureH\x00R\acapture\x12*\n" +
 	"\x04save\x18\x0f \x01(\v2\x14.gang.worker.v1.SaveH\x00R\x04save\x120\n" +
-	"\x06settle\x18\x10 \x01(\v2\x16.gang.worker.v1.SettleH\x00R\x06settle\x123\n" +
+	"\x06finish\x18\x10 \x01(\v2\x16.gang.worker.v1.FinishH\x00R\x06finish\x123\n" +
 	"\aprecopy\x18\x11 \x01(\v2\x17.gang.worker.v1.PrecopyH\x00R\aprecopy\x123\n" +
 	"\areceive\x18\x12 \x01(\v2\x17.gang.worker.v1.ReceiveH\x00R\areceive\x12-\n" +
 	"\x05place\x18\x13 \x01(\v2\x15.gang.worker.v1.PlaceH\x00R\x05place\x12*\n" +
@@ -2527,7 +2527,7 @@ const file_internal_worker_workerpb_worker_proto_rawDesc = "" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
-	"\x06Settle\"z\n" +
+	"\x06Finish\"z\n" +
 	"\aPresave\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
 	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\t\n" +
@@ -2687,7 +2687,7 @@ var file_internal_worker_workerpb_worker_proto_goTypes = []any{
 	(*Capture)(nil),                 // 6: gang.worker.v1.Capture
 	(*Resume)(nil),                  // 7: gang.worker.v1.Resume
 	(*Save)(nil),                    // 8: gang.worker.v1.Save
-	(*Settle)(nil),                  // 9: gang.worker.v1.Settle
+	(*Finish)(nil),                  // 9: gang.worker.v1.Finish
 	(*Presave)(nil),                 // 10: gang.worker.v1.Presave
 	(*Precopy)(nil),                 // 11: gang.worker.v1.Precopy
 	(*Probe)(nil),                   // 12: gang.worker.v1.Probe
@@ -2742,7 +2742,7 @@ var file_internal_worker_workerpb_worker_proto_depIdxs = []int32{
 	5,  // 4: gang.worker.v1.Command.freeze:type_name -> gang.worker.v1.Freeze
 	6,  // 5: gang.worker.v1.Command.capture:type_name -> gang.worker.v1.Capture
 	8,  // 6: gang.worker.v1.Command.save:type_name -> gang.worker.v1.Save
-	9,  // 7: gang.worker.v1.Command.settle:type_name -> gang.worker.v1.Settle
+	9,  // 7: gang.worker.v1.Command.finish:type_name -> gang.worker.v1.Finish
 	11, // 8: gang.worker.v1.Command.precopy:type_name -> gang.worker.v1.Precopy
 	15, // 9: gang.worker.v1.Command.receive:type_name -> gang.worker.v1.Receive
 	17, // 10: gang.worker.v1.Command.place:type_name -> gang.worker.v1.Place
@@ -2834,7 +2834,7 @@ func file_internal_worker_workerpb_worker_proto_init() {
 		(*Command_Freeze)(nil),
 		(*Command_Capture)(nil),
 		(*Command_Save)(nil),
-		(*Command_Settle)(nil),
+		(*Command_Finish)(nil),
 		(*Command_Precopy)(nil),
 		(*Command_Receive)(nil),
 		(*Command_Place)(nil),
