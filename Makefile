@@ -31,9 +31,11 @@ demo: build examples ## Show a model surviving a noisy neighbor and a host crash
 	CGO_ENABLED=0 go build -o bin/demo ./demo
 	$(SUDO) bin/demo $(DEMO_FLAGS)
 
+# Each package runs a test on every CPU, and many tests start clusters. With a package for every CPU as well,
+# a process can wait seconds for a CPU, and timeouts expire.
 # test/e2e runs alone, because a rank moves away from noise only if another host is quiet.
 test: setup build ## Run all tests; those that start VMs need root
-	go test -json -count 1 -timeout 30m $$(go list ./... | grep -v /test/e2e) | $(CHECK_SKIPS); exit_code=$$?; \
+	go test -json -count 1 -timeout 30m -p $$((($$(nproc) + 7) / 4)) $$(go list ./... | grep -v /test/e2e) | $(CHECK_SKIPS); exit_code=$$?; \
 	go test -json -count 1 -timeout 30m ./test/e2e | $(CHECK_SKIPS) && exit $$exit_code
 
 test-broken-simulation: ## Require that the simulation catches each deliberately broken build
