@@ -1,6 +1,9 @@
 package straggler
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Estimates that hold until the job has measured its own.
 const (
@@ -18,7 +21,7 @@ const (
 // pre-copy starts, which measures the cost before the job stops.
 type costModel struct {
 	// saveBytesPerSecond is the rate of one host in the last save. Saves are paced, so a migration is at
-	// least as fast, and linkBytesPerSecond is what the last pre-copy has measured.
+	// least as fast, and linkBytesPerSecond is the best that a pre-copy has measured, or 0.
 	saveBytesPerSecond, linkBytesPerSecond float64
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
@@ -28,10 +31,7 @@ type costModel struct {
 }
 
 func newCostModel(memoryBytesPerVM uint64) costModel {
-	return costModel{
-		saveBytesPerSecond: defaultBytesPerSecond, linkBytesPerSecond: defaultBytesPerSecond,
-		changingBytes: defaultChangingShare * float64(memoryBytesPerVM),
-	}
+	return costModel{saveBytesPerSecond: defaultBytesPerSecond, changingBytes: defaultChangingShare * float64(memoryBytesPerVM)}
 }
 
 func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64, duration time.Duration, hostCount int) {
@@ -52,16 +52,14 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 
 func (c *costModel) recordPrecopy(measured MoveMeasurement, vmCount int) {
 	c.measuredCost = measured.PredictedBlackout / time.Duration(vmCount)
-	if measured.BytesPerSecond > 0 {
-		c.linkBytesPerSecond = measured.BytesPerSecond
-	}
+	c.linkBytesPerSecond = max(c.linkBytesPerSecond, measured.BytesPerSecond)
 }
 
 func (c *costModel) predictMigration(vmCount int) time.Duration {
 	if c.measuredCost > 0 {
 		return time.Duration(vmCount) * c.measuredCost
 	}
-	bytesPerSecond := c.linkBytesPerSecond
+	bytesPerSecond := cmp.Or(c.linkBytesPerSecond, defaultBytesPerSecond)
 	if c.imageBytes > 0 {
 		bytesPerSecond = max(bytesPerSecond, c.saveBytesPerSecond)
 	}

@@ -20,6 +20,8 @@ const (
 type move struct {
 	*attempt
 	benefit moveBenefit
+	// isPaidFor is the result of benefit.isPaidFor at the decision.
+	isPaidFor bool
 }
 
 // isMovingFrom reports whether a move from host awaits its outcome.
@@ -31,7 +33,8 @@ func (m *Mitigator) isMovingFrom(host *hostState) bool {
 // before it stops the job. Call it after each pre-copy round.
 func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasurement) error {
 	host := m.hosts[action.Host]
-	if host == nil || !m.isMovingFrom(host) || host.episode == nil && len(host.throttles) == 0 {
+	// A later episode may be far weaker than the one that the move was to end.
+	if host == nil || !m.isMovingFrom(host) || host.episode != m.move.benefit.episode && len(host.throttles) == 0 {
 		return ErrNoiseEnded
 	}
 	m.move.action.PredictedCost = measured.PredictedBlackout
@@ -51,6 +54,9 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 	cost := min(outcome.JobTimeLost, minStallRatio*finished.action.PredictedCost) // The rest is an accident.
 	m.limits.addCost(now, cost)
 	if outcome.Err == nil {
+		if finished.isPaidFor {
+			m.limits.amortizedTime = now // An earlier move would have paid, so the next one need not wait.
+		}
 		m.costs.measuredCost = cost / time.Duration(m.countVMs(action.Ranks))
 		finished.appliedTime = now
 		host.episode, host.attempt, host.hasStraggler, host.failedMoveCount, host.noiseTime = nil, nil, false, 0, now

@@ -62,6 +62,11 @@ func (b moveBenefit) estimateGain(now time.Time) time.Duration {
 	return scaleDuration(max(moveHorizon, now.Sub(b.episode.onset)), b.lossShare)
 }
 
+// isPaidFor reports whether the noise has already cost minStallRatio times as much as action will.
+func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
+	return scaleDuration(now.Sub(b.episode.onset), b.lossShare) >= minStallRatio*action.PredictedCost
+}
+
 // estimateBenefit returns a zero lossShare unless the host's noise has lasted and is certain enough.
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
 	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
@@ -106,7 +111,7 @@ func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time
 	}
 	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
 		e.worst, e.stall.Seconds(), action.Kind, action.PredictedCost.Seconds())
-	m.move, m.summary = &move{attempt: m.startAttempt(now, e, action), benefit: benefit}, action.Reason
+	m.move, m.summary = &move{attempt: m.startAttempt(now, e, action), benefit: benefit, isPaidFor: benefit.isPaidFor(now, action)}, action.Reason
 	m.move.appliedTime = time.Time{}
 	if action.Kind == Restart {
 		// The restart ends this Mitigator, so the lost work is all that it learns of the actual cost.
@@ -144,14 +149,13 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 // findRefusal returns why action would not help or not pay, or "".
 func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Action) string {
 	e, noisyCount := benefit.episode, m.countNoisyHosts()
-	isPaidFor := scaleDuration(now.Sub(e.onset), benefit.lossShare) >= minStallRatio*action.PredictedCost
 	switch {
 	case m.limits.backoff.isActive(now) && e.worst.GetSlowdown() < minStallRatio*m.limits.ineffectiveSlowdown:
 		return "the last move did not make the job faster"
 	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
-		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now) && !isPaidFor):
+		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now) && !benefit.isPaidFor(now, action)):
 		return ErrTooCostly.Error()
 	}
 	return ""

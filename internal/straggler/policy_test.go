@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -49,6 +50,35 @@ func TestNoiseOnOneCoreIsEndedByARepin(t *testing.T) {
 			t.Fatalf("saving %v: actions are %v, expected one re-pin of rank 3 within 1 s", isSaving, s.actions)
 		}
 		checkResults(t, s, "repin effective")
+	}
+}
+
+func TestSystemWorkOnSpareCoresDoesNotPreventARepin(t *testing.T) {
+	s := newSimulation(1, 4, 6, true)
+	s.hasSpareCores, s.spareCoreNoise = true, 0.4
+	s.getDisturbance = func(now time.Duration, rank int, _ string) disturbance {
+		if rank == 8 && now >= onset {
+			return disturbance{cpu: 0.2}
+		}
+		return disturbance{}
+	}
+	if s.run(2 * onset); len(s.actions) != 1 || s.actions[0].Kind != Repin || s.actions[0].time > onset+time.Second {
+		t.Errorf("actions are %v, expected only a re-pin, within 1 s", s.actions)
+	}
+}
+
+func TestMoveThatTheNoiseHadPaidForDoesNotDelayTheNext(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.moveCost = 2 * time.Second
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{2e9}, 4), 8e9, 2*time.Second)
+	s.run(onset)
+	for index, isEarly := range []bool{true, false, true} {
+		start := s.now
+		s.disturbHost("host-"+strconv.Itoa(index), start, disturbance{cpu: 1})
+		s.run(30 * time.Second)
+		if moves := s.listActions(Migrate); len(moves) != index+1 || moves[index].time-start < 3*time.Second != isEarly {
+			t.Fatalf("migrations are %v, expected number %d to be within 3 s of %v: %v", moves, index, start, isEarly)
+		}
 	}
 }
 
@@ -652,6 +682,19 @@ func TestMigrationLosesItsReasonWhenTheNoiseEnds(t *testing.T) {
 	s.mitigator.ReportOutcome(traceStart.Add(s.now), s.actions[0].Action, Outcome{Err: ErrNoiseEnded})
 	s.run(time.Second)
 	checkResults(t, s, "migrate skipped")
+}
+
+func TestLaterEpisodeDoesNotJustifyAnEarlierMigration(t *testing.T) {
+	s := newSimulation(21, 4, 1, true)
+	s.isMoveSlow = true
+	s.disturbHost("host-1", onset, disturbance{cpu: 1})
+	s.run(2 * onset)
+	s.disturbHost("host-1", s.now+4*time.Second, disturbance{cpu: 0.2})
+	s.run(6 * time.Second)
+	err := s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[0].Action, MoveMeasurement{PredictedBlackout: 5 * time.Second, IsFinal: true})
+	if !errors.Is(err, ErrNoiseEnded) {
+		t.Errorf("error is %v, expected %v", err, ErrNoiseEnded)
+	}
 }
 
 func TestSlowPrecopyIsReplacedByARestartOnlyIfThatPays(t *testing.T) {

@@ -16,7 +16,12 @@ func (m *Mitigator) startRepin(now time.Time, host *hostState) (isStarted bool) 
 		return false
 	}
 	e, spareNoise := host.episode, m.detector.GetSignals(host.name).GetSpareCoreNoise()
-	if e.worst.Cause != detection.CauseCPU || !e.worst.IsDedicated || len(spareNoise) == 0 || float64(spareNoise[0]) > maxNoiseRatio*e.worst.LostShare {
+	if e.worst.Cause != detection.CauseCPU || !e.worst.IsDedicated || len(spareNoise) == 0 {
+		return false
+	}
+	// System work gathers on the spare cores, and leaves one to a rank. An undisturbed rank shows that it does.
+	hasQuietRank := len(e.findings) < len(m.detector.ListRanks(host.name))
+	if !hasQuietRank && float64(spareNoise[0]) > maxNoiseRatio*e.worst.LostShare {
 		return false
 	}
 	host.attempt = m.startAttempt(now, e, Action{Kind: Repin, Host: host.name, Ranks: m.listAffectedRanks(e), Reason: e.worst.String()})

@@ -77,6 +77,8 @@ type simulation struct {
 	spareNoise float64
 	// hasSpareCores: each host has quiet cores to which ranks can be re-pinned.
 	hasSpareCores bool
+	// spareCoreNoise is the noise that they report, of work that yields to a rank.
+	spareCoreNoise float32
 	// harmlessCPUs is the activity of a second batch job on every host, which slows nothing.
 	harmlessCPUs float64
 	// isSaving slows the network of all hosts, as a save can.
@@ -293,7 +295,7 @@ func (s *simulation) report(disturbances []disturbance) {
 		signals.NeighborNanoseconds += int64(span * (d.commodityCPUs + harmlessCPUs + d.outsideCPUs))
 		signals.DiskRequestNanoseconds += int64(span * 10 * d.io)
 		if s.hasSpareCores {
-			signals.SpareCoreNoise = []float32{0}
+			signals.SpareCoreNoise = []float32{s.spareCoreNoise}
 		}
 		reported := proto.CloneOf(signals)
 		// A job is listed once it has started.
