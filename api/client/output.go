@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/delivery"
 	"github.com/gang-cluster/gang/internal/jobfs"
 )
 
@@ -94,8 +95,11 @@ func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *g
 	if err != nil {
 		return jobfs.Summary{}, err
 	}
-	displaced := loadDisplacedInputs(job, directory)
-	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: displaced.paths})
+	displaced, err := delivery.LoadDisplacedInputs(job, directory)
+	if err != nil {
+		return jobfs.Summary{}, err
+	}
+	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: displaced.Paths})
 	if err != nil {
 		return jobfs.Summary{}, err
 	}
@@ -104,7 +108,7 @@ func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *g
 	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
 		err = reader.err
 	}
-	summary.Warnings = append(summary.Warnings, displaced.update(job, summary.DisplacedInputs, err == nil)...)
+	summary.Warnings = append(summary.Warnings, displaced.Update(summary.DisplacedInputs, err == nil)...)
 	return summary, err
 }
 

@@ -47,7 +47,9 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.DeliverOutputRequest) (response *gangpb.DeliverOutputResponse, err error) {
 	job := request.Job
 	err = s.readSavedDirectory(ctx, job, func(image sparse.Reader) (err error) {
-		response, err = delivery.WriteOutput(ctx, job, func(w io.Writer) error { return jobfs.ExportChanges(ctx, image, w) })
+		response, err = delivery.WriteOutput(ctx, job, func(w io.Writer, restoredInputs [][]byte) error {
+			return jobfs.ExportChanges(ctx, image, w, restoredInputs...)
+		})
 		return err
 	})
 	return response, err

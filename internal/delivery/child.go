@@ -19,6 +19,7 @@ import (
 // Argument 0 of the child processes.
 const (
 	outputWriterName = "gang-output-writer"
+	recordReaderName = "gang-displaced-inputs-reader"
 	fileWriterName   = "gang-file-writer"
 )
 
@@ -26,7 +27,9 @@ const killDelay = 10 * time.Second
 
 // init turns any binary with this package into the child process, if it was started as one.
 func init() {
-	run := map[string]func(arguments []string) error{outputWriterName: runOutputWriter, fileWriterName: runFileWriter}[os.Args[0]]
+	run := map[string]func(arguments []string) error{
+		outputWriterName: runOutputWriter, recordReaderName: runRecordReader, fileWriterName: runFileWriter,
+	}[os.Args[0]]
 	if run == nil {
 		return
 	}

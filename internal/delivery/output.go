@@ -20,12 +20,20 @@ import (
 // WriteOutput applies the stream of jobfs.ExportChanges, which export writes, to the job's output
 // directory, with the rights of the job's owner. It writes nothing unless the directory is the one that
 // the submitter marked.
-func WriteOutput(ctx context.Context, job *gangpb.Job, export func(io.Writer) error) (*gangpb.DeliverOutputResponse, error) {
-	argument, err := encodeArgument(&gangpb.JobSpec{OutputDirectory: job.GetSpec().GetOutputDirectory(), OutputIdentities: job.GetSpec().GetOutputIdentities()})
+func WriteOutput(ctx context.Context, job *gangpb.Job, export func(w io.Writer, restoredInputs [][]byte) error) (*gangpb.DeliverOutputResponse, error) {
+	argument, err := encodeArgument(&gangpb.Job{
+		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), IsResumable: job.GetIsResumable(),
+		Spec: &gangpb.JobSpec{OutputDirectory: job.GetSpec().GetOutputDirectory(), OutputIdentities: job.GetSpec().GetOutputIdentities()},
+	})
 	if err != nil {
 		return nil, err
 	}
-	output, err := runChild(ctx, []string{outputWriterName, argument}, buildCredential(job.GetOwner()), export)
+	credential := buildCredential(job.GetOwner())
+	record, err := runChild(ctx, []string{recordReaderName, argument}, credential, func(io.Writer) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	output, err := runChild(ctx, []string{outputWriterName, argument}, credential, func(w io.Writer) error { return export(w, decodePaths(record)) })
 	if err != nil {
 		return nil, err
 	}
@@ -51,18 +59,36 @@ func buildCredential(owner *gangpb.Owner) *syscall.Credential {
 	return credential
 }
 
-func runOutputWriter(arguments []string) error {
-	spec := &gangpb.JobSpec{}
-	if err := decodeArgument(arguments[0], spec); err != nil {
-		return err
+// loadCheckedRecord decodes the job in argument, checks its output directory, and returns the record there.
+func loadCheckedRecord(argument string) (*DisplacedInputs, error) {
+	job := &gangpb.Job{}
+	if err := decodeArgument(argument, job); err != nil {
+		return nil, err
 	}
-	directory, identities := spec.GetOutputDirectory(), spec.GetOutputIdentities()
+	directory, identities := job.GetSpec().GetOutputDirectory(), job.GetSpec().GetOutputIdentities()
 	if err := checkIdentity(directory, identities[:min(len(identities), 1)]); err != nil {
-		return err
+		return nil, err
 	}
 	if err := checkRootOwnership(directory); err != nil {
+		return nil, err
+	}
+	return LoadDisplacedInputs(job, directory)
+}
+
+func runRecordReader(arguments []string) error {
+	displaced, err := loadCheckedRecord(arguments[0])
+	if err == nil {
+		_, err = os.Stdout.Write(encodePaths(displaced.Paths))
+	}
+	return err
+}
+
+func runOutputWriter(arguments []string) error {
+	displaced, err := loadCheckedRecord(arguments[0])
+	if err != nil {
 		return err
 	}
+	directory, identities := displaced.directory, displaced.job.GetSpec().GetOutputIdentities()
 	summary, err := jobfs.ApplyCheckedChanges(context.Background(), os.Stdin, directory, func(link string) error {
 		if !isSameFileSystem(link, directory) {
 			if err := checkIdentity(link, identities); err != nil {
@@ -71,6 +97,7 @@ func runOutputWriter(arguments []string) error {
 		}
 		return checkRootOwnership(link)
 	})
+	summary.Warnings = append(summary.Warnings, displaced.Update(summary.DisplacedInputs, err == nil)...)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,9 @@ func writeResult(t *testing.T, job *gangpb.Job) error {
 	t.Helper()
 	source := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(source, "result"), bytes.Repeat([]byte("x"), 1<<20), 0o644))
-	_, err := WriteOutput(t.Context(), job, func(w io.Writer) error { return jobfs.PackInput(t.Context(), source, w, jobfs.PackOptions{}) })
+	_, err := WriteOutput(t.Context(), job, func(w io.Writer, _ [][]byte) error {
+		return jobfs.PackInput(t.Context(), source, w, jobfs.PackOptions{})
+	})
 	return err
 }
 
