@@ -24,8 +24,9 @@ const (
 	// minNoiseLimit is the noise that a destination may always have.
 	minNoiseLimit = 0.1
 
-	// Once moves have cost moveCostAllowance more than moveCostRate of the time, one waits until its
-	// noise has cost minStallRatio times as much as it will.
+	// Once moves have cost an allowance more than moveCostRate of the time, one waits until its noise has
+	// cost minStallRatio times as much as it will. The allowance is moveCostAllowance or allowedMoveCount such moves.
+	allowedMoveCount  = 2.5
 	moveCostAllowance = 500 * time.Millisecond
 	moveCostRate      = 0.005
 	minStallRatio     = 2
@@ -46,8 +47,8 @@ func (l *moveLimits) addCost(now time.Time, cost time.Duration) {
 	l.amortizedTime = now.Add(max(0, l.amortizedTime.Sub(now)) + scaleDuration(cost, 1/moveCostRate))
 }
 
-func (l *moveLimits) isExceeded(now time.Time) bool {
-	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > moveCostAllowance
+func (l *moveLimits) isExceeded(now time.Time, moveCost time.Duration) bool {
+	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(moveCost, allowedMoveCount))
 }
 
 // moveBenefit is what a job expects from leaving a host.
@@ -155,7 +156,7 @@ func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Actio
 	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
-		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now) && !benefit.isPaidFor(now, action)):
+		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action)):
 		return ErrTooCostly.Error()
 	}
 	return ""

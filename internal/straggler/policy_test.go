@@ -68,11 +68,11 @@ func TestSystemWorkOnSpareCoresDoesNotPreventARepin(t *testing.T) {
 }
 
 func TestMoveThatTheNoiseHadPaidForDoesNotDelayTheNext(t *testing.T) {
-	s := newSimulation(1, 4, 1, true)
+	s := newSimulation(1, 6, 1, true)
 	s.moveCost = 2 * time.Second
-	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{2e9}, 4), 8e9, 2*time.Second)
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{2e9}, 6), 12e9, 2*time.Second)
 	s.run(onset)
-	for index, isEarly := range []bool{true, false, true} {
+	for index, isEarly := range []bool{true, true, true, false, true} {
 		start := s.now
 		s.disturbHost("host-"+strconv.Itoa(index), start, disturbance{cpu: 1})
 		s.run(30 * time.Second)
