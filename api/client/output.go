@@ -13,7 +13,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/delivery"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 const confirmationTimeout = 5 * time.Second
@@ -32,7 +32,7 @@ type OutputSummary struct {
 // if it is not nil, receives the number of bytes received so far. The files are durable when it
 // returns. A finished job can expire only after a call that applied every change.
 func (c *Client) DownloadOutput(ctx context.Context, idOrName, directory string, onProgress func(byteCount int64)) (OutputSummary, error) {
-	var summary jobfs.Summary
+	var summary transfer.Summary
 	err := repeatTransfer(ctx, func() error {
 		job, err := c.GetJob(ctx, &gangpb.JobRequest{Job: idOrName})
 		if err != nil || job.GetCheckpoint().GetId() == 0 {
@@ -88,23 +88,23 @@ func isHostError(err error) bool {
 	return err != nil && isRemote && status.Code(err) != codes.PermissionDenied
 }
 
-func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *gangpb.HostAddress, directory string, onProgress func(int64)) (jobfs.Summary, error) {
+func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *gangpb.HostAddress, directory string, onProgress func(int64)) (transfer.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	agent, err := c.connectToAgent(address)
 	if err != nil {
-		return jobfs.Summary{}, err
+		return transfer.Summary{}, err
 	}
 	displaced, err := delivery.LoadDisplacedInputs(job, directory)
 	if err != nil {
-		return jobfs.Summary{}, err
+		return transfer.Summary{}, err
 	}
 	stream, err := agent.DownloadOutput(ctx, &gangpb.DownloadOutputRequest{JobId: job.GetId(), RestoredInputs: displaced.Paths})
 	if err != nil {
-		return jobfs.Summary{}, err
+		return transfer.Summary{}, err
 	}
 	reader := &chunkReader{stream: stream, onProgress: onProgress}
-	summary, err := jobfs.ApplyChanges(ctx, reader, directory)
+	summary, err := transfer.ApplyChanges(ctx, reader, directory)
 	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
 		err = reader.err
 	}

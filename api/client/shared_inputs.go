@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 // sharedUploadCount is the number of shared inputs that are looked up or uploaded at a time.
@@ -18,7 +18,7 @@ const sharedUploadCount = 4
 
 // uploadSharedInputs uploads those of inputs that the cluster does not have for this user. A job that
 // names them must exist. onProgress receives the bytes of each part, from several goroutines.
-func (c *Client) uploadSharedInputs(ctx context.Context, inputs []jobfs.SharedInput, onProgress func(byteCount int)) error {
+func (c *Client) uploadSharedInputs(ctx context.Context, inputs []transfer.SharedInput, onProgress func(byteCount int)) error {
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(sharedUploadCount)
 	for _, input := range inputs {
@@ -27,7 +27,7 @@ func (c *Client) uploadSharedInputs(ctx context.Context, inputs []jobfs.SharedIn
 	return uploads.Wait()
 }
 
-func (c *Client) uploadSharedInput(ctx context.Context, input jobfs.SharedInput, onProgress func(byteCount int)) error {
+func (c *Client) uploadSharedInput(ctx context.Context, input transfer.SharedInput, onProgress func(byteCount int)) error {
 	// Concurrent submissions with the same file take turns, and all but the first find it uploaded.
 	permit := c.sharedUploads.getPermit(string(input.Digest))
 	if err := permit.Acquire(ctx, 1); err != nil {
@@ -46,7 +46,7 @@ func (c *Client) uploadSharedInput(ctx context.Context, input jobfs.SharedInput,
 
 // sharedUploads is what a client's submissions know about shared inputs. The zero value is ready.
 type sharedUploads struct {
-	jobfs.SharedInputFinder
+	transfer.SharedInputFinder
 
 	mu      sync.Mutex
 	permits map[string]*semaphore.Weighted
@@ -65,7 +65,7 @@ func (s *sharedUploads) getPermit(digest string) *semaphore.Weighted {
 }
 
 // addSharedInputs returns a copy of spec that names the large files of directory, and adds them to options.
-func (c *Client) addSharedInputs(ctx context.Context, spec *gangpb.JobSpec, directory string, options *jobfs.PackOptions) (_ *gangpb.JobSpec, err error) {
+func (c *Client) addSharedInputs(ctx context.Context, spec *gangpb.JobSpec, directory string, options *transfer.PackOptions) (_ *gangpb.JobSpec, err error) {
 	if options.SharedInputs, err = c.sharedUploads.FindSharedInputs(ctx, directory, *options); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (c *Client) addSharedInputs(ctx context.Context, spec *gangpb.JobSpec, dire
 }
 
 // uploadAllInputs uploads the shared inputs, and then calls uploadDirectory with options whose progress continues theirs.
-func (c *Client) uploadAllInputs(ctx context.Context, options jobfs.PackOptions, uploadDirectory func(jobfs.PackOptions) error) error {
+func (c *Client) uploadAllInputs(ctx context.Context, options transfer.PackOptions, uploadDirectory func(transfer.PackOptions) error) error {
 	var mu sync.Mutex
 	var sharedBytes int64
 	onProgress := options.OnProgress

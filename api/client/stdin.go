@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 const (
 	// MaxStdinBytes limits a job's standard input, all of which is kept and checkpointed.
-	MaxStdinBytes   = jobfs.MaxStdinBytes
+	MaxStdinBytes   = transfer.MaxStdinBytes
 	stdinChunkBytes = 256 << 10
 )
 

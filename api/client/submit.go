@@ -21,7 +21,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/delivery"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/pathname"
 )
 
@@ -55,7 +55,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if options.InputDirectory == "" {
 		options.InputDirectory = spec.GetWorkingDirectory()
 	}
-	packOptions := jobfs.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), Stdin: options.Stdin, OnProgress: options.OnProgress}
+	packOptions := transfer.PackOptions{Exclude: c.listPrivatePaths(), Mounts: spec.GetMounts(), Stdin: options.Stdin, OnProgress: options.OnProgress}
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
 	}
@@ -80,8 +80,8 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	}
 	job := response.GetJob()
 	defer c.keepUploadAlive(ctx, job.GetId())()
-	err = c.uploadAllInputs(ctx, packOptions, func(packOptions jobfs.PackOptions) error {
-		return c.uploadDirectory(ctx, request, response, func(w io.Writer) error { return jobfs.PackInput(ctx, options.InputDirectory, w, packOptions) })
+	err = c.uploadAllInputs(ctx, packOptions, func(packOptions transfer.PackOptions) error {
+		return c.uploadDirectory(ctx, request, response, func(w io.Writer) error { return transfer.PackInput(ctx, options.InputDirectory, w, packOptions) })
 	})
 	if err != nil {
 		c.removeIncompleteJob(ctx, job.GetId())

@@ -12,6 +12,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/delivery"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/worker"
 )
@@ -33,7 +34,7 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 		overlays[index] = jobfs.Overlay{Image: output, Subdirectory: job.Spec.After[index].Subdirectory}
 	}
 	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.OverlayInput(ctx, input, overlays, w) })
-	if errors.Is(err, jobfs.ErrInputTooLarge) {
+	if errors.Is(err, transfer.ErrInputTooLarge) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if err != nil {

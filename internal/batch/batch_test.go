@@ -17,6 +17,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/machine"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -57,7 +58,7 @@ func (f *fixture) commit(ctx context.Context, _ *gangpb.Job, output Output, resu
 	err = errors.Join(f.commitErr, jobfs.ExportChanges(ctx, directory, &changes),
 		joblog.ReadImage(ctx, output.Logs, func(batch *gangpb.LogBatch) error { log = append(log, batch); return nil }))
 	if err == nil {
-		_, err = jobfs.ApplyChanges(ctx, &changes, f.outputDirectory)
+		_, err = transfer.ApplyChanges(ctx, &changes, f.outputDirectory)
 	}
 	if err == nil {
 		f.savedLog.Store(&log)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -76,7 +77,7 @@ func (j *job) openInput(emptyDirectory string) (*store.Image, error) {
 		return image, image.Fetch(j.ctx)
 	}
 	var stream bytes.Buffer
-	if err := jobfs.PackInput(j.ctx, emptyDirectory, &stream, jobfs.PackOptions{}); err != nil {
+	if err := transfer.PackInput(j.ctx, emptyDirectory, &stream, transfer.PackOptions{}); err != nil {
 		return nil, err
 	}
 	image, _, err := j.writeImage(nil, func(ctx context.Context, writer sparse.Writer) error {

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 // WriteOutput applies the stream of jobfs.ExportChanges, which export writes, to the job's output
@@ -89,7 +89,7 @@ func runOutputWriter(arguments []string) error {
 		return err
 	}
 	directory, identities := displaced.directory, displaced.job.GetSpec().GetOutputIdentities()
-	summary, err := jobfs.ApplyCheckedChanges(context.Background(), os.Stdin, directory, func(link string) error {
+	summary, err := transfer.ApplyCheckedChanges(context.Background(), os.Stdin, directory, func(link string) error {
 		if !isSameFileSystem(link, directory) {
 			if err := checkIdentity(link, identities); err != nil {
 				return err

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 func check(t *testing.T, err error) {
@@ -44,7 +44,7 @@ func writeResult(t *testing.T, job *gangpb.Job) error {
 	source := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(source, "result"), bytes.Repeat([]byte("x"), 1<<20), 0o644))
 	_, err := WriteOutput(t.Context(), job, func(w io.Writer, _ [][]byte) error {
-		return jobfs.PackInput(t.Context(), source, w, jobfs.PackOptions{})
+		return transfer.PackInput(t.Context(), source, w, transfer.PackOptions{})
 	})
 	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -32,7 +33,7 @@ func (c *connection) createLeased(request *jobfspb.Request) *jobfspb.Attributes 
 	create, directory := request.GetCreate(), c.leases.inodes[request.Inode]
 	name := string(create.Name)
 	_, isReserved := parseReopenPath(name)
-	if directory == nil || !directory.hasAllEntries || directory.entries[name] != 0 || isReserved || !isValidName(create.Name) ||
+	if directory == nil || !directory.hasAllEntries || directory.entries[name] != 0 || isReserved || !dirformat.IsValidName(create.Name) ||
 		!isPermitted(directory.attributes.Mode, unix.W_OK|unix.X_OK, false) || c.leases.spareInodeCount == 0 || c.pendingNameChangeCount > 0 {
 		return nil
 	}
@@ -58,7 +59,7 @@ func (c *connection) resizeLeased(mount, inode, size uint64, requiredAccess uint
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	leased, file := c.leases.inodes[inode], c.localFiles[inode]
-	if leased == nil || !leased.isExclusive || !isRegular(leased.attributes.Mode) || size > MaxFileSize ||
+	if leased == nil || !leased.isExclusive || !dirformat.IsRegular(leased.attributes.Mode) || size > dirformat.MaxFileSize ||
 		!isPermitted(leased.attributes.Mode, requiredAccess, false) || file != nil && file.writerCount+file.changeCount > 0 {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/guestcache"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
@@ -36,7 +37,7 @@ func (c *connection) grantBlocks(cache *guestCache, inode uint64, mayWrite bool)
 
 func (c *connection) grantBlocksLocked(cache *guestCache, inode uint64, mayWrite bool) {
 	leased, file := c.leases.inodes[inode], c.localFiles[inode]
-	if cache == nil || leased == nil || !isRegular(leased.attributes.Mode) || leased.hasWritableMapping || file != nil && file.writerCount+file.changeCount > 0 {
+	if cache == nil || leased == nil || !dirformat.IsRegular(leased.attributes.Mode) || leased.hasWritableMapping || file != nil && file.writerCount+file.changeCount > 0 {
 		return
 	}
 	isWritable := mayWrite && leased.isExclusive
@@ -63,7 +64,7 @@ func (c *connection) grantAfterWrite(cache *guestCache, write fileWrite, wasShar
 	// Logs have no order among each other, so their ranges must not overlap.
 	c.revokeGrantsLocked(write.inode, func(g *guestGrant) bool { return g.cache == cache || !g.IsLog() })
 	ranges := guestcache.Ranges{Start: write.offset, Length: write.prediction.length, Stride: max(write.prediction.stride, write.prediction.length)}
-	for start := ranges.Start; ranges.Count < uint64(write.prediction.count) && start < MaxFileSize-min(ranges.Length, MaxFileSize); start += min(ranges.Stride, MaxFileSize) {
+	for start := ranges.Start; ranges.Count < uint64(write.prediction.count) && start < dirformat.MaxFileSize-min(ranges.Length, dirformat.MaxFileSize); start += min(ranges.Stride, dirformat.MaxFileSize) {
 		end := start + ranges.Length
 		isTaken := slices.ContainsFunc(c.guestGrants[write.inode], func(g *guestGrant) bool { return g.Ranges.Overlaps(start, end) })
 		if isTaken || !isExclusive && file.leasedRanges.findOwner(start, end) == 0 {

@@ -3,6 +3,7 @@ package jobfs
 import (
 	"maps"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -107,7 +108,7 @@ func (c *connection) lookUpLeased(directory uint64, name []byte, isSuperuser boo
 	if child := c.leases.inodes[inode]; child != nil {
 		return child.attributes, true
 	}
-	return nil, (isKnown || parent.hasAllEntries && isValidName(name)) && inode == 0
+	return nil, (isKnown || parent.hasAllEntries && dirformat.IsValidName(name)) && inode == 0
 }
 
 // openLeased sends an open request one-way if a lease guarantees that it succeeds. An unlinked

@@ -3,6 +3,7 @@ package jobfs
 import (
 	"math"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -41,7 +42,7 @@ func (n *nameCache) storeResponse(request *jobfspb.Request, response *jobfspb.Re
 	if name == nil {
 		name = request.GetCreate().GetName()
 	}
-	if !response.HasNamespaceLease || attributes == nil || !isLeased && !isDirectory(attributes.Mode) {
+	if !response.HasNamespaceLease || attributes == nil || !isLeased && !dirformat.IsDirectory(attributes.Mode) {
 		return
 	}
 	n.isLeased = true
@@ -53,7 +54,7 @@ func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 		clear(n.entries)
 		clear(n.fileKeys)
 	}
-	if !isDirectory(attributes.Mode) {
+	if !dirformat.IsDirectory(attributes.Mode) {
 		n.dropLease(attributes.Inode)
 		n.fileKeys[attributes.Inode] = key
 	}
@@ -68,7 +69,7 @@ func (c *connection) lookUpNameLocked(directory uint64, name []byte) *jobfspb.At
 	if leased := c.leases.inodes[attributes.GetInode()]; leased != nil {
 		return leased.attributes
 	}
-	if isDirectory(attributes.GetMode()) {
+	if dirformat.IsDirectory(attributes.GetMode()) {
 		return attributes
 	}
 	return nil

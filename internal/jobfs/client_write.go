@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
@@ -199,7 +200,7 @@ func (c *connection) writeUnleased(write fileWrite, done func(unix.Errno)) {
 		PredictedLength: write.prediction.length, Stride: write.prediction.stride, PredictedCount: write.prediction.count,
 	}}}
 	c.send(request, nil, func(response *jobfspb.Response, _ []byte) {
-		granted, err := decodeExtents(response.Extents, MaxFileSize)
+		granted, err := decodeExtents(response.Extents, dirformat.MaxFileSize)
 		if err != nil || len(granted) == 0 {
 			c.writeToServer(write, payload, done)
 			return

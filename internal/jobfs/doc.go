@@ -3,9 +3,9 @@
 //
 // One Server per job owns the tree, the locks and each file's extent map. Each host has one Client, with
 // one FUSE Mount per rank, and one Volume. A range of a file is in an object of some host's volume, in a
-// shared input, or else in the file's slot in the server's image. PackInput and ImportInput create the
-// first image from the user's directory; MergeVolumes, ExportChanges and ApplyChanges bring the job's
-// changes back.
+// shared input, or else in the file's slot in the server's image. ImportInput creates the first image from
+// the user's directory; MergeVolumes and ExportChanges bring the job's changes back. Package transfer is
+// the user's end of both.
 //
 // The kernel caches no names, attributes or file contents, except for memory mappings, which the
 // server invalidates. A Client caches them under leases, which the server recalls before it applies a

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -51,10 +52,10 @@ func FuzzDecodeExtents(f *testing.F) {
 		if proto.Unmarshal(encoded, list) != nil {
 			return
 		}
-		decoded, _ := decodeExtents(list, MaxFileSize)
+		decoded, _ := decodeExtents(list, dirformat.MaxFileSize)
 		previousEnd := uint64(0)
 		for _, part := range decoded {
-			expectEqual(t, fmt.Sprint("validity of ", part), previousEnd <= part.start && part.start < part.end && part.end <= MaxFileSize && part.owner != 0, true)
+			expectEqual(t, fmt.Sprint("validity of ", part), previousEnd <= part.start && part.start < part.end && part.end <= dirformat.MaxFileSize && part.owner != 0, true)
 			previousEnd = part.end
 		}
 	})

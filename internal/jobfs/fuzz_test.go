@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
 
@@ -20,7 +21,7 @@ func createSeedDirectory(f *testing.F) string {
 
 func addSeedStream(f *testing.F) {
 	var stream bytes.Buffer
-	check(PackInput(context.Background(), createSeedDirectory(f), &stream, PackOptions{}))
+	check(transfer.PackInput(context.Background(), createSeedDirectory(f), &stream, transfer.PackOptions{}))
 	f.Add(stream.Bytes())
 }
 
@@ -41,14 +42,14 @@ func FuzzApplyChanges(f *testing.F) {
 	addSeedStream(f)
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		parent := createFiles(t.TempDir(), map[string]string{"outside/b": "kept", "output/a": "-> ../outside"})
-		_, _ = ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(parent, "output"))
+		_, _ = transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(parent, "output"))
 		expectEqual(t, "entries beside the output directory", len(must(os.ReadDir(parent))), 2)
 		expectTree(t, filepath.Join(parent, "outside"), map[string]string{"b": `644 "kept"`})
 	})
 }
 
 func FuzzDecodeTree(f *testing.F) {
-	_, saved, err := readTree(context.Background(), packAndImport(createSeedDirectory(f), PackOptions{}))
+	_, saved, err := readTree(context.Background(), packAndImport(createSeedDirectory(f), transfer.PackOptions{}))
 	check(err)
 	f.Add(must(proto.Marshal(saved)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -23,6 +23,8 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
@@ -91,18 +93,18 @@ type testJob struct {
 	serverConns []net.Conn
 }
 
-func packAndImport(directory string, options PackOptions) *sparsetest.Image {
+func packAndImport(directory string, options transfer.PackOptions) *sparsetest.Image {
 	var stream bytes.Buffer
-	check(PackInput(context.Background(), directory, &stream, options))
+	check(transfer.PackInput(context.Background(), directory, &stream, options))
 	writer := sparsetest.NewWriter(nil)
 	check(ImportInput(context.Background(), &stream, writer, 0))
 	return writer.Finish()
 }
 
-func exportAndApply(image sparse.Reader, outputDirectory string) Summary {
+func exportAndApply(image sparse.Reader, outputDirectory string) transfer.Summary {
 	var stream bytes.Buffer
 	check(ExportChanges(context.Background(), image, &stream))
-	return must(ApplyChanges(context.Background(), &stream, outputDirectory))
+	return must(transfer.ApplyChanges(context.Background(), &stream, outputDirectory))
 }
 
 func startJob(t testing.TB, inputDirectory string) *testJob {
@@ -110,7 +112,7 @@ func startJob(t testing.TB, inputDirectory string) *testJob {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.R_OK|unix.W_OK) != nil {
 		t.Skip("mounting needs root and /dev/fuse")
 	}
-	j := &testJob{directory: t.TempDir(), image: packAndImport(inputDirectory, PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
+	j := &testJob{directory: t.TempDir(), image: packAndImport(inputDirectory, transfer.PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
 	j.startServer()
 	j.watchdog = time.AfterFunc(hangTimeout, func() {
 		t.Errorf("the server received no request for %s", hangTimeout)
@@ -448,13 +450,13 @@ func describeTree(root string) map[string]string {
 		fullPath := filepath.Join(root, name)
 		check(unix.Lstat(fullPath, &status))
 		switch {
-		case isSymlink(status.Mode):
+		case dirformat.IsSymlink(status.Mode):
 			descriptions[name] = "-> " + must(os.Readlink(fullPath))
-		case isPipe(status.Mode):
+		case dirformat.IsPipe(status.Mode):
 			descriptions[name] = fmt.Sprintf("pipe %o", status.Mode&0o777)
-		case isRegular(status.Mode):
+		case dirformat.IsRegular(status.Mode):
 			descriptions[name] = fmt.Sprintf("%o %s", status.Mode&0o777, summarizeBytes(must(readPath(fullPath))))
-		case isDirectory(status.Mode):
+		case dirformat.IsDirectory(status.Mode):
 			descriptions[name] = fmt.Sprintf("directory %o", status.Mode&0o777)
 			for _, child := range must(os.ReadDir(fullPath)) {
 				visit(filepath.Join(name, child.Name()))

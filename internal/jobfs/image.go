@@ -1,7 +1,6 @@
 package jobfs
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,30 +9,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/sparse"
-)
-
-// Limits of a job directory.
-const (
-	// MaxFileSize is the size of the largest file. Writes beyond it fail with EFBIG.
-	MaxFileSize = 1 << 42
-	// MaxInputEntryCount bounds the number of files, directories and links of an input directory.
-	MaxInputEntryCount = 250_000
-	// MaxInputBytes bounds the total size of the files of an input directory.
-	MaxInputBytes = 256 << 30
-
-	maxNameLength = unix.NAME_MAX
-	maxPathLength = unix.PathMax - 1
 )
 
 // An image holds the tree in region 0, the input manifest and the uploaded standard input in the
 // halves of region 1, and from region 2 on one slot of MaxFileSize bytes for each regular file.
 const (
-	formatVersion = 1
-	slotCount     = (sparse.RegionCount - 2) * (sparse.RegionSize / MaxFileSize)
-	rootInode     = 1
-	reopenPrefix  = ".gang-inode-"
+	slotCount    = (sparse.RegionCount - 2) * (sparse.RegionSize / dirformat.MaxFileSize)
+	rootInode    = 1
+	reopenPrefix = ".gang-inode-"
 )
 
 var (
@@ -46,7 +32,7 @@ var (
 )
 
 func getSlotExtent(slot uint32) sparse.Extent {
-	return sparse.Extent{Offset: stdinExtent.End() + uint64(slot)*MaxFileSize, Length: MaxFileSize}
+	return sparse.Extent{Offset: stdinExtent.End() + uint64(slot)*dirformat.MaxFileSize, Length: dirformat.MaxFileSize}
 }
 
 // GetReopenPath returns a path, relative to a mount, that opens the inode with the given number,
@@ -63,21 +49,11 @@ func parseReopenPath(name string) (inode uint64, ok bool) {
 	return inode, err == nil
 }
 
-func isValidName(name []byte) bool {
-	return len(name) > 0 && len(name) <= maxNameLength && !bytes.ContainsAny(name, "/\x00") &&
-		string(name) != "." && string(name) != ".."
-}
-
-func isDirectory(mode uint32) bool { return mode&unix.S_IFMT == unix.S_IFDIR }
-func isRegular(mode uint32) bool   { return mode&unix.S_IFMT == unix.S_IFREG }
-func isPipe(mode uint32) bool      { return mode&unix.S_IFMT == unix.S_IFIFO }
-func isSymlink(mode uint32) bool   { return mode&unix.S_IFMT == unix.S_IFLNK }
-
 // isPermitted reports whether the job's user, who owns every inode, has the R_OK, W_OK and X_OK
 // bits of requiredAccess.
 func isPermitted(mode, requiredAccess uint32, isSuperuser bool) bool {
 	if isSuperuser {
-		return requiredAccess&unix.X_OK == 0 || isDirectory(mode) || mode&0o111 != 0
+		return requiredAccess&unix.X_OK == 0 || dirformat.IsDirectory(mode) || mode&0o111 != 0
 	}
 	return mode>>6&requiredAccess == requiredAccess
 }
@@ -85,7 +61,7 @@ func isPermitted(mode, requiredAccess uint32, isSuperuser bool) bool {
 // readTree loads the tree and the locks of an image.
 func readTree(ctx context.Context, image sparse.Reader) (*tree, *jobfspb.Tree, error) {
 	saved := &jobfspb.Tree{}
-	if err := sparse.ReadMessage(ctx, image, treeExtent, formatVersion, saved); err != nil {
+	if err := sparse.ReadMessage(ctx, image, treeExtent, dirformat.Version, saved); err != nil {
 		return nil, nil, fmt.Errorf("load job directory: %w", err)
 	}
 	loaded, err := decodeTree(saved)

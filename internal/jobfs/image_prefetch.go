@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -100,7 +101,7 @@ func (f savedFile) listReads(ctx context.Context) (reads []func() filePart) {
 }
 
 // readNextFile passes the parts of the next file to handler.
-func (p *filePrefetcher) readNextFile(handler dataHandler) error {
+func (p *filePrefetcher) readNextFile(handler transfer.DataHandler) error {
 	for {
 		part, _ := p.next()
 		if part.err != nil || part.data == nil {

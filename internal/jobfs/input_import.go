@@ -10,34 +10,36 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
 // ImportInput builds a job directory's first image from the stream of PackInput. The base of w is empty.
 func ImportInput(ctx context.Context, r io.Reader, w sparse.Writer, sharedInputCount int) error {
-	if err := importInput(ctx, newStreamReader(ctx, r), w, sharedInputCount); err != nil {
+	if err := importInput(ctx, transfer.NewStreamReader(ctx, r), w, sharedInputCount); err != nil {
 		return fmt.Errorf("import input directory: %w", err)
 	}
 	return nil
 }
 
-func importInput(ctx context.Context, stream *streamReader, w sparse.Writer, sharedInputCount int) error {
-	input, err := stream.readListing(MaxInputEntryCount + 1)
+func importInput(ctx context.Context, stream *transfer.StreamReader, w sparse.Writer, sharedInputCount int) error {
+	input, err := stream.ReadListing(dirformat.MaxInputEntryCount + 1)
 	if err != nil {
 		return err
 	}
 	now := time.Now().UnixNano()
-	imported, nodes, err := buildInputTree(input.entries, now)
+	imported, nodes, err := buildInputTree(input.Entries, now)
 	if err != nil {
 		return err
 	}
 	digests := map[string][]byte{}
-	for _, entry := range input.entries {
+	for _, entry := range input.Entries {
 		switch node := nodes[string(entry.Path)]; {
 		case entry.SharedInput != 0:
 			err = imported.importSharedInput(entry, node, sharedInputCount)
-		case hasContents(entry):
+		case transfer.HasContents(entry):
 			err = importContents(ctx, stream, entry, w, getSlotExtent(node.slot).Offset)
 		default:
 			entry.ContentDigest = digests[string(entry.HardLinkTarget)]
@@ -47,24 +49,24 @@ func importInput(ctx context.Context, stream *streamReader, w sparse.Writer, sha
 		}
 		digests[string(entry.Path)] = entry.ContentDigest
 	}
-	if input.stdin != nil {
-		if err := importStdin(ctx, stream, input.stdin, w); err != nil {
+	if input.Stdin != nil {
+		if err := importStdin(ctx, stream, input.Stdin, w); err != nil {
 			return err
 		}
 	}
-	if err := stream.readEnd(); err != nil {
+	if err := stream.ReadEnd(); err != nil {
 		return err
 	}
-	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.entries, ImportTime: now}
-	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.Entries, ImportTime: now}
+	if err := sparse.WriteMessage(ctx, w, manifestExtent, dirformat.Version, manifest); err != nil {
 		return err
 	}
 	return writeTree(ctx, w, imported.encode())
 }
 
 // importContents stores the stream's next file at start.
-func importContents(ctx context.Context, stream *streamReader, entry *jobfspb.Entry, w sparse.Writer, start uint64) error {
-	err := stream.readContents(entry, func(data []byte, offset uint64) error {
+func importContents(ctx context.Context, stream *transfer.StreamReader, entry *jobfspb.Entry, w sparse.Writer, start uint64) error {
+	err := stream.ReadContents(entry, func(data []byte, offset uint64) error {
 		return w.WriteAt(ctx, sparse.PadToPage(data), start+offset)
 	})
 	if err != nil {
@@ -83,13 +85,13 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 		if node == nil {
 			node = t.createInode(entry.Mode, entry.SymlinkTarget, now)
 		}
-		if hasContents(entry) {
+		if transfer.HasContents(entry) {
 			node.size = entry.Size
 			totalBytes += entry.Size
 		}
-		if totalBytes > MaxInputBytes || !t.hasCapacity() {
+		if totalBytes > dirformat.MaxInputBytes || !t.hasCapacity() {
 			return nil, nil, fmt.Errorf("%w: %q is past the limit of %d bytes of data or %d bytes of metadata",
-				ErrInputTooLarge, entry.Path, MaxInputBytes, maxMetadataBytes)
+				transfer.ErrInputTooLarge, entry.Path, dirformat.MaxInputBytes, dirformat.MaxMetadataBytes)
 		}
 		name := string(entry.Path)
 		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).isInput = true

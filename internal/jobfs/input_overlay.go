@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -57,7 +59,7 @@ type layer struct {
 	image    sparse.Reader
 	tree     *tree
 	manifest *jobfspb.InputManifest
-	changes  listing
+	changes  transfer.Listing
 	// isInput marks the upload of the job that gets the new input.
 	isInput bool
 }
@@ -68,7 +70,7 @@ func readLayer(ctx context.Context, image sparse.Reader) (*layer, error) {
 		return nil, err
 	}
 	l := &layer{image: image, tree: saved, manifest: &jobfspb.InputManifest{}}
-	if err := sparse.ReadMessage(ctx, image, manifestExtent, formatVersion, l.manifest); err != nil {
+	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, l.manifest); err != nil {
 		return nil, fmt.Errorf("load input manifest: %w", err)
 	}
 	l.changes = findChanges(saved, l.manifest).changes
@@ -122,7 +124,7 @@ func (m *mergedInput) setPath(source *layer, entry *jobfspb.Entry, name string, 
 		// This is how the transfer of that output leaves the path in an output directory.
 		added.entry.SourceSymlinkTarget = entry.SymlinkTarget
 	}
-	if isDirectory(entry.Mode) {
+	if dirformat.IsDirectory(entry.Mode) {
 		added.children = map[string]*mergedPath{}
 	}
 	delete(m.removals, name)
@@ -166,8 +168,8 @@ func (m *mergedInput) addInherited(source *layer, hasSubdirectory bool) {
 		m.removePath(input)
 	}
 	isChanged := map[string]bool{}
-	for _, entry := range slices.Concat(source.changes.entries, source.changes.removals) {
-		isChanged[string(entry.Path)] = !hasSubdirectory || !isDirectory(entry.Mode)
+	for _, entry := range slices.Concat(source.changes.Entries, source.changes.Removals) {
+		isChanged[string(entry.Path)] = !hasSubdirectory || !dirformat.IsDirectory(entry.Mode)
 	}
 	for _, entry := range source.manifest.Entries {
 		name := string(entry.Path)
@@ -181,16 +183,16 @@ func (m *mergedInput) addInherited(source *layer, hasSubdirectory bool) {
 
 func (m *mergedInput) addChanges(source *layer, subdirectory string) {
 	if subdirectory == "" {
-		for _, input := range source.changes.removals {
+		for _, input := range source.changes.Removals {
 			m.removePath(input)
 		}
-		for _, update := range source.changes.updates {
+		for _, update := range source.changes.Updates {
 			if existing := m.findPath(string(update.Input.Path)); existing != nil && existing.entry.Mode&unix.S_IFMT == update.Mode&unix.S_IFMT {
 				existing.entry.Mode, existing.entry.ModificationTime, existing.entry.IsInherited = update.Mode, update.ModificationTime, true
 			}
 		}
 	}
-	for _, entry := range source.changes.entries {
+	for _, entry := range source.changes.Entries {
 		m.setPath(source, entry, path.Join(subdirectory, string(entry.Path)), true)
 	}
 }
@@ -206,8 +208,8 @@ func (p *mergedPath) appendPaths(paths []*mergedPath) []*mergedPath {
 
 func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	paths := m.root.appendPaths(nil)
-	if len(paths) > MaxInputEntryCount+1 {
-		return fmt.Errorf("%w: it has %d files and directories, above the limit of %d", ErrInputTooLarge, len(paths)-1, MaxInputEntryCount)
+	if len(paths) > dirformat.MaxInputEntryCount+1 {
+		return fmt.Errorf("%w: it has %d files and directories, above the limit of %d", transfer.ErrInputTooLarge, len(paths)-1, dirformat.MaxInputEntryCount)
 	}
 	manifest := &jobfspb.InputManifest{Id: rand.Text(), ImportTime: time.Now().UnixNano()}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.removals))) {
@@ -217,7 +219,7 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	for _, merged := range paths {
 		if first := firstEntries[merged.node]; first != nil {
 			merged.entry.HardLinkTarget = first.Path
-		} else if isRegular(merged.entry.Mode) {
+		} else if dirformat.IsRegular(merged.entry.Mode) {
 			firstEntries[merged.node] = merged.entry
 		}
 		manifest.Entries = append(manifest.Entries, merged.entry)
@@ -228,16 +230,16 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 	}
 	var files []savedFile
 	for _, merged := range paths {
-		if hasContents(merged.entry) && !merged.isSharedInput() {
+		if transfer.HasContents(merged.entry) && !merged.isSharedInput() {
 			files = append(files, savedFile{merged.source.image, merged.node})
 		}
 	}
 	prefetcher := newFilePrefetcher(ctx, files)
 	defer prefetcher.close()
 	for _, merged := range paths {
-		if hasContents(merged.entry) && merged.isSharedInput() {
+		if transfer.HasContents(merged.entry) && merged.isSharedInput() {
 			imported.assignExtents(nodes[string(merged.entry.Path)], merged.node.extents)
-		} else if hasContents(merged.entry) {
+		} else if transfer.HasContents(merged.entry) {
 			if err := merged.copyContents(ctx, w, getSlotExtent(nodes[string(merged.entry.Path)].slot).Offset, prefetcher); err != nil {
 				return fmt.Errorf("copy %q: %w", merged.entry.Path, err)
 			}
@@ -245,7 +247,7 @@ func (m *mergedInput) writeImage(ctx context.Context, w sparse.Writer) error {
 			merged.entry.ContentDigest = first.ContentDigest
 		}
 	}
-	if err := sparse.WriteMessage(ctx, w, manifestExtent, formatVersion, manifest); err != nil {
+	if err := sparse.WriteMessage(ctx, w, manifestExtent, dirformat.Version, manifest); err != nil {
 		return err
 	}
 	return writeTree(ctx, w, imported.encode())
@@ -256,12 +258,12 @@ func (p *mergedPath) isSharedInput() bool { return p.source.isInput && len(p.nod
 
 // copyContents stores the next file of prefetcher at start, and sets its digest.
 func (p *mergedPath) copyContents(ctx context.Context, w sparse.Writer, start uint64, prefetcher *filePrefetcher) error {
-	digest := newContentDigest()
+	digest := transfer.NewContentDigest()
 	err := prefetcher.readNextFile(func(data []byte, offset uint64) error {
-		digest.addData(data, offset)
+		digest.AddData(data, offset)
 		return w.WriteAt(ctx, sparse.PadToPage(data), start+offset)
 	})
-	p.entry.ContentDigest = digest.getSum()
+	p.entry.ContentDigest = digest.GetSum()
 	return err
 }
 

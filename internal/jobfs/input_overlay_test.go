@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse/sparsetest"
 )
 
@@ -55,7 +56,7 @@ func TestOutputOnlyDirectoryIsUploadedEmptyAndWrittenBack(t *testing.T) {
 	outside := createFiles(t.TempDir(), map[string]string{"old": "large"})
 	directory := createFiles(t.TempDir(), map[string]string{"results": "-> " + outside})
 	job := startJob(t, t.TempDir())
-	job.image = packAndImport(directory, PackOptions{OutputOnly: []string{filepath.Join(directory, "results")}})
+	job.image = packAndImport(directory, transfer.PackOptions{OutputOnly: []string{filepath.Join(directory, "results")}})
 	job.restart()
 	job.runScript(t, job.mount(0, 0), "umask 022; test ! -e results/old && printf new >results/new")
 	exportAndApply(job.mergeImages(), directory)

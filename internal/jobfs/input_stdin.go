@@ -5,32 +5,21 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
-
-// MaxStdinBytes limits a job's standard input.
-const MaxStdinBytes = 1 << 30
 
 // The first page of stdinExtent holds the size plus 1, so that a hole means no standard input. The
 // contents follow.
 var stdinDataOffset = stdinExtent.Offset + sparse.PageSize
 
-func newStdinEntry(size uint64) (*jobfspb.Entry, error) {
-	if size > MaxStdinBytes {
-		return nil, fmt.Errorf("standard input has %d bytes, above the limit of %s; pass large data as a file in the input directory", size, humanize.IBytes(MaxStdinBytes))
-	}
-	return &jobfspb.Entry{Path: []byte("standard input"), Size: size}, nil
-}
-
 func writeStdinSize(ctx context.Context, w sparse.Writer, size uint64) error {
 	return w.WriteAt(ctx, sparse.PadToPage(binary.LittleEndian.AppendUint64(nil, size+1)), stdinExtent.Offset)
 }
 
-func importStdin(ctx context.Context, stream *streamReader, entry *jobfspb.Entry, w sparse.Writer) error {
+func importStdin(ctx context.Context, stream *transfer.StreamReader, entry *jobfspb.Entry, w sparse.Writer) error {
 	if err := writeStdinSize(ctx, w, entry.Size); err != nil {
 		return err
 	}
@@ -45,7 +34,7 @@ func ReadStdin(ctx context.Context, image sparse.Reader, handle func(data []byte
 		return err
 	}
 	size := binary.LittleEndian.Uint64(header) - 1
-	if size > MaxStdinBytes {
+	if size > transfer.MaxStdinBytes {
 		return fmt.Errorf("%w: standard input of %d bytes", ErrInvalidImage, size)
 	}
 	buffer := make([]byte, min(size, wire.MaxPayloadSize))

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -55,7 +56,7 @@ func (m *mergedImage) findFile(offset uint64) (node *inode, slotOffset uint64) {
 	if offset < firstOffset {
 		return nil, 0
 	}
-	slot := uint32((offset - firstOffset) / MaxFileSize)
+	slot := uint32((offset - firstOffset) / dirformat.MaxFileSize)
 	return m.files[slot], getSlotExtent(slot).Offset
 }
 

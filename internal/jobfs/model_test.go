@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 )
 
 // openPair is one file, open in a mount and in the reference directory.
@@ -117,7 +119,7 @@ func (m *model) runStep() {
 }
 
 func describeStatus(status unix.Stat_t, err error) string {
-	if isDirectory(status.Mode) {
+	if dirformat.IsDirectory(status.Mode) {
 		status.Size, status.Nlink = 0, 0
 	}
 	return fmt.Sprint(status.Mode, status.Size, status.Nlink, err)

@@ -2,12 +2,12 @@ package jobfs
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -37,12 +37,6 @@ func (m *Mount) convertAttributes(attributes *jobfspb.Attributes) fuse.Attr {
 func splitTime(unixNanoseconds int64) (seconds uint64, nanoseconds uint32) {
 	instant := time.Unix(0, unixNanoseconds)
 	return uint64(instant.Unix()), uint32(instant.Nanosecond())
-}
-
-// joinTime clamps instant to the years 1678 to 2262, which nanoseconds since the epoch can represent.
-func joinTime(instant time.Time) *int64 {
-	const limit = math.MaxInt64/int64(time.Second) - 1
-	return new(max(-limit, min(limit, instant.Unix()))*int64(time.Second) + int64(instant.Nanosecond()))
 }
 
 // convertEntry leaves the timeouts at 0, so that the kernel caches neither the name nor the attributes.
@@ -147,10 +141,10 @@ func (m *Mount) setAttributes(request fusedev.Request, message []byte) {
 		}
 	}
 	if accessTime, ok := input.GetATime(); ok {
-		change.AccessTime = joinTime(accessTime)
+		change.AccessTime = dirformat.EncodeTime(accessTime)
 	}
 	if modificationTime, ok := input.GetMTime(); ok {
-		change.ModificationTime = joinTime(modificationTime)
+		change.ModificationTime = dirformat.EncodeTime(modificationTime)
 	}
 	if change.Size != nil && change.Mode == nil && change.AccessTime == nil && m.mayUseDelegation() { // The time of a truncation is now.
 		if attributes := m.connection.resizeLeased(m.id, request.NodeId, *change.Size, change.RequiredAccess); attributes != nil {
@@ -250,7 +244,7 @@ func (m *Mount) getUsage(request fusedev.Request) {
 			Bfree:  usage.GetFreeBytes() / sparse.PageSize,
 			Bavail: usage.GetFreeBytes() / sparse.PageSize,
 			Files:  usage.GetTotalInodes(), Ffree: usage.GetFreeInodes(),
-			Bsize: sparse.PageSize, Frsize: sparse.PageSize, NameLen: maxNameLength,
+			Bsize: sparse.PageSize, Frsize: sparse.PageSize, NameLen: dirformat.MaxNameLength,
 		})
 	})
 }

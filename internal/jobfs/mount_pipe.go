@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
@@ -11,7 +12,7 @@ import (
 // rememberPipe records a named pipe that the kernel has looked up. The kernel opens one without a
 // request, so the server frees its inode at the last unlink, while a rank may still call fstat.
 func (m *Mount) rememberPipe(attributes *jobfspb.Attributes) {
-	if isPipe(attributes.GetMode()) {
+	if dirformat.IsPipe(attributes.GetMode()) {
 		m.pipeModes.Store(attributes.GetInode(), attributes.GetMode())
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"path"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
 
@@ -19,17 +21,17 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restor
 		return err
 	}
 	manifest := &jobfspb.InputManifest{}
-	if err := sparse.ReadMessage(ctx, image, manifestExtent, formatVersion, manifest); err != nil {
+	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
 	finder := findChanges(current, manifest, restoredInputs...)
 	var files []savedFile
-	for _, entry := range finder.changes.listFiles() {
+	for _, entry := range finder.changes.ListFiles() {
 		files = append(files, savedFile{image, finder.files[entry]})
 	}
 	prefetcher := newFilePrefetcher(ctx, files)
 	defer prefetcher.close()
-	err = writeStream(ctx, w, &finder.changes, func(_ *jobfspb.Entry, handler dataHandler) error { return prefetcher.readNextFile(handler) })
+	err = transfer.WriteStream(ctx, w, &finder.changes, func(_ *jobfspb.Entry, handler transfer.DataHandler) error { return prefetcher.readNextFile(handler) })
 	if err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
@@ -39,7 +41,7 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restor
 // changeFinder compares a tree with the input that it began as.
 type changeFinder struct {
 	importTime int64
-	changes    listing
+	changes    transfer.Listing
 	files      map[*jobfspb.Entry]*inode
 	// firstPaths holds the first listed path of each regular file.
 	firstPaths map[*inode]string
@@ -51,7 +53,7 @@ type changeFinder struct {
 func findChanges(current *tree, manifest *jobfspb.InputManifest, restoredInputs ...[]byte) *changeFinder {
 	f := &changeFinder{
 		importTime: manifest.ImportTime,
-		changes:    listing{inputID: manifest.Id},
+		changes:    transfer.Listing{InputID: manifest.Id},
 		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
 		isRestored: map[string]bool{},
 	}
@@ -64,7 +66,7 @@ func findChanges(current *tree, manifest *jobfspb.InputManifest, restoredInputs 
 	f.visitPath(".", current.inodes[rootInode], true)
 	for _, input := range slices.Backward(manifest.Entries) {
 		if f.removedInputs[string(input.Path)] != nil {
-			f.changes.removals = append(f.changes.removals, input)
+			f.changes.Removals = append(f.changes.Removals, input)
 		}
 	}
 	return f
@@ -85,23 +87,23 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		entry.ReplacedInput = input
 	}
 	switch {
-	case len(name) > maxPathLength:
-		f.changes.warnings = append(f.changes.warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, maxPathLength))
+	case len(name) > dirformat.MaxPathLength:
+		f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, dirformat.MaxPathLength))
 	case node.children != nil:
 		if isInput {
 			entry.SourceSymlinkTarget = input.SourceSymlinkTarget
 		}
 		f.visitDirectory(entry, node, isInput)
-		if input != nil && isDirectory(input.Mode) && (!isInput || node.version > 0) {
+		if input != nil && dirformat.IsDirectory(input.Mode) && (!isInput || node.version > 0) {
 			f.addUpdate(input, node)
 		}
 	case isInput && node.version == 0 && !entry.IsRestoredInput:
-		if isRegular(node.mode) && node.changeTime != f.importTime {
+		if dirformat.IsRegular(node.mode) && node.changeTime != f.importTime {
 			f.addUpdate(input, node)
 		}
-	case isSymlink(node.mode) || isPipe(node.mode):
-		f.changes.entries = append(f.changes.entries, entry)
-	case isRegular(node.mode):
+	case dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode):
+		f.changes.Entries = append(f.changes.Entries, entry)
+	case dirformat.IsRegular(node.mode):
 		f.addFile(entry, node)
 	}
 }
@@ -109,31 +111,31 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 // isReplacedInPlace reports whether writing node also disposes of the input at the same path.
 func isReplacedInPlace(input *jobfspb.Entry, node *inode) bool {
 	if node.children != nil {
-		return isDirectory(input.Mode) && len(input.SourceSymlinkTarget) == 0
+		return dirformat.IsDirectory(input.Mode) && len(input.SourceSymlinkTarget) == 0
 	}
-	return !isDirectory(input.Mode) && (isRegular(node.mode) || isSymlink(node.mode) || isPipe(node.mode))
+	return !dirformat.IsDirectory(input.Mode) && (dirformat.IsRegular(node.mode) || dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode))
 }
 
 // visitDirectory lists an input directory only if an entry below it needs it.
 func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput bool) {
-	index := len(f.changes.entries)
-	f.changes.entries = append(f.changes.entries, entry)
+	index := len(f.changes.Entries)
+	f.changes.Entries = append(f.changes.Entries, entry)
 	for child := range node.children.iterateAfter(0) {
 		f.visitPath(path.Join(string(entry.Path), child.name), child.child, isInput && child.isInput)
 	}
-	if isInput && !entry.IsRestoredInput && index > 0 && len(f.changes.entries) == index+1 {
-		f.changes.entries = f.changes.entries[:index]
+	if isInput && !entry.IsRestoredInput && index > 0 && len(f.changes.Entries) == index+1 {
+		f.changes.Entries = f.changes.Entries[:index]
 	}
 }
 
 func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
 	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
-	if hasContents(entry) {
+	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
 	}
-	f.changes.entries = append(f.changes.entries, entry)
+	f.changes.Entries = append(f.changes.Entries, entry)
 }
 
 func (f *changeFinder) addUpdate(input *jobfspb.Entry, node *inode) {
-	f.changes.updates = append(f.changes.updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, ModificationTime: node.modificationTime})
+	f.changes.Updates = append(f.changes.Updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, ModificationTime: node.modificationTime})
 }

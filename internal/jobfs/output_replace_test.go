@@ -12,6 +12,9 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 // overwriteKeepingTime gives a file other contents, but keeps its inode and modification time.
@@ -28,7 +31,7 @@ func exportChanges(job *testJob) []byte {
 }
 
 func TestOutputKeepsEveryVersionThatTheJobDidNotStartFrom(t *testing.T) {
-	longName := strings.Repeat("n", maxNameLength)
+	longName := strings.Repeat("n", dirformat.MaxNameLength)
 	directory := createFiles(t.TempDir(), map[string]string{
 		"unchanged": "input", "disguised": "input", "removed": "input", "moved": "input", "moved.replaced": "backup",
 	})
@@ -48,7 +51,7 @@ func TestOutputKeepsEveryVersionThatTheJobDidNotStartFrom(t *testing.T) {
 			"moved": `644 "job"`, "moved.replaced": `644 "backup"`, "moved.replaced-2": `644 "older"`,
 			"future": `644 "job"`, "future.replaced": `644 "future"`,
 			"link": `644 "job"`, "link.replaced": "-> unchanged",
-			longName: `644 "job"`, longName[len(backupSuffix):] + backupSuffix: `644 "long"`,
+			longName: `644 "job"`, longName[len(transfer.BackupSuffix):] + transfer.BackupSuffix: `644 "long"`,
 		})
 	}
 }
@@ -68,7 +71,7 @@ func TestConcurrentTransfersKeepEachJobsVersion(t *testing.T) {
 	var transfers sync.WaitGroup
 	for _, stream := range streams {
 		transfers.Go(func() {
-			summary, err := ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
+			summary, err := transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
 			if err != nil || summary.IsPartial {
 				t.Errorf("summary %+v and error %v, expected a complete transfer", summary, err)
 			}
@@ -90,7 +93,7 @@ func TestOutputOfAnEarlierCheckpointKeepsAReplacedInput(t *testing.T) {
 	resumedStream := exportChanges(job)
 	job.runScript(t, mount, "printf stopped | tee restart scratch >core")
 	exportAndApply(job.mergeImages(), directory)
-	summary := must(ApplyChanges(context.Background(), bytes.NewReader(resumedStream), directory))
+	summary := must(transfer.ApplyChanges(context.Background(), bytes.NewReader(resumedStream), directory))
 	expectEqual(t, "warning count", len(summary.Warnings), 1)
 	expectTree(t, directory, map[string]string{"restart": `644 "stopped"`})
 }
@@ -104,7 +107,9 @@ func TestTransferRemovesOnlyOrphanedTemporaryFiles(t *testing.T) {
 	job := startJob(t, directory)
 	job.runScript(t, job.mount(0, 0), "mkdir results; yes | head -c 100000 >results/history")
 	stream := exportChanges(job)
-	listTemporaryFiles := func() []string { return must(filepath.Glob(filepath.Join(directory, "results", temporaryPrefix+"*"))) }
+	listTemporaryFiles := func() []string {
+		return must(filepath.Glob(filepath.Join(directory, "results", transfer.TemporaryPrefix+"*")))
+	}
 	var temporaryPaths []string
 	runConcurrentTransfer := readerFunc(func([]byte) (int, error) {
 		exportAndApply(job.mergeImages(), directory)
@@ -113,22 +118,22 @@ func TestTransferRemovesOnlyOrphanedTemporaryFiles(t *testing.T) {
 	})
 	middle := len(stream) / 2
 	reader := io.MultiReader(iotest.HalfReader(bytes.NewReader(stream[:middle])), runConcurrentTransfer, bytes.NewReader(stream[middle:]))
-	must(ApplyChanges(context.Background(), reader, directory))
+	must(transfer.ApplyChanges(context.Background(), reader, directory))
 	if len(temporaryPaths) != 1 {
 		t.Fatalf("temporary files %q during the first transfer, expected one", temporaryPaths)
 	}
 
 	check(os.WriteFile(temporaryPaths[0], []byte("left by a killed client"), 0o600))
 	var input bytes.Buffer
-	check(PackInput(context.Background(), directory, &input, PackOptions{}))
-	expectEqual(t, "the next input has the temporary file", strings.Contains(input.String(), temporaryPrefix), false)
+	check(transfer.PackInput(context.Background(), directory, &input, transfer.PackOptions{}))
+	expectEqual(t, "the next input has the temporary file", strings.Contains(input.String(), transfer.TemporaryPrefix), false)
 	exportAndApply(job.mergeImages(), directory)
 	expectEqual(t, "temporary file count", len(listTemporaryFiles()), 0)
 }
 
 func TestStdinIsStoredWithTheInput(t *testing.T) {
 	for _, expected := range []string{"", "&namelist /\n", strings.Repeat("0123456789\x00", 300_000)} {
-		image := packAndImport(t.TempDir(), PackOptions{Stdin: io.NewSectionReader(strings.NewReader("skipped"+expected), 7, int64(len(expected)))})
+		image := packAndImport(t.TempDir(), transfer.PackOptions{Stdin: io.NewSectionReader(strings.NewReader("skipped"+expected), 7, int64(len(expected)))})
 		var actual []byte
 		endCount := 0
 		check(ReadStdin(context.Background(), image, func(data []byte, offset uint64, isLast bool) error {
@@ -140,7 +145,7 @@ func TestStdinIsStoredWithTheInput(t *testing.T) {
 		expectEqual(t, "standard input is unchanged", string(actual) == expected, true)
 		expectEqual(t, "end count", endCount, 1)
 	}
-	check(ReadStdin(context.Background(), packAndImport(t.TempDir(), PackOptions{}), func([]byte, uint64, bool) error {
+	check(ReadStdin(context.Background(), packAndImport(t.TempDir(), transfer.PackOptions{}), func([]byte, uint64, bool) error {
 		t.Error("an input without standard input has one")
 		return nil
 	}))

@@ -13,6 +13,8 @@ import (
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 // syncRecorder is a file system that knows which inodes have changes that were not synced. Like NFS,
@@ -81,7 +83,7 @@ func TestOutputIsDurableBeforeItIsReported(t *testing.T) {
 	stream := exportChanges(job)
 
 	recorder.isSyncFailing.Store(true)
-	_, err := ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
+	_, err := transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
 	expectEqual(t, "error is EIO", errors.Is(err, syscall.EIO), true)
 	for _, name := range []string{"restart", "old/renamed"} {
 		expectEqual(t, name+" after a failed sync", string(must(os.ReadFile(filepath.Join(source, name)))), "input")
@@ -90,12 +92,12 @@ func TestOutputIsDurableBeforeItIsReported(t *testing.T) {
 	recorder.isSyncFailing.Store(false)
 	recorder.unsyncedNodes.Clear()
 	recorder.writeCount.Store(0)
-	must(ApplyChanges(context.Background(), bytes.NewReader(stream), directory))
+	must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory))
 	expectTree(t, source, map[string]string{
 		"restart": `644 "job"`, "edited": `644 "job"`, "edited.replaced": `644 "user"`,
 		"old": "directory 755", "new": "directory 755", "new/inner": "directory 755", "new/inner/renamed": `644 "input"`,
 	})
-	must(ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(directory, "old/created/output")))
+	must(transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), filepath.Join(directory, "old/created/output")))
 	expectEqual(t, "write count", recorder.writeCount.Load(), 6)
 	for _, change := range recorder.unsyncedNodes.Range {
 		t.Errorf("%s: not synced", change)

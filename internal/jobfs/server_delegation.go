@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
@@ -35,7 +36,7 @@ func (s *Server) delegateDirectory(c *call) {
 	sharing.countCreation(c.session)
 	entryCount := len(children.byName)
 	if sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount ||
-		s.tree.metadataBytes > maxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
+		s.tree.metadataBytes > dirformat.MaxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
 		return
 	}
 	sharing.creationCount = 0
@@ -57,7 +58,7 @@ func (s *Server) delegateDirectory(c *call) {
 func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	parent := c.node
 	if parent == nil || parent.children == nil || parent.getSharing().leases[c.session].kind != jobfspb.Lease_LEASE_EXCLUSIVE ||
-		!isValidName(create.Name) || parent.children.byName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
+		!dirformat.IsValidName(create.Name) || parent.children.byName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
 		create.Inode <= rootInode || create.Inode > s.tree.lastInode || s.tree.inodes[create.Inode] != nil {
 		return fmt.Errorf("rank %d created %q as inode %d without a delegation that permits it", c.mount.rank, create.Name, create.Inode)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -94,7 +95,7 @@ func (s *Server) recordAnnouncement(holder *session, announcement *jobfspb.Annou
 
 // recordWrites applies writes that a client has stored in its volume under a lease.
 func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
-	written, err := decodeExtents(record.Extents, MaxFileSize)
+	written, err := decodeExtents(record.Extents, dirformat.MaxFileSize)
 	if err != nil || len(written) == 0 {
 		return err
 	}
@@ -105,7 +106,7 @@ func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
 		}
 		return nil
 	}
-	if !isRegular(node.mode) {
+	if !dirformat.IsRegular(node.mode) {
 		return fmt.Errorf("a client wrote to inode %d, which has mode %#o", node.number, node.mode)
 	}
 	if c.mount == nil {
@@ -125,7 +126,7 @@ func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
 // free. A response without extents means that the write must go to the server.
 func (s *Server) leaseRanges(c *call, request *jobfspb.RangeRequest) error {
 	node, sharing := c.node, c.node.getSharing()
-	if !isRegular(node.mode) || request.Length > MaxFileSize || request.Offset > MaxFileSize-request.Length {
+	if !dirformat.IsRegular(node.mode) || request.Length > dirformat.MaxFileSize || request.Offset > dirformat.MaxFileSize-request.Length {
 		return guestError(unix.EINVAL)
 	}
 	if hasMapping, _ := sharing.findMappings(); hasMapping || c.mount.isRestoring || !s.hasExtentCapacity(node) {
@@ -164,9 +165,9 @@ func recallRange(requester *session, node *inode, required extent) (mustWait boo
 
 // listFreeRanges assigns to requester each predicted write, up to the first byte that another session has leased.
 func (sharing *sharingState) listFreeRanges(request *jobfspb.RangeRequest, requester *session) (free extentMap) {
-	start, length := request.Offset, min(request.PredictedLength, MaxFileSize)
+	start, length := request.Offset, min(request.PredictedLength, dirformat.MaxFileSize)
 	for range min(request.PredictedCount, maxPredictedCount) {
-		end := min(start+length, MaxFileSize)
+		end := min(start+length, dirformat.MaxFileSize)
 		first, last := sharing.leasedRanges.findOverlap(start, end)
 		for _, leased := range sharing.leasedRanges[first:last] {
 			if leased.owner != requester.number {
@@ -175,7 +176,7 @@ func (sharing *sharingState) listFreeRanges(request *jobfspb.RangeRequest, reque
 			}
 		}
 		free = free.add(extent{start, end, requester.number})
-		if request.Stride < length || request.Stride >= MaxFileSize-start {
+		if request.Stride < length || request.Stride >= dirformat.MaxFileSize-start {
 			break
 		}
 		start += request.Stride

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
@@ -43,7 +44,7 @@ func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) 
 	switch {
 	case s.tree.inodes[node.number] == nil:
 		return nil, guestError(unix.ESTALE)
-	case !isRegular(node.mode) || request.Length > wire.MaxPayloadSize:
+	case !dirformat.IsRegular(node.mode) || request.Length > wire.MaxPayloadSize:
 		return nil, guestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, node); err != nil {
@@ -74,13 +75,13 @@ func getWriteOffset(requestedOffset uint64, isAppend bool, length int, size uint
 	if isAppend {
 		offset = size
 	}
-	return offset, offset <= MaxFileSize-uint64(length)
+	return offset, offset <= dirformat.MaxFileSize-uint64(length)
 }
 
 // writeFile stores a write that no lease could cover.
 func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	node, data := c.node, c.payload.Bytes()
-	if !isRegular(node.mode) {
+	if !dirformat.IsRegular(node.mode) {
 		return guestError(unix.EINVAL)
 	}
 	if err := prepareChange(c, node); err != nil {
@@ -114,9 +115,9 @@ func markContentsChanged(c *call, node *inode, now int64) {
 
 func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	switch {
-	case !isRegular(node.mode):
+	case !dirformat.IsRegular(node.mode):
 		return guestError(unix.EINVAL)
-	case size > MaxFileSize:
+	case size > dirformat.MaxFileSize:
 		return guestError(unix.EFBIG)
 	}
 	markContentsChanged(c, node, time.Now().UnixNano())

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/fusedev"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
@@ -21,9 +22,9 @@ func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*lin
 		return nil, guestError(unix.ENOTDIR)
 	case !isPermitted(parent.mode, requiredAccess, c.mount.isSuperuser):
 		return nil, guestError(unix.EACCES)
-	case len(name) > maxNameLength:
+	case len(name) > dirformat.MaxNameLength:
 		return nil, guestError(unix.ENAMETOOLONG)
-	case !isValidName(name):
+	case !dirformat.IsValidName(name):
 		return nil, guestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, parent); err != nil {
@@ -92,7 +93,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	default:
 		return guestError(unix.EPERM)
 	}
-	if len(create.SymlinkTarget) > maxPathLength {
+	if len(create.SymlinkTarget) > dirformat.MaxPathLength {
 		return guestError(unix.ENAMETOOLONG)
 	}
 	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
@@ -104,7 +105,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	now := time.Now().UnixNano()
 	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
 	s.tree.addLink(c.node, string(create.Name), node, now)
-	if isRegular(node.mode) {
+	if dirformat.IsRegular(node.mode) {
 		markContentsChanged(c, node, now)
 		if create.Open != nil {
 			s.delegateDirectory(c)
@@ -119,7 +120,7 @@ func (s *Server) openExistingEntry(c *call, node *inode, create *jobfspb.Create)
 	switch {
 	case !create.AllowExisting || create.Open == nil:
 		return guestError(unix.EEXIST)
-	case !isRegular(node.mode):
+	case !dirformat.IsRegular(node.mode):
 		return guestError(unix.ESTALE) // The kernel resolves the path again.
 	}
 	return s.openInode(c, node, create.Open)
@@ -272,8 +273,8 @@ func (s *Server) serveUsage(c *call) {
 	c.response.Usage = &jobfspb.Usage{
 		TotalBytes:  totalBytes,
 		FreeBytes:   freeBytes,
-		TotalInodes: maxMetadataBytes / (inodeCostBytes + linkCostBytes),
-		FreeInodes:  uint64(max(0, maxMetadataBytes-s.tree.metadataBytes)) / (inodeCostBytes + linkCostBytes),
+		TotalInodes: dirformat.MaxMetadataBytes / (inodeCostBytes + dirformat.LinkCostBytes),
+		FreeInodes:  uint64(max(0, dirformat.MaxMetadataBytes-s.tree.metadataBytes)) / (inodeCostBytes + dirformat.LinkCostBytes),
 	}
 	s.completeLocked(c, err, nil)
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -126,7 +127,7 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 	if !isPermitted(node.mode, open.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
-	if !open.Truncate || !isRegular(node.mode) {
+	if !open.Truncate || !dirformat.IsRegular(node.mode) {
 		return s.describeInode(c, node)
 	}
 	if err := prepareChange(c, node); err != nil {
@@ -174,7 +175,7 @@ func (s *Server) deleteIfUnused(node *inode) {
 		holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)
 		s.endLease(holder, node)
 	}
-	if isRegular(node.mode) {
+	if dirformat.IsRegular(node.mode) {
 		s.setFileSize(node, 0)
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 func (j *testJob) runScript(t *testing.T, mount testMount, script string) {
@@ -30,7 +33,7 @@ func TestInputSymlinks(t *testing.T) {
 	})
 	check(unix.Mkfifo(filepath.Join(input, "fifo"), 0o644))
 	job := startJob(t, t.TempDir())
-	job.image = packAndImport(input, PackOptions{Exclude: []string{filepath.Join(input, "cluster")}})
+	job.image = packAndImport(input, transfer.PackOptions{Exclude: []string{filepath.Join(input, "cluster")}})
 	job.restart()
 	mount := job.mount(0, 0)
 	expectTree(t, mount.config.Path, map[string]string{
@@ -45,9 +48,9 @@ func TestInputSymlinks(t *testing.T) {
 
 func TestOversizedInputIsRefusedBeforeAnyOutput(t *testing.T) {
 	input := createFiles(t.TempDir(), map[string]string{"huge": ""})
-	check(os.Truncate(filepath.Join(input, "huge"), MaxInputBytes+1))
+	check(os.Truncate(filepath.Join(input, "huge"), dirformat.MaxInputBytes+1))
 	var stream bytes.Buffer
-	expectEqual(t, "error is ErrInputTooLarge", errors.Is(PackInput(context.Background(), input, &stream, PackOptions{}), ErrInputTooLarge), true)
+	expectEqual(t, "error is ErrInputTooLarge", errors.Is(transfer.PackInput(context.Background(), input, &stream, transfer.PackOptions{}), transfer.ErrInputTooLarge), true)
 	expectEqual(t, "stream length", stream.Len(), 0)
 }
 
@@ -121,8 +124,8 @@ func TestTruncatedOutputKeepsRenamedInput(t *testing.T) {
 	var stream bytes.Buffer
 	check(ExportChanges(context.Background(), job.mergeImages(), &stream))
 	for length := range stream.Len() {
-		_, err := ApplyChanges(context.Background(), bytes.NewReader(stream.Bytes()[:length]), directory)
-		expectEqual(t, "error is ErrInvalidStream", errors.Is(err, ErrInvalidStream), true)
+		_, err := transfer.ApplyChanges(context.Background(), bytes.NewReader(stream.Bytes()[:length]), directory)
+		expectEqual(t, "error is ErrInvalidStream", errors.Is(err, transfer.ErrInvalidStream), true)
 		actual := describeTree(directory)
 		if actual["new"] == `644 "contents"` {
 			delete(actual, "new")

@@ -7,15 +7,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
-// The metadata budget bounds the server's memory, and keeps the number of files below slotCount.
 const (
-	maxMetadataBytes = 512 << 20
-	inodeCostBytes   = 512
-	linkCostBytes    = 128
-	extentCostBytes  = 32
+	// What an inode and an extent count against dirformat.MaxMetadataBytes.
+	inodeCostBytes  = 512
+	extentCostBytes = 32
 
 	// Cookies 1 and 2 are the offsets after "." and "..".
 	parentCookie = 2
@@ -78,7 +77,7 @@ func newTree(rootPermissions uint32, now int64) *tree {
 	return t
 }
 
-func (t *tree) hasCapacity() bool { return t.metadataBytes < maxMetadataBytes }
+func (t *tree) hasCapacity() bool { return t.metadataBytes < dirformat.MaxMetadataBytes }
 
 func (t *tree) createInode(mode uint32, symlinkTarget []byte, now int64) *inode {
 	t.lastInode++
@@ -90,7 +89,7 @@ func (t *tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []b
 		number: number, mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
 		accessTime: now, modificationTime: now, changeTime: now,
 	}
-	if isRegular(mode) {
+	if dirformat.IsRegular(mode) {
 		node.slot = t.allocateSlot()
 	}
 	t.insertInode(node)
@@ -108,7 +107,7 @@ func (t *tree) allocateSlot() uint32 {
 }
 
 func (t *tree) insertInode(node *inode) {
-	if isDirectory(node.mode) {
+	if dirformat.IsDirectory(node.mode) {
 		node.size = 4096
 		node.children = &directory{byName: map[string]*link{}, lastCookie: parentCookie}
 	}
@@ -117,7 +116,7 @@ func (t *tree) insertInode(node *inode) {
 }
 
 func (t *tree) deleteInode(node *inode) {
-	if isRegular(node.mode) {
+	if dirformat.IsRegular(node.mode) {
 		t.freeSlots = append(t.freeSlots, node.slot)
 	}
 	delete(t.inodes, node.number)
@@ -141,7 +140,7 @@ func (t *tree) insertLink(entry *link) {
 		children.subdirectoryCount++
 	}
 	entry.child.links = append(entry.child.links, entry)
-	t.metadataBytes += linkCostBytes + len(entry.name)
+	t.metadataBytes += dirformat.LinkCostBytes + len(entry.name)
 }
 
 func (t *tree) removeLink(entry *link, now int64) {
@@ -155,7 +154,7 @@ func (t *tree) removeLink(entry *link, now int64) {
 		children.subdirectoryCount--
 	}
 	child.links = slices.DeleteFunc(child.links, func(other *link) bool { return other == entry })
-	t.metadataBytes -= linkCostBytes + len(entry.name)
+	t.metadataBytes -= dirformat.LinkCostBytes + len(entry.name)
 	entry.parent.markModified(now)
 	child.markChanged(now)
 }
@@ -207,7 +206,7 @@ func (n *inode) getPath() string {
 		return GetReopenPath(n.number)
 	}
 	path := n.links[0].name
-	for parent := n.getParent(); len(parent.links) > 0 && len(path) < maxPathLength; parent = parent.getParent() {
+	for parent := n.getParent(); len(parent.links) > 0 && len(path) < dirformat.MaxPathLength; parent = parent.getParent() {
 		path = parent.links[0].name + "/" + path
 	}
 	return path

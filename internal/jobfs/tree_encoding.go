@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -44,7 +45,7 @@ func (n *inode) encode() *jobfspb.Inode {
 // writeTree stores the result of tree.encode.
 func writeTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) error {
 	slices.SortFunc(saved.Inodes, func(a, b *jobfspb.Inode) int { return cmp.Compare(a.Attributes.Inode, b.Attributes.Inode) })
-	return sparse.WriteMessage(ctx, writer, treeExtent, formatVersion, saved)
+	return sparse.WriteMessage(ctx, writer, treeExtent, dirformat.Version, saved)
 }
 
 func decodeTree(saved *jobfspb.Tree) (*tree, error) {
@@ -74,7 +75,7 @@ func decodeTree(saved *jobfspb.Tree) (*tree, error) {
 func (t *tree) decodeInode(record *jobfspb.Inode) error {
 	attributes := record.GetAttributes()
 	number := attributes.GetInode()
-	if number == 0 || number > t.lastInode || t.inodes[number] != nil || record.Slot >= slotCount || attributes.Size > MaxFileSize {
+	if number == 0 || number > t.lastInode || t.inodes[number] != nil || record.Slot >= slotCount || attributes.Size > dirformat.MaxFileSize {
 		return fmt.Errorf("inode %d with slot %d and size %d is out of range or duplicated", number, record.Slot, attributes.GetSize())
 	}
 	node := &inode{
@@ -101,7 +102,7 @@ func (t *tree) decodeLinks(record *jobfspb.Inode) error {
 	}
 	for _, saved := range record.Links {
 		parent := t.inodes[saved.Directory]
-		if parent == nil || parent.children == nil || !isValidName(saved.Name) || parent.children.byName[string(saved.Name)] != nil ||
+		if parent == nil || parent.children == nil || !dirformat.IsValidName(saved.Name) || parent.children.byName[string(saved.Name)] != nil ||
 			saved.Cookie <= parentCookie || saved.Cookie > parent.children.lastCookie {
 			return fmt.Errorf("entry %q with cookie %d in directory %d is invalid", saved.Name, saved.Cookie, saved.Directory)
 		}
@@ -128,7 +129,7 @@ func sortDirectories(root *inode) (linkCount int) {
 func (t *tree) findFreeSlots() error {
 	isUsed := map[uint32]bool{}
 	for _, node := range t.inodes {
-		if !isRegular(node.mode) {
+		if !dirformat.IsRegular(node.mode) {
 			continue
 		}
 		if isUsed[node.slot] {

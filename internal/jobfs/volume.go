@@ -13,6 +13,7 @@ import (
 	"github.com/gang-cluster/gang/internal/diskspace"
 	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/jobfs/transfer"
 )
 
 // scratchCount is the number of a volume's scratch files. Linux serializes the writes to one file.
@@ -181,7 +182,7 @@ func (v *Volume) acquireWritable(inode uint64) (*object, error) {
 		return nil, err
 	}
 	if len(v.objects[inode]) == 0 {
-		v.objects[inode] = []*object{{objectKey: objectKey{inode, max(rand.Uint64(), MaxSharedInputCount+1)}, userCount: 1}}
+		v.objects[inode] = []*object{{objectKey: objectKey{inode, max(rand.Uint64(), transfer.MaxSharedInputCount+1)}, userCount: 1}}
 	}
 	o := v.objects[inode][0]
 	o.userCount++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -45,11 +46,11 @@ func LoadVolumeImage(ctx context.Context, image Image) (loaded *VolumeImage, err
 
 func readVolumeIndex(ctx context.Context, image sparse.Reader) ([]*jobfspb.VolumeIndex_Object, error) {
 	index := &jobfspb.VolumeIndex{}
-	if err := sparse.ReadMessage(ctx, image, volumeIndexExtent, formatVersion, index); err != nil {
+	if err := sparse.ReadMessage(ctx, image, volumeIndexExtent, dirformat.Version, index); err != nil {
 		return nil, fmt.Errorf("load volume of job directory: %w", err)
 	}
 	for position, saved := range index.Objects {
-		if saved.Key.GetId() == 0 || saved.Slot >= slotCount || saved.End > MaxFileSize || position > 0 && saved.Slot <= index.Objects[position-1].Slot {
+		if saved.Key.GetId() == 0 || saved.Slot >= slotCount || saved.End > dirformat.MaxFileSize || position > 0 && saved.Slot <= index.Objects[position-1].Slot {
 			return nil, fmt.Errorf("load volume of job directory: %w: object {%v} is out of range or out of order", ErrInvalidImage, saved)
 		}
 	}

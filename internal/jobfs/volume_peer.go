@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 )
@@ -33,7 +34,7 @@ func (v *Volume) serveRead(reader *wire.Reader, writer *wire.Writer) error {
 	if _, err := reader.ReadFrame(request); err != nil {
 		return err
 	}
-	extents, err := decodeExtents(request.Extents, MaxFileSize)
+	extents, err := decodeExtents(request.Extents, dirformat.MaxFileSize)
 	if err != nil || len(extents) == 0 || extents[len(extents)-1].end-extents[0].start > wire.MaxPayloadSize {
 		return errors.Join(wire.ErrInvalidFrame, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/internal/jobfs/blockmap"
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/sparse"
 )
@@ -179,7 +180,7 @@ func writeObjects(ctx context.Context, writer sparse.Writer, objects []frozenObj
 	if err := writers.Wait(); err != nil {
 		return err
 	}
-	return sparse.WriteMessage(ctx, writer, volumeIndexExtent, formatVersion, index)
+	return sparse.WriteMessage(ctx, writer, volumeIndexExtent, dirformat.Version, index)
 }
 
 func (o frozenObject) writeContents(ctx context.Context, writer sparse.Writer, base *VolumeImage, buffer *blockmap.CopyBuffer) error {

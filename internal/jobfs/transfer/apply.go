@@ -1,4 +1,4 @@
-package jobfs
+package transfer
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -21,7 +22,7 @@ const (
 	// something that the job did not create.
 	divertedSuffix = ".job-output"
 	// maxOutputRecordCount exceeds the number of entries that fit the metadata budget, plus all inputs.
-	maxOutputRecordCount = maxMetadataBytes/linkCostBytes + 2*MaxInputEntryCount
+	maxOutputRecordCount = dirformat.MaxMetadataBytes/dirformat.LinkCostBytes + 2*dirformat.MaxInputEntryCount
 	maxWarningCount      = 100
 	ownerPermissions     = 0o700
 )
@@ -60,7 +61,7 @@ func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Sum
 func ApplyCheckedChanges(ctx context.Context, r io.Reader, outputDirectory string, checkLink func(hostPath string) error) (Summary, error) {
 	a := &applier{
 		checkLink:  checkLink,
-		stream:     newStreamReader(ctx, r),
+		stream:     NewStreamReader(ctx, r),
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, finalModes: map[string]fs.FileMode{},
 		unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
 	}
@@ -75,9 +76,9 @@ func ApplyCheckedChanges(ctx context.Context, r io.Reader, outputDirectory strin
 // something in the output directory.
 type applier struct {
 	checkLink func(hostPath string) error
-	stream    *streamReader
+	stream    *StreamReader
 	root      *outputRoot
-	changes   *listing
+	changes   *Listing
 	summary   Summary
 	// localPaths maps the job path of each entry written so far to its local path.
 	localPaths map[string]string
@@ -93,10 +94,10 @@ type applier struct {
 }
 
 func (a *applier) applyStream(outputDirectory string) (err error) {
-	if a.changes, err = a.stream.readListing(maxOutputRecordCount); err != nil {
+	if a.changes, err = a.stream.ReadListing(maxOutputRecordCount); err != nil {
 		return err
 	}
-	for _, warning := range a.changes.warnings {
+	for _, warning := range a.changes.Warnings {
 		a.addWarning(warning)
 	}
 	if err := createDirectoryDurably(outputDirectory); err != nil {
@@ -107,8 +108,8 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	}
 	defer func() { err = errors.Join(err, a.syncChanges(a.finalModes), a.root.Close()) }()
 	// This precedes all writes, so the stream cannot create a link and then write through it.
-	for _, entry := range a.changes.entries {
-		if isDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
+	for _, entry := range a.changes.Entries {
+		if dirformat.IsDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
 			if a.hasLinkTarget(string(entry.Path), entry.SourceSymlinkTarget) {
 				if err := a.checkLink(a.root.getHostPath(string(entry.Path))); err != nil {
 					return err
@@ -126,12 +127,12 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 		return err
 	}
 	a.markPath(".", originExisting)
-	for _, entry := range a.changes.entries[1:] {
+	for _, entry := range a.changes.Entries[1:] {
 		if err := a.writeEntry(entry); err != nil {
 			return fmt.Errorf("write %q: %w", entry.Path, err)
 		}
 	}
-	if err := a.stream.readEnd(); err != nil {
+	if err := a.stream.ReadEnd(); err != nil {
 		return err
 	}
 	if err := a.syncChanges(nil); err != nil {
@@ -169,7 +170,7 @@ func (a *applier) selectLocalPath(entry *jobfspb.Entry) (string, fs.FileInfo, er
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", nil, err
 		}
-		if a.isWritten[localPath] || existing != nil && existing.IsDir() != isDirectory(entry.Mode) {
+		if a.isWritten[localPath] || existing != nil && existing.IsDir() != dirformat.IsDirectory(entry.Mode) {
 			continue
 		}
 		if localPath != preferredPath {
@@ -186,7 +187,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	}
 	a.localPaths[string(entry.Path)], a.isWritten[localPath] = localPath, true
 	a.unsyncedPaths[path.Dir(localPath)] = true
-	if isDirectory(entry.Mode) {
+	if dirformat.IsDirectory(entry.Mode) {
 		return a.writeDirectory(entry, localPath, existing)
 	}
 	kind := originCreated
@@ -201,11 +202,11 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	// The name also remains after an exchange, and after a rename onto a hard link of the same inode.
 	defer func() { _ = a.root.Remove(temporaryPath) }()
 	switch {
-	case isSymlink(entry.Mode):
+	case dirformat.IsSymlink(entry.Mode):
 		err = a.root.Symlink(string(entry.SymlinkTarget), temporaryPath)
-	case isPipe(entry.Mode):
+	case dirformat.IsPipe(entry.Mode):
 		err = a.root.createPipe(temporaryPath, getPermissions(entry.Mode))
-	case hasContents(entry):
+	case HasContents(entry):
 		var file *os.File
 		if file, err = a.root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return err
@@ -267,7 +268,7 @@ func (a *applier) makeWritable(localPath string, info fs.FileInfo) error {
 }
 
 func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath, localPath string, kind origin) error {
-	err := a.stream.readContents(entry, func(data []byte, offset uint64) error {
+	err := a.stream.ReadContents(entry, func(data []byte, offset uint64) error {
 		_, err := file.WriteAt(data, int64(offset))
 		return err
 	})
@@ -286,7 +287,7 @@ func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath, 
 }
 
 func (a *applier) applyUpdates() error {
-	for _, update := range a.changes.updates {
+	for _, update := range a.changes.Updates {
 		localPath := string(update.Input.Path)
 		info := a.statWithoutLinks(localPath)
 		if info == nil || !info.IsDir() && !info.Mode().IsRegular() || !a.isUnchangedInput(update.Input, localPath, info) {

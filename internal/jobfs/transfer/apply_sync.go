@@ -1,4 +1,4 @@
-package jobfs
+package transfer
 
 import (
 	"errors"

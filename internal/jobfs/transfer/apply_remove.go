@@ -1,4 +1,4 @@
-package jobfs
+package transfer
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -52,9 +53,9 @@ type removal struct {
 
 func (a *applier) formatOrigin(info fs.FileInfo) string {
 	if info.IsDir() {
-		return a.changes.inputID
+		return a.changes.InputID
 	}
-	return fmt.Sprintf("%s %d %d", a.changes.inputID, info.Size(), info.ModTime().UnixNano())
+	return fmt.Sprintf("%s %d %d", a.changes.InputID, info.Size(), info.ModTime().UnixNano())
 }
 
 func (a *applier) writeOrigin(file *os.File, localPath string, kind origin) {
@@ -102,12 +103,12 @@ func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
 // planRemovals returns the removals that must precede the writes because a new entry needs the path,
 // and all others. In both, a directory follows its contents.
 func (a *applier) planRemovals() (conflicts, others []removal) {
-	modes := make(map[string]uint32, len(a.changes.entries))
-	for _, entry := range a.changes.entries {
+	modes := make(map[string]uint32, len(a.changes.Entries))
+	for _, entry := range a.changes.Entries {
 		modes[string(entry.Path)] = entry.Mode
 	}
-	isRemoved := make(map[string]bool, len(a.changes.removals))
-	for _, input := range a.changes.removals {
+	isRemoved := make(map[string]bool, len(a.changes.Removals))
+	for _, input := range a.changes.Removals {
 		isRemoved[string(input.Path)] = true
 	}
 	removals := slices.DeleteFunc(a.findObsoleteOutput(nil, ".", modes), func(obsolete removal) bool {
@@ -118,7 +119,7 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		}
 		return mustStay
 	})
-	for _, input := range a.changes.removals {
+	for _, input := range a.changes.Removals {
 		removals = append(removals, removal{localPath: string(input.Path), input: input})
 	}
 	for _, candidate := range removals {
@@ -127,7 +128,7 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		for modes[listedPath] == 0 {
 			listedPath = path.Dir(listedPath)
 		}
-		if listedPath == candidate.localPath || !isDirectory(modes[listedPath]) {
+		if listedPath == candidate.localPath || !dirformat.IsDirectory(modes[listedPath]) {
 			conflicts = append(conflicts, candidate)
 		} else {
 			others = append(others, candidate)
@@ -150,7 +151,7 @@ func (a *applier) findObsoleteOutput(removals []removal, localPath string, modes
 			removals = a.findObsoleteOutput(removals, path.Join(localPath, name), modes)
 		}
 	}
-	if mode, isListed := modes[localPath]; !kind.isOutput() || isListed && info.IsDir() == isDirectory(mode) {
+	if mode, isListed := modes[localPath]; !kind.isOutput() || isListed && info.IsDir() == dirformat.IsDirectory(mode) {
 		return removals
 	}
 	return append(removals, removal{localPath: localPath, hasReplacedInput: kind == originReplacedInput})

@@ -1,4 +1,4 @@
-package jobfs
+package transfer
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/pathname"
@@ -55,22 +56,22 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
 	scanner.markSharedInputs(options.SharedInputs)
-	contents := &listing{entries: scanner.entries}
+	contents := &Listing{Entries: scanner.entries}
 	if options.Stdin != nil {
-		if contents.stdin, err = newStdinEntry(uint64(options.Stdin.Size())); err != nil {
+		if contents.Stdin, err = newStdinEntry(uint64(options.Stdin.Size())); err != nil {
 			return err
 		}
 	}
 	buffer := make([]byte, wire.MaxPayloadSize)
 	var totalBytes int64
-	err = writeStream(ctx, w, contents, func(entry *jobfspb.Entry, handler dataHandler) (err error) {
+	err = WriteStream(ctx, w, contents, func(entry *jobfspb.Entry, handler DataHandler) (err error) {
 		sendData := func(data []byte, offset uint64) error {
 			if totalBytes += int64(len(data)); options.OnProgress != nil {
 				options.OnProgress(totalBytes)
 			}
 			return handler(data, offset)
 		}
-		if entry == contents.stdin {
+		if entry == contents.Stdin {
 			return readSparseFile(options.Stdin, entry.Size, buffer, sendData)
 		}
 		entry.ContentDigest, err = readInputFile(scanner.sourcePaths[entry], entry.Size, buffer, sendData)
@@ -83,18 +84,18 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 }
 
 // readInputFile is readSparseFile for a path, and returns the digest of the contents.
-func readInputFile(sourcePath string, size uint64, buffer []byte, handler dataHandler) ([]byte, error) {
+func readInputFile(sourcePath string, size uint64, buffer []byte, handler DataHandler) ([]byte, error) {
 	file, err := os.Open(sourcePath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	digest := newContentDigest()
+	digest := NewContentDigest()
 	err = readSparseFile(file, size, buffer, func(data []byte, offset uint64) error {
-		digest.addData(data, offset)
+		digest.AddData(data, offset)
 		return handler(data, offset)
 	})
-	return digest.getSum(), err
+	return digest.GetSum(), err
 }
 
 type sparseFile interface {
@@ -103,7 +104,7 @@ type sparseFile interface {
 }
 
 // readSparseFile reads the first size bytes of a file, without its holes.
-func readSparseFile(file sparseFile, size uint64, buffer []byte, handler dataHandler) error {
+func readSparseFile(file sparseFile, size uint64, buffer []byte, handler DataHandler) error {
 	for offset := uint64(0); offset < size; {
 		// An error means a final hole or no support for SEEK_DATA. Reading on is correct for both.
 		if dataOffset, err := file.Seek(int64(offset), unix.SEEK_DATA); err == nil {
@@ -196,12 +197,12 @@ func (s *inputScanner) isMounted(sourcePath string) bool {
 
 func (s *inputScanner) addEntry(entry *jobfspb.Entry) error {
 	switch {
-	case len(s.entries) > MaxInputEntryCount:
-		return fmt.Errorf("%w: %q is past the limit of %d files and directories", ErrInputTooLarge, entry.Path, MaxInputEntryCount)
-	case s.totalBytes > MaxInputBytes:
-		return fmt.Errorf("%w: %q is past the limit of %s", ErrInputTooLarge, entry.Path, humanize.IBytes(MaxInputBytes))
-	case len(entry.Path) > maxPathLength:
-		return fmt.Errorf("path %.100q is longer than %d bytes", entry.Path, maxPathLength)
+	case len(s.entries) > dirformat.MaxInputEntryCount:
+		return fmt.Errorf("%w: %q is past the limit of %d files and directories", ErrInputTooLarge, entry.Path, dirformat.MaxInputEntryCount)
+	case s.totalBytes > dirformat.MaxInputBytes:
+		return fmt.Errorf("%w: %q is past the limit of %s", ErrInputTooLarge, entry.Path, humanize.IBytes(dirformat.MaxInputBytes))
+	case len(entry.Path) > dirformat.MaxPathLength:
+		return fmt.Errorf("path %.100q is longer than %d bytes", entry.Path, dirformat.MaxPathLength)
 	}
 	s.entries = append(s.entries, entry)
 	return s.ctx.Err()
@@ -217,7 +218,7 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
 		info, err := child.Info()
 		entry := &jobfspb.Entry{Path: []byte(path.Join(jobPath, child.Name()))}
 		switch {
-		case s.isExcluded(childSource) || strings.HasPrefix(child.Name(), temporaryPrefix) || errors.Is(err, fs.ErrNotExist):
+		case s.isExcluded(childSource) || strings.HasPrefix(child.Name(), TemporaryPrefix) || errors.Is(err, fs.ErrNotExist):
 			continue
 		case err != nil:
 		case info.Mode().Type() == fs.ModeSymlink:
@@ -225,7 +226,7 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
 		case info.IsDir() || info.Mode().IsRegular():
 			err = s.scanTarget(entry, childSource, info)
 		case info.Mode().Type() == fs.ModeNamedPipe:
-			entry.Mode, entry.ModificationTime = unix.S_IFIFO|uint32(info.Mode().Perm()), *joinTime(info.ModTime())
+			entry.Mode, entry.ModificationTime = unix.S_IFIFO|uint32(info.Mode().Perm()), *dirformat.EncodeTime(info.ModTime())
 			err = s.addEntry(entry)
 		}
 		if err != nil {
@@ -238,7 +239,7 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
 // scanTarget lists a regular file or a directory.
 func (s *inputScanner) scanTarget(entry *jobfspb.Entry, sourcePath string, info fs.FileInfo) error {
 	status := info.Sys().(*syscall.Stat_t)
-	entry.Mode, entry.ModificationTime = status.Mode, *joinTime(info.ModTime())
+	entry.Mode, entry.ModificationTime = status.Mode, *dirformat.EncodeTime(info.ModTime())
 	identity := fileIdentity{status.Dev, status.Ino}
 	firstPath, isListed := s.firstPaths[identity]
 	if !isListed {
@@ -267,7 +268,7 @@ func (s *inputScanner) scanSymlink(entry *jobfspb.Entry, sourcePath string, link
 	if err != nil {
 		return err
 	}
-	entry.SourceSymlinkTarget, entry.ModificationTime = []byte(target), *joinTime(linkInfo.ModTime())
+	entry.SourceSymlinkTarget, entry.ModificationTime = []byte(target), *dirformat.EncodeTime(linkInfo.ModTime())
 	resolved, err := filepath.EvalSymlinks(sourcePath)
 	var info fs.FileInfo
 	if err == nil {

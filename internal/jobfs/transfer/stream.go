@@ -1,4 +1,7 @@
-package jobfs
+// Package transfer carries a job directory between the user's file system and the cluster. It
+// defines the stream, packs an input directory into one, and applies a job's changes from one. Package
+// jobfs is the cluster's end.
+package transfer
 
 import (
 	"context"
@@ -10,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/sparse"
@@ -24,44 +28,44 @@ var ErrInvalidStream = errors.New("invalid job directory stream")
 // isValidPath reports whether name is ".", or is relative and has only valid names as components.
 func isValidPath(name []byte) bool {
 	for component := range strings.SplitSeq(string(name), "/") {
-		if !isValidName([]byte(component)) {
+		if !dirformat.IsValidName([]byte(component)) {
 			return string(name) == "."
 		}
 	}
-	return len(name) <= maxPathLength
+	return len(name) <= dirformat.MaxPathLength
 }
 
-// hasContents reports whether the stream carries data for entry after the listing.
-func hasContents(entry *jobfspb.Entry) bool {
-	return isRegular(entry.Mode) && len(entry.HardLinkTarget) == 0
+// HasContents reports whether the stream carries data for entry after the listing.
+func HasContents(entry *jobfspb.Entry) bool {
+	return dirformat.IsRegular(entry.Mode) && len(entry.HardLinkTarget) == 0
 }
 
-// listing is the part of a stream that precedes the file contents.
-type listing struct {
-	inputID string
-	// stdin describes the standard input that an input stream carries, or is nil.
-	stdin *jobfspb.Entry
-	// A directory precedes its contents in entries, and follows them in removals.
-	entries  []*jobfspb.Entry
-	removals []*jobfspb.Entry
-	updates  []*jobfspb.Record_Update
-	warnings []string
+// Listing is the part of a stream that precedes the file contents.
+type Listing struct {
+	InputID string
+	// Stdin describes the standard input that an input stream carries, or is nil.
+	Stdin *jobfspb.Entry
+	// A directory precedes its contents in Entries, and follows them in Removals.
+	Entries  []*jobfspb.Entry
+	Removals []*jobfspb.Entry
+	Updates  []*jobfspb.Record_Update
+	Warnings []string
 }
 
-// listFiles returns the entries whose contents follow the listing, in order.
-func (l *listing) listFiles() []*jobfspb.Entry {
-	files := slices.DeleteFunc(slices.Clone(l.entries), func(entry *jobfspb.Entry) bool { return !hasContents(entry) || entry.SharedInput != 0 })
-	if l.stdin != nil {
-		files = append(files, l.stdin)
+// ListFiles returns the entries whose contents follow the listing, in order.
+func (l *Listing) ListFiles() []*jobfspb.Entry {
+	files := slices.DeleteFunc(slices.Clone(l.Entries), func(entry *jobfspb.Entry) bool { return !HasContents(entry) || entry.SharedInput != 0 })
+	if l.Stdin != nil {
+		files = append(files, l.Stdin)
 	}
 	return files
 }
 
-// dataHandler receives a part of a file. offset is page-aligned.
-type dataHandler func(data []byte, offset uint64) error
+// DataHandler receives a part of a file. offset is page-aligned.
+type DataHandler func(data []byte, offset uint64) error
 
-// writeStream writes contents, and calls readFile for each entry that has data.
-func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile func(*jobfspb.Entry, dataHandler) error) error {
+// WriteStream writes contents, and calls readFile for each entry that has data.
+func WriteStream(ctx context.Context, w io.Writer, contents *Listing, readFile func(*jobfspb.Entry, DataHandler) error) error {
 	frames := wire.NewWriter(w)
 	for _, record := range contents.encode() {
 		if err := frames.WriteFrame(record, nil); err != nil {
@@ -74,7 +78,7 @@ func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile f
 		}
 		return frames.WriteFrame(&jobfspb.Record{Kind: &jobfspb.Record_DataOffset{DataOffset: offset}}, data)
 	}
-	for _, entry := range contents.listFiles() {
+	for _, entry := range contents.ListFiles() {
 		if err := readFile(entry, writeData); err != nil {
 			return fmt.Errorf("send %q: %w", entry.Path, err)
 		}
@@ -88,40 +92,41 @@ func writeStream(ctx context.Context, w io.Writer, contents *listing, readFile f
 	return frames.Flush()
 }
 
-func (l *listing) encode() []*jobfspb.Record {
-	header := &jobfspb.Record_Header{FormatVersion: formatVersion, InputId: l.inputID}
-	if l.stdin != nil {
-		header.StdinSize = &l.stdin.Size
+func (l *Listing) encode() []*jobfspb.Record {
+	header := &jobfspb.Record_Header{FormatVersion: dirformat.Version, InputId: l.InputID}
+	if l.Stdin != nil {
+		header.StdinSize = &l.Stdin.Size
 	}
 	records := []*jobfspb.Record{{Kind: &jobfspb.Record_Header_{Header: header}}}
-	for _, entry := range l.entries {
+	for _, entry := range l.Entries {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Entry{Entry: entry}})
 	}
-	for _, entry := range l.removals {
+	for _, entry := range l.Removals {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Removal{Removal: entry}})
 	}
-	for _, update := range l.updates {
+	for _, update := range l.Updates {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Update_{Update: update}})
 	}
-	for _, warning := range l.warnings {
+	for _, warning := range l.Warnings {
 		records = append(records, &jobfspb.Record{Kind: &jobfspb.Record_Warning{Warning: warning}})
 	}
 	return append(records, &jobfspb.Record{Kind: &jobfspb.Record_EndOfListing{EndOfListing: true}})
 }
 
-// streamReader parses what writeStream wrote.
-type streamReader struct {
+// StreamReader parses what WriteStream wrote.
+type StreamReader struct {
 	ctx    context.Context
 	frames *wire.Reader
 	// payload belongs to the record that was read last.
 	payload *wire.Buffer
 }
 
-func newStreamReader(ctx context.Context, r io.Reader) *streamReader {
-	return &streamReader{ctx: ctx, frames: wire.NewReader(r)}
+// NewStreamReader returns a reader of the stream in r, which fails once ctx ends.
+func NewStreamReader(ctx context.Context, r io.Reader) *StreamReader {
+	return &StreamReader{ctx: ctx, frames: wire.NewReader(r)}
 }
 
-func (r *streamReader) readRecord() (*jobfspb.Record, error) {
+func (r *StreamReader) readRecord() (*jobfspb.Record, error) {
 	if err := r.ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -138,19 +143,19 @@ func (r *streamReader) readRecord() (*jobfspb.Record, error) {
 	return record, err
 }
 
-// readListing reads at most maxRecordCount records. Every path in the result is valid, and every
+// ReadListing reads at most maxRecordCount records. Every path in the result is valid, and every
 // entry except the root follows the entry of its directory.
-func (r *streamReader) readListing(maxRecordCount int) (*listing, error) {
+func (r *StreamReader) ReadListing(maxRecordCount int) (*Listing, error) {
 	record, err := r.readRecord()
 	if err != nil {
 		return nil, err
 	}
-	if version := record.GetHeader().GetFormatVersion(); version != formatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidStream, version, formatVersion)
+	if version := record.GetHeader().GetFormatVersion(); version != dirformat.Version {
+		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidStream, version, dirformat.Version)
 	}
-	result := &listing{inputID: record.GetHeader().InputId}
+	result := &Listing{InputID: record.GetHeader().InputId}
 	if size := record.GetHeader().StdinSize; size != nil {
-		if result.stdin, err = newStdinEntry(*size); err != nil {
+		if result.Stdin, err = newStdinEntry(*size); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidStream, err)
 		}
 	}
@@ -160,7 +165,7 @@ func (r *streamReader) readListing(maxRecordCount int) (*listing, error) {
 			return nil, err
 		}
 		if record.GetEndOfListing() {
-			return result, checkEntries(result.entries)
+			return result, checkEntries(result.Entries)
 		}
 		if err := result.addRecord(record); err != nil {
 			return nil, err
@@ -170,35 +175,35 @@ func (r *streamReader) readListing(maxRecordCount int) (*listing, error) {
 	return nil, fmt.Errorf("%w: the listing exceeds %d records or %d bytes", ErrInvalidStream, maxRecordCount, maxListingBytes)
 }
 
-func (l *listing) addRecord(record *jobfspb.Record) error {
+func (l *Listing) addRecord(record *jobfspb.Record) error {
 	var entry *jobfspb.Entry
 	switch kind := record.Kind.(type) {
 	case *jobfspb.Record_Warning:
-		l.warnings = append(l.warnings, kind.Warning)
+		l.Warnings = append(l.Warnings, kind.Warning)
 		return nil
 	case *jobfspb.Record_Entry:
-		entry, l.entries = kind.Entry, append(l.entries, kind.Entry)
+		entry, l.Entries = kind.Entry, append(l.Entries, kind.Entry)
 	case *jobfspb.Record_Removal:
-		entry, l.removals = kind.Removal, append(l.removals, kind.Removal)
+		entry, l.Removals = kind.Removal, append(l.Removals, kind.Removal)
 	case *jobfspb.Record_Update_:
-		entry, l.updates = kind.Update.GetInput(), append(l.updates, kind.Update)
+		entry, l.Updates = kind.Update.GetInput(), append(l.Updates, kind.Update)
 	}
-	if !isValidPath(entry.GetPath()) || entry.Size > MaxFileSize || max(len(entry.SymlinkTarget), len(entry.SourceSymlinkTarget)) > maxPathLength {
+	if !isValidPath(entry.GetPath()) || entry.Size > dirformat.MaxFileSize || max(len(entry.SymlinkTarget), len(entry.SourceSymlinkTarget)) > dirformat.MaxPathLength {
 		return fmt.Errorf("%w: unexpected record with path %.100q and size %d in the listing", ErrInvalidStream, entry.GetPath(), entry.GetSize())
 	}
 	return nil
 }
 
 func checkEntries(entries []*jobfspb.Entry) error {
-	if len(entries) == 0 || string(entries[0].Path) != "." || !isDirectory(entries[0].Mode) {
+	if len(entries) == 0 || string(entries[0].Path) != "." || !dirformat.IsDirectory(entries[0].Mode) {
 		return fmt.Errorf("%w: the listing does not begin with the root directory", ErrInvalidStream)
 	}
 	modes := map[string]uint32{".": entries[0].Mode}
 	for _, entry := range entries[1:] {
 		name := string(entry.Path)
-		isKnownType := isRegular(entry.Mode) || isPipe(entry.Mode) || isDirectory(entry.Mode) || isSymlink(entry.Mode) && len(entry.SymlinkTarget) > 0
-		isValidLink := len(entry.HardLinkTarget) == 0 || isRegular(entry.Mode) && isRegular(modes[string(entry.HardLinkTarget)])
-		if modes[name] != 0 || !isDirectory(modes[path.Dir(name)]) || !isKnownType || !isValidLink {
+		isKnownType := dirformat.IsRegular(entry.Mode) || dirformat.IsPipe(entry.Mode) || dirformat.IsDirectory(entry.Mode) || dirformat.IsSymlink(entry.Mode) && len(entry.SymlinkTarget) > 0
+		isValidLink := len(entry.HardLinkTarget) == 0 || dirformat.IsRegular(entry.Mode) && dirformat.IsRegular(modes[string(entry.HardLinkTarget)])
+		if modes[name] != 0 || !dirformat.IsDirectory(modes[path.Dir(name)]) || !isKnownType || !isValidLink {
 			return fmt.Errorf("%w: entry %q with mode %#o is duplicated, out of order or of an unknown type", ErrInvalidStream, name, entry.Mode)
 		}
 		modes[name] = entry.Mode
@@ -206,9 +211,9 @@ func checkEntries(entries []*jobfspb.Entry) error {
 	return nil
 }
 
-// readContents passes the data of the next file to handler, in increasing order of offset, and sets
+// ReadContents passes the data of the next file to handler, in increasing order of offset, and sets
 // entry.ContentDigest.
-func (r *streamReader) readContents(entry *jobfspb.Entry, handler dataHandler) error {
+func (r *StreamReader) ReadContents(entry *jobfspb.Entry, handler DataHandler) error {
 	for previousEnd := uint64(0); ; {
 		record, err := r.readRecord()
 		if err != nil {
@@ -229,7 +234,8 @@ func (r *streamReader) readContents(entry *jobfspb.Entry, handler dataHandler) e
 	}
 }
 
-func (r *streamReader) readEnd() error {
+// ReadEnd verifies that the stream ends after the last file.
+func (r *StreamReader) ReadEnd() error {
 	record, err := r.readRecord()
 	if err == nil && !record.GetEndOfStream() {
 		return fmt.Errorf("%w: unexpected record after the last file", ErrInvalidStream)

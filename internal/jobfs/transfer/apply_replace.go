@@ -1,4 +1,4 @@
-package jobfs
+package transfer
 
 import (
 	"bytes"
@@ -13,20 +13,21 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
 const (
-	// backupSuffix is appended to a version that the job did not start from, before the job's replaces it.
-	backupSuffix = ".replaced"
-	// temporaryPrefix begins the name of a file that a transfer has not finished.
-	temporaryPrefix   = ".gang-partial-"
+	// BackupSuffix is appended to a version that the job did not start from, before the job's replaces it.
+	BackupSuffix = ".replaced"
+	// TemporaryPrefix begins the name of a file that a transfer has not finished.
+	TemporaryPrefix   = ".gang-partial-"
 	digestBufferBytes = 1 << 20
 )
 
 // getTemporaryPrefix returns the prefix that only this job's transfers use.
 func (a *applier) getTemporaryPrefix() string {
-	return fmt.Sprintf("%s%016x-", temporaryPrefix, xxh3.HashString(a.changes.inputID))
+	return fmt.Sprintf("%s%016x-", TemporaryPrefix, xxh3.HashString(a.changes.InputID))
 }
 
 func (a *applier) newTemporaryPath(localDirectory string) string {
@@ -66,7 +67,7 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 		case err != nil:
 			return err
 		case a.isReplaceable(entry, temporaryPath, localPath, existing):
-			if existing.Mode().Type() == fs.ModeSymlink && isRegular(entry.Mode) {
+			if existing.Mode().Type() == fs.ModeSymlink && dirformat.IsRegular(entry.Mode) {
 				a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
 			}
 			return a.replaceVersion(temporaryPath, localPath, existing)
@@ -100,8 +101,8 @@ func (a *applier) replaceVersion(temporaryPath, localPath string, expected fs.Fi
 // moveToBackup renames sourcePath to the first unused backup name of localPath.
 func (a *applier) moveToBackup(sourcePath, localPath string) error {
 	directory, name := path.Split(localPath)
-	for index, suffix := 2, backupSuffix; ; index, suffix = index+1, fmt.Sprint(backupSuffix, "-", index) {
-		backupPath := directory + name[:min(len(name), maxNameLength-len(suffix))] + suffix
+	for index, suffix := 2, BackupSuffix; ; index, suffix = index+1, fmt.Sprint(BackupSuffix, "-", index) {
+		backupPath := directory + name[:min(len(name), dirformat.MaxNameLength-len(suffix))] + suffix
 		err := a.root.renameExclusively(sourcePath, backupPath)
 		if err == nil {
 			a.appendWarning(fmt.Sprintf("the job did not start from the existing version of %q; that version is now %q", localPath, backupPath))
@@ -121,9 +122,9 @@ func (a *applier) isReplaceable(entry *jobfspb.Entry, temporaryPath, localPath s
 		return true
 	case entry.ReplacedInput != nil && a.isUnchangedInput(entry.ReplacedInput, localPath, existing):
 		return true
-	case isPipe(entry.Mode):
+	case dirformat.IsPipe(entry.Mode):
 		return existing.Mode().Type() == fs.ModeNamedPipe
-	case isSymlink(entry.Mode):
+	case dirformat.IsSymlink(entry.Mode):
 		return a.hasLinkTarget(localPath, entry.SymlinkTarget)
 	case !existing.Mode().IsRegular() || uint64(existing.Size()) != entry.Size:
 		return false
@@ -137,9 +138,9 @@ func (a *applier) isUnchangedInput(input *jobfspb.Entry, localPath string, info 
 	switch {
 	case len(input.SourceSymlinkTarget) > 0:
 		return a.hasLinkTarget(localPath, input.SourceSymlinkTarget)
-	case isDirectory(input.Mode):
+	case dirformat.IsDirectory(input.Mode):
 		return info.IsDir()
-	case isPipe(input.Mode):
+	case dirformat.IsPipe(input.Mode):
 		return info.Mode().Type() == fs.ModeNamedPipe
 	}
 	return info.Mode().IsRegular() && uint64(info.Size()) == input.Size &&
@@ -169,10 +170,10 @@ func (a *applier) computeDigest(localPath string, size uint64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	digest := newContentDigest()
+	digest := NewContentDigest()
 	err = readSparseFile(file, size, a.buffer, func(data []byte, offset uint64) error {
-		digest.addData(data, offset)
+		digest.AddData(data, offset)
 		return nil
 	})
-	return digest.getSum(), err
+	return digest.GetSum(), err
 }
