@@ -85,11 +85,10 @@ type Core struct {
 	jobs     []*job // by sequence
 	jobsByID map[string]*job
 
-	events     eventLog
-	joinTokens map[string]*statepb.JoinToken
-	// revocations is replaced and never modified, because directives share it.
-	revocations []*gangpb.Revocation
-	copies      []*imageCopy
+	events      eventLog
+	joinTokens  joinTokenSet
+	revocations revocationList
+	copies      copyList
 	calls       map[CallID]func(CallResult)
 	lastCall    CallID
 
@@ -120,7 +119,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		staleHosts:          map[string]bool{},
 		jobsByID:            map[string]*job{},
 		events:              newEventLog(snapshot.GetEvents()),
-		joinTokens:          map[string]*statepb.JoinToken{},
+		joinTokens:          newJoinTokenSet(snapshot.GetJoinTokens()),
 		revocations:         snapshot.GetRevocations(),
 		calls:               map[CallID]func(CallResult){},
 	}
@@ -133,9 +132,6 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 	bySequence := func(a, b *statepb.JobRecord) int { return cmp.Compare(a.GetSequence(), b.GetSequence()) }
 	for _, record := range slices.SortedFunc(slices.Values(snapshot.GetJobs()), bySequence) {
 		c.publishJob(c.addJob(proto.CloneOf(record)))
-	}
-	for _, token := range snapshot.GetJoinTokens() {
-		c.joinTokens[token.GetHash()] = token
 	}
 	c.record(&statepb.Change{ClusterId: c.clusterID}, &gangpb.Event{
 		Type:    gangpb.EventLeaderElected,

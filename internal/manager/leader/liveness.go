@@ -54,6 +54,24 @@ func newFailureDetector(failureTimeout time.Duration) failureDetector {
 	return failureDetector{configuredTimeout: initial.Failure, timeouts: initial, graceUntil: initial.FailoverGrace}
 }
 
+// adaptTimeouts derives the timeouts from the overload at uptime, and reports whether they changed.
+func (d *failureDetector) adaptTimeouts(uptime time.Duration) (hasChanged bool) {
+	failureTimeout := d.configuredTimeout * d.overload.GetFactor(uptime)
+	if failureTimeout == d.timeouts.Failure {
+		return false
+	}
+	d.timeouts = liveness.ComputeTimeouts(failureTimeout)
+	return true
+}
+
+// recordSilence extends the grace period if many hosts are silent at once, because the fault is then
+// more likely the leader's or the network's.
+func (d *failureDetector) recordSilence(uptime time.Duration, suspectCount, memberCount int) {
+	if suspectCount > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
+		d.graceUntil = max(d.graceUntil, uptime+d.timeouts.MassSilenceGrace)
+	}
+}
+
 // isColdStart reports whether the whole cluster may be returning from a shutdown or a power loss,
 // in which case a missing host is more likely slow than lost.
 func (c *Core) isColdStart() bool {
@@ -84,11 +102,9 @@ func (c *Core) recordReport(h *host) {
 
 // adaptTimeouts extends the timeouts during an overload, also those of the hosts that run jobs.
 func (c *Core) adaptTimeouts() {
-	failureTimeout := c.detector.configuredTimeout * c.detector.overload.GetFactor(c.uptime)
-	if failureTimeout == c.detector.timeouts.Failure {
+	if !c.detector.adaptTimeouts(c.uptime) {
 		return
 	}
-	c.detector.timeouts = liveness.ComputeTimeouts(failureTimeout)
 	for _, h := range c.hosts {
 		if len(h.jobs) > 0 {
 			c.staleHosts[h.name] = true
@@ -125,10 +141,7 @@ func (c *Core) detectFailures() {
 			suspects = append(suspects, h)
 		}
 	}
-	// If many hosts are silent at once, the fault is more likely the leader's or the network's.
-	if len(suspects) > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
-		c.detector.graceUntil = max(c.detector.graceUntil, c.uptime+c.detector.timeouts.MassSilenceGrace)
-	}
+	c.detector.recordSilence(c.uptime, len(suspects), memberCount)
 	for _, h := range suspects {
 		c.checkSuspect(h)
 	}

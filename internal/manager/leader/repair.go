@@ -42,6 +42,27 @@ func (i *imageCopy) findImage() *gangpb.SavedImage {
 	return findImage(i.image.findCheckpoint(i.job.Job), i.image.name)
 }
 
+// copyList holds the outstanding repairs and verifications, oldest first.
+type copyList []*imageCopy
+
+func (l copyList) contains(j *job, key imageKey) bool {
+	return slices.ContainsFunc(l, func(other *imageCopy) bool { return other.job == j && other.image == key })
+}
+
+// listBusyHosts returns the hosts that take part in as many copies as they may.
+func (l copyList) listBusyHosts() []string {
+	var busy []string
+	counts := map[string]int{}
+	for _, pending := range l {
+		for _, name := range pending.hosts {
+			if counts[name]++; counts[name] == maxCopyCountPerHost {
+				busy = append(busy, name)
+			}
+		}
+	}
+	return busy
+}
+
 // repairImages starts copies of the images that have too few holders that are up and not draining.
 // A holder that is down stays listed, because its copy counts again when it returns.
 func (c *Core) repairImages() {
@@ -52,7 +73,7 @@ func (c *Core) repairImages() {
 			if len(c.copies) >= maxCopyCount {
 				return
 			}
-			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.isCopying(j, key) {
+			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.copies.contains(j, key) {
 				c.startRepair(cluster, j, key, image)
 			}
 		}
@@ -69,10 +90,6 @@ func (c *Core) needsRepair(image *gangpb.SavedImage) bool {
 	return count < requiredCopyCount
 }
 
-func (c *Core) isCopying(j *job, key imageKey) bool {
-	return slices.ContainsFunc(c.copies, func(other *imageCopy) bool { return other.job == j && other.image == key })
-}
-
 func (c *Core) cancelObsoleteCopies() {
 	c.copies = slices.DeleteFunc(c.copies, func(pending *imageCopy) bool {
 		isUp := func(name string) bool { return c.hostsByName[name] != nil && !c.hostsByName[name].isDown() }
@@ -85,20 +102,6 @@ func (c *Core) cancelObsoleteCopies() {
 	})
 }
 
-// listBusyHosts returns the hosts that take part in as many copies as they may.
-func (c *Core) listBusyHosts() []string {
-	var busy []string
-	counts := map[string]int{}
-	for _, pending := range c.copies {
-		for _, name := range pending.hosts {
-			if counts[name]++; counts[name] == maxCopyCountPerHost {
-				busy = append(busy, name)
-			}
-		}
-	}
-	return busy
-}
-
 func (c *Core) listLiveHolders(image *gangpb.SavedImage) []string {
 	return slices.DeleteFunc(listHolderHosts(image), func(name string) bool { return !c.isHostLive(name) })
 }
@@ -108,7 +111,7 @@ func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, ima
 	if len(sources) == 0 {
 		return
 	}
-	busy := c.listBusyHosts()
+	busy := c.copies.listBusyHosts()
 	if !slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
 		return
 	}

@@ -20,6 +20,43 @@ const (
 	maxJoinTokenCount        = 10_000
 )
 
+// joinTokenSet holds join tokens by the hashes of their secrets.
+type joinTokenSet map[string]*statepb.JoinToken
+
+func newJoinTokenSet(tokens []*statepb.JoinToken) joinTokenSet {
+	set := joinTokenSet{}
+	for _, token := range tokens {
+		set.add(token)
+	}
+	return set
+}
+
+func (s joinTokenSet) add(token *statepb.JoinToken) { s[token.GetHash()] = token }
+
+// findValid returns nil if secret is unknown or its token has expired at now.
+func (s joinTokenSet) findValid(secret string, now time.Time) *statepb.JoinToken {
+	if token := s[hashSecret(secret)]; token != nil && !isTokenExpired(token, now) {
+		return token
+	}
+	return nil
+}
+
+// remove deletes the selected tokens, and returns their sorted hashes.
+func (s joinTokenSet) remove(isSelected func(*statepb.JoinToken) bool) (hashes []string) {
+	for hash, token := range s {
+		if isSelected(token) {
+			hashes = append(hashes, hash)
+			delete(s, hash)
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+func isTokenExpired(token *statepb.JoinToken, now time.Time) bool {
+	return now.After(token.GetExpireTime().AsTime())
+}
+
 // CreateJoinToken implements gangpb.MembershipServer.CreateJoinToken, except for the fingerprint.
 func (c *Core) CreateJoinToken(request *gangpb.CreateJoinTokenRequest) (*gangpb.CreateJoinTokenResponse, error) {
 	lifetime := cmp.Or(request.GetLifetime().AsDuration(), defaultJoinTokenLifetime)
@@ -36,15 +73,15 @@ func (c *Core) CreateJoinToken(request *gangpb.CreateJoinTokenRequest) (*gangpb.
 	}
 	secret := hex.EncodeToString(c.generateBytes(16))
 	token := &statepb.JoinToken{Hash: hashSecret(secret), Host: request.GetHost(), ExpireTime: timestamppb.New(c.now.Add(lifetime))}
-	c.joinTokens[token.GetHash()] = token
+	c.joinTokens.add(token)
 	c.record(&statepb.Change{JoinToken: token})
 	return &gangpb.CreateJoinTokenResponse{Secret: secret, ExpireTime: token.GetExpireTime()}, nil
 }
 
 // AuthorizeJoin returns nil if the request's token admits its host.
 func (c *Core) AuthorizeJoin(request *gangpb.JoinRequest) error {
-	token := c.joinTokens[hashSecret(request.GetSecret())]
-	if token == nil || c.isExpired(token) {
+	token := c.joinTokens.findValid(request.GetSecret(), c.now)
+	if token == nil {
 		return status.Error(codes.PermissionDenied, "the join token is unknown or has expired")
 	}
 	if err := ValidateName("host", request.GetHost()); err != nil {
@@ -59,24 +96,12 @@ func (c *Core) AuthorizeJoin(request *gangpb.JoinRequest) error {
 	return nil
 }
 
-func (c *Core) isExpired(token *statepb.JoinToken) bool {
-	return c.now.After(token.GetExpireTime().AsTime())
-}
-
 func (c *Core) expireJoinTokens() {
-	c.removeJoinTokens(c.isExpired)
+	c.removeJoinTokens(func(token *statepb.JoinToken) bool { return isTokenExpired(token, c.now) })
 }
 
 func (c *Core) removeJoinTokens(isSelected func(*statepb.JoinToken) bool) {
-	var hashes []string
-	for hash, token := range c.joinTokens {
-		if isSelected(token) {
-			hashes = append(hashes, hash)
-		}
-	}
-	slices.Sort(hashes)
-	for _, hash := range hashes {
-		delete(c.joinTokens, hash)
+	for _, hash := range c.joinTokens.remove(isSelected) {
 		c.record(&statepb.Change{RemovedJoinToken: hash})
 	}
 }
