@@ -138,6 +138,18 @@ func TestBatchJobThatStartedWithTheNoiseIsThrottledFirst(t *testing.T) {
 	checkResults(t, s, "throttle effective")
 }
 
+func TestBatchJobThatStartsDuringWeakNoiseIsNotThrottled(t *testing.T) {
+	s := newSimulation(1, 4, 2, true)
+	s.moveErr = ErrNoDestination
+	s.disturbHost("host-1", onset, disturbance{steal: 0.2})
+	s.run(2 * onset)
+	s.harmlessCPUs = 2
+	s.run(onset)
+	if throttles := s.listActions(Throttle); len(s.listDetections()) == 0 || len(throttles) > 0 {
+		t.Errorf("detections are %v and throttles %v, expected only the former", s.listDetections(), throttles)
+	}
+}
+
 func TestOvershootOfAThrottleLeavesOtherBatchJobsAlone(t *testing.T) {
 	s := newSimulation(1, 4, 1, true)
 	s.harmlessCPUs = 1

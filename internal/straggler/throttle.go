@@ -55,8 +55,11 @@ func (m *Mitigator) selectNeighbor(now time.Time, host *hostState) (neighbor det
 	if cause == detection.CauseCPU && m.detector.GetSignals(host.name).GetCommodityConfined() {
 		return neighbor, false
 	}
+	// A weak loss that was found before a neighbor started is not that neighbor's.
+	mayBeLate := cause == detection.CauseCommodity || host.episode.worst.StallShare >= strongStallShare
 	candidates := slices.DeleteFunc(slices.Clone(m.detector.ListNeighbors(host.name)), func(n detection.Neighbor) bool {
-		return computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
+		isLate := !mayBeLate && n.AgeSeconds < now.Sub(host.episode.start).Seconds()
+		return isLate || computeLoad(n) < minNeighborLoad || host.findThrottle(n.Name) != nil || host.throttleBackoffs[n.Name].isActive(now)
 	})
 	if len(candidates) == 0 {
 		return neighbor, false
