@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/delivery"
 )
 
 // errStreamEnded is the transient error for a stream that was expected to continue.
@@ -20,6 +21,16 @@ var errStreamEnded = status.Error(codes.Unavailable, "the manager ended the stre
 // returns the job once it has ended. It waits without limit for managers that are unreachable.
 func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*gangpb.Job)) (*gangpb.Job, error) {
 	return c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
+}
+
+// RequestDelivery has the effect of SubmitOptions.IsUnattended on a job that is not yet ending. The job's
+// input must have come from its working directory.
+func (c *Client) RequestDelivery(ctx context.Context, job *gangpb.Job) error {
+	identities, err := delivery.MarkOutputDirectory(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())
+	if err == nil {
+		_, err = c.UpdateJob(ctx, &gangpb.UpdateJobRequest{Job: job.GetId(), OutputIdentities: identities})
+	}
+	return err
 }
 
 // WaitForDelivery returns the job once no host is about to write its output, and confirms an output that one wrote.

@@ -247,8 +247,10 @@ type UpdateJobRequest struct {
 	// Only for a job that holds no hosts.
 	MemoryBytesPerRank *uint64 `protobuf:"varint,4,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank" json:"memory_bytes_per_rank,omitempty"`
 	Resume             bool    `protobuf:"varint,5,opt,name=resume" json:"resume,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Replaces JobSpec.output_identities, so that a host writes the output of a job that has lost its client.
+	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,6,rep,name=output_identities,json=outputIdentities" json:"output_identities,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateJobRequest) Reset() {
@@ -314,6 +316,13 @@ func (x *UpdateJobRequest) GetResume() bool {
 		return x.Resume
 	}
 	return false
+}
+
+func (x *UpdateJobRequest) GetOutputIdentities() []*DirectoryIdentity {
+	if x != nil {
+		return x.OutputIdentities
+	}
+	return nil
 }
 
 type ListJobsRequest struct {
@@ -746,14 +755,15 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"\xd3\x01\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"\x9c\x02\n" +
 	"\x10UpdateJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
 	"\n" +
 	"time_limit\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\ttimeLimit\x12!\n" +
 	"\bpriority\x18\x03 \x01(\x05B\x05\xaa\x01\x02\b\x01R\bpriority\x128\n" +
 	"\x15memory_bytes_per_rank\x18\x04 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x12memoryBytesPerRank\x12\x16\n" +
-	"\x06resume\x18\x05 \x01(\bR\x06resume\"2\n" +
+	"\x06resume\x18\x05 \x01(\bR\x06resume\x12G\n" +
+	"\x11output_identities\x18\x06 \x03(\v2\x1a.gang.v1.DirectoryIdentityR\x10outputIdentities\"2\n" +
 	"\x0fListJobsRequest\x12\x1f\n" +
 	"\vactive_only\x18\x01 \x01(\bR\n" +
 	"activeOnly\"4\n" +
@@ -841,71 +851,73 @@ var file_api_gangpb_cluster_proto_goTypes = []any{
 	(*JobSpec)(nil),               // 13: gang.v1.JobSpec
 	(*Job)(nil),                   // 14: gang.v1.Job
 	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
-	(*Host)(nil),                  // 16: gang.v1.Host
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*Event)(nil),                 // 18: gang.v1.Event
-	(*emptypb.Empty)(nil),         // 19: google.protobuf.Empty
-	(*Chunk)(nil),                 // 20: gang.v1.Chunk
+	(*DirectoryIdentity)(nil),     // 16: gang.v1.DirectoryIdentity
+	(*Host)(nil),                  // 17: gang.v1.Host
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Event)(nil),                 // 19: gang.v1.Event
+	(*emptypb.Empty)(nil),         // 20: google.protobuf.Empty
+	(*Chunk)(nil),                 // 21: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	13, // 0: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
 	14, // 1: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
 	15, // 2: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
-	14, // 3: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
-	16, // 4: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	17, // 5: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	18, // 6: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	1,  // 7: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	3,  // 8: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
-	3,  // 9: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	3,  // 10: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	5,  // 11: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	3,  // 12: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	3,  // 13: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
-	4,  // 14: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
-	3,  // 15: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	7,  // 16: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	3,  // 17: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	3,  // 18: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	3,  // 19: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	8,  // 20: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 21: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	3,  // 22: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	19, // 23: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	9,  // 24: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	9,  // 25: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	9,  // 26: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	11, // 27: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	19, // 28: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	19, // 29: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	2,  // 30: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	19, // 31: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	14, // 32: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	14, // 33: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	6,  // 34: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	14, // 35: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	14, // 36: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	14, // 37: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	14, // 38: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	14, // 39: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	14, // 40: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	14, // 41: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	14, // 42: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	19, // 43: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	19, // 44: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	19, // 45: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	10, // 46: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	16, // 47: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	16, // 48: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	19, // 49: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	12, // 50: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	20, // 51: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	19, // 52: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	30, // [30:53] is the sub-list for method output_type
-	7,  // [7:30] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 3: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
+	14, // 4: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	17, // 5: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	18, // 6: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	19, // 7: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	1,  // 8: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	3,  // 9: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	3,  // 10: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	3,  // 11: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	5,  // 12: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	3,  // 13: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	3,  // 14: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	4,  // 15: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	3,  // 16: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	7,  // 17: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	3,  // 18: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	3,  // 19: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	3,  // 20: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	8,  // 21: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 22: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	3,  // 23: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	20, // 24: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	9,  // 25: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	9,  // 26: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	9,  // 27: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	11, // 28: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	20, // 29: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	20, // 30: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	2,  // 31: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	20, // 32: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	14, // 33: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	14, // 34: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	6,  // 35: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	14, // 36: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	14, // 37: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	14, // 38: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	14, // 39: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	14, // 40: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	14, // 41: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	14, // 42: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	14, // 43: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	20, // 44: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	20, // 45: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	20, // 46: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	10, // 47: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	17, // 48: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	17, // 49: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	20, // 50: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	12, // 51: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	21, // 52: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	20, // 53: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	31, // [31:54] is the sub-list for method output_type
+	8,  // [8:31] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }

@@ -214,7 +214,8 @@ type JobSpec struct {
 	MitigationDisabled bool     `protobuf:"varint,10,opt,name=mitigation_disabled,json=mitigationDisabled" json:"mitigation_disabled,omitempty"`
 	// Refuse the job if it cannot start now.
 	NoQueue bool `protobuf:"varint,11,opt,name=no_queue,json=noQueue" json:"no_queue,omitempty"`
-	// Higher values start first, and preempt MPI jobs with lower values.
+	// Higher values start first, and preempt MPI jobs with lower values: those of the same owner, or
+	// all if an administrator set the value or the managers list the owner in --preempting-users.
 	Priority int32 `protobuf:"varint,12,opt,name=priority" json:"priority,omitempty"`
 	// Limit on running time. Unset means no limit.
 	TimeLimit *durationpb.Duration `protobuf:"bytes,13,opt,name=time_limit,json=timeLimit" json:"time_limit,omitempty"`

@@ -27,8 +27,12 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 	signals := make(chan os.Signal, 8)
 	// With a handler for SIGPIPE, a closed standard output is an error, which is explained below.
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGPIPE)
+	// Under nohup, the command stays.
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
 	defer signal.Stop(signals)
-	tasks.Go(func() { a.forwardSignals(ctx, commandCtx.Done(), signals, cluster, job.GetId()) })
+	tasks.Go(func() { a.forwardSignals(ctx, commandCtx.Done(), signals, cluster, job) })
 	jobEnded := make(chan struct{})
 	tasks.Go(func() {
 		defer close(jobEnded)
@@ -64,6 +68,8 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 		}
 	}
 	if !ended.GetState().IsFinal() {
+		// After an error, the output is left to `gang wait`.
+		_ = cluster.RequestDelivery(ctx, job)
 		a.printMessage("job %s runs on; `gang wait %[1]s` writes its output, and `gang cancel %[1]s` ends it", job.GetId())
 		return exitCode(exitSignalBase + syscall.SIGPIPE)
 	}
@@ -92,7 +98,8 @@ func cancelJob(ctx context.Context, cluster *client.Client, jobID string) error 
 	return err
 }
 
-func (a *application) forwardSignals(ctx context.Context, interrupted <-chan struct{}, signals <-chan os.Signal, cluster *client.Client, jobID string) {
+func (a *application) forwardSignals(ctx context.Context, interrupted <-chan struct{}, signals <-chan os.Signal, cluster *client.Client, job *gangpb.Job) {
+	jobID := job.GetId()
 	for {
 		var err error
 		select {
@@ -103,13 +110,26 @@ func (a *application) forwardSignals(ctx context.Context, interrupted <-chan str
 			a.printMessage("canceling job %s; interrupt again to stop waiting", jobID)
 			err = cancelJob(ctx, cluster, jobID)
 		case received := <-signals:
-			if received != syscall.SIGPIPE {
+			switch received {
+			case syscall.SIGPIPE:
+			case syscall.SIGHUP:
+				exitAfterHangup(ctx, cluster, job)
+			default:
 				_, err = cluster.SignalJob(ctx, &gangpb.SignalJobRequest{Job: jobID, Signal: int32(received.(syscall.Signal)), RequestId: rand.Text()})
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			a.printMessage("signal job %s: %s", jobID, formatError(err))
 		}
+	}
+}
+
+// exitAfterHangup leaves the job's output to the hosts, and ends the process with SIGHUP. If that fails,
+// as for a job that is already ending, it returns, so that this process writes the output.
+func exitAfterHangup(ctx context.Context, cluster *client.Client, job *gangpb.Job) {
+	if cluster.RequestDelivery(ctx, job) == nil {
+		signal.Reset(syscall.SIGHUP)
+		_ = syscall.Kill(os.Getpid(), syscall.SIGHUP)
 	}
 }
 

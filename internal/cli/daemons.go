@@ -35,6 +35,7 @@ func (a *application) newManagerCommand() *cobra.Command {
 	flags.Var(&manager.CertificateLifetime, "certificate-lifetime", "lifetime of nodes' certificates, which they renew halfway")
 	manager.FailureTimeout = config.Duration(liveness.DefaultTimeout)
 	flags.Var(&manager.FailureTimeout, "failure-timeout", "silence after which a host has failed; raise it on every manager for a slow or congested network")
+	flags.StringSliceVar(&manager.PreemptingUsers, "preempting-users", nil, "`users` whose --priority also preempts the jobs of other users, as an administrator's does")
 	flags.BoolVar(&manager.CreatesAuthority, "init", false, "create the authority if it does not exist (implied for a single manager)")
 	return a.completeDaemonCommand(command, &manager.Process, func(ctx context.Context, _ string) error { return manager.Run(ctx) })
 }

@@ -43,6 +43,8 @@ type Manager struct {
 	CertificateLifetime config.Duration
 	// FailureTimeout applies to the whole cluster while this manager leads.
 	FailureTimeout config.Duration
+	// PreemptingUsers may preempt the jobs of other users while this manager leads.
+	PreemptingUsers []string
 }
 
 // Run serves until ctx ends.
@@ -82,6 +84,7 @@ func (m Manager) Run(ctx context.Context) error {
 			Authority:            authority,
 			CertificateLifetime:  lifetime,
 			FailureTimeout:       failureTimeout,
+			PreemptingUsers:      m.PreemptingUsers,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,
 			PeerListenAddress:    m.PeerListenAddress,

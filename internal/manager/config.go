@@ -26,6 +26,8 @@ type Config struct {
 	CertificateLifetime time.Duration
 	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
 	FailureTimeout time.Duration
+	// PreemptingUsers may preempt the jobs of other users, as administrators may.
+	PreemptingUsers []string
 	// Metrics, if set, receives the manager's metrics.
 	Metrics prometheus.Registerer
 	// ListenAddress receives the calls of clients and agents.

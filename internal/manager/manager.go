@@ -171,7 +171,8 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
-	d := newDriver(leader.New(leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout}, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
+	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, PreemptingUsers: m.config.PreemptingUsers}
+	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
 	d.onEvent, d.onRevocation = m.metrics.ObserveEvent, m.config.Credentials.Revoke
 	m.config.Credentials.Revoke(snapshot.GetRevocations()...)
 	m.driver.Store(d)

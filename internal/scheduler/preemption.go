@@ -11,8 +11,21 @@ type PlacedJob struct {
 	Hosts    []string
 	Demand   Resources
 	Priority int32
+	Owner    string
 	// IsLeaving is set if the job is being suspended or ended, so that its slots cost nothing.
 	IsLeaving bool
+}
+
+// VictimFilter selects the jobs that a job may preempt.
+type VictimFilter struct {
+	// Priority is that of the preempting job. Victims have a lower one.
+	Priority int32
+	// Owner is the owner of all victims, or empty for any.
+	Owner string
+}
+
+func (f VictimFilter) matches(job PlacedJob) bool {
+	return job.Priority < f.Priority && (f.Owner == "" || f.Owner == job.Owner)
 }
 
 // Preemption plans which jobs give way to more urgent ones. It works on the cluster as it will be once
@@ -32,16 +45,14 @@ func NewPreemption(cluster *Cluster, placed []PlacedJob) *Preemption {
 }
 
 // SelectVictims returns the IDs of the jobs whose slots request needs, and reserves those slots. It
-// reports false if the jobs below priority do not have enough. Victims have the lowest priorities that
+// reports false if the jobs that match filter do not have enough. Victims have the lowest priorities that
 // suffice, and none of them can be spared.
-func (p *Preemption) SelectVictims(request Request, priority int32) (victimIDs []string, fits bool) {
+func (p *Preemption) SelectVictims(request Request, filter VictimFilter) (victimIDs []string, fits bool) {
 	var victims []PlacedJob
-	for index, last := range p.candidates {
-		if last.Priority >= priority {
-			break
-		}
-		if isLevelComplete := index+1 == len(p.candidates) || p.candidates[index+1].Priority > last.Priority; isLevelComplete {
-			if victims, fits = p.selectFewest(request, p.candidates[:index+1]); fits {
+	candidates := slices.DeleteFunc(slices.Clone(p.candidates), func(job PlacedJob) bool { return !filter.matches(job) })
+	for index, last := range candidates {
+		if isLevelComplete := index+1 == len(candidates) || candidates[index+1].Priority > last.Priority; isLevelComplete {
+			if victims, fits = p.selectFewest(request, candidates[:index+1]); fits {
 				break
 			}
 		}

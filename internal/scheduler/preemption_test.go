@@ -25,7 +25,7 @@ func TestPreemptionSelectsTheFewestVictimsOfTheLowestPriority(t *testing.T) {
 		{1, 2, []string{"new"}}, {2, 2, []string{"medium"}}, {3, 2, []string{"large"}}, {5, 2, []string{"large", "new"}},
 		{8, 2, []string{"large", "medium", "new", "old"}}, {9, 2, []string{"important", "new"}}, {9, 1, nil}, {1, 0, nil},
 	} {
-		victimIDs, fits := NewPreemption(cluster, placed).SelectVictims(Request{RankCount: test.rankCount, Demand: demand}, test.priority)
+		victimIDs, fits := NewPreemption(cluster, placed).SelectVictims(Request{RankCount: test.rankCount, Demand: demand}, VictimFilter{Priority: test.priority})
 		if slices.Sort(victimIDs); !slices.Equal(victimIDs, test.expected) || fits != (test.expected != nil) {
 			t.Errorf("victims for %+v are %v, and fits is %v", test, victimIDs, fits)
 		}
@@ -36,7 +36,7 @@ func TestPreemptionSelectsTheFewestVictimsOfTheLowestPriority(t *testing.T) {
 		if slices.Contains(expected, "large") {
 			rankCount = 3
 		}
-		if victimIDs, fits := preemption.SelectVictims(Request{RankCount: rankCount, Demand: demand}, 1); !fits || !slices.Equal(victimIDs, expected) {
+		if victimIDs, fits := preemption.SelectVictims(Request{RankCount: rankCount, Demand: demand}, VictimFilter{Priority: 1}); !fits || !slices.Equal(victimIDs, expected) {
 			t.Errorf("victims for a further job are %v, and fits is %v; expected %v", victimIDs, fits, expected)
 		}
 	}

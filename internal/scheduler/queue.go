@@ -26,6 +26,12 @@ type QueuedJob struct {
 	OvertakeCount int
 	// MayPreempt lets the job take the slots of jobs with a lower priority.
 	MayPreempt bool
+	// VictimOwner is the only user whose jobs it may preempt, or empty for any.
+	VictimOwner string
+}
+
+func (j *QueuedJob) getVictimFilter() VictimFilter {
+	return VictimFilter{Priority: j.Priority, Owner: j.VictimOwner}
 }
 
 // RunningJob is a job that has a time limit and holds slots.
@@ -58,16 +64,18 @@ func (c *Cluster) Admit(queue []*QueuedJob, running []RunningJob, placed ...Plac
 	return admissions
 }
 
-// shape is the part of a request that decides whether it fits.
+// shape is the part of a job that decides whether it fits, with or without preemption.
 type shape struct {
-	rankCount int
-	demand    Resources
-	hasClass  bool
-	cpuClass  string
+	rankCount   int
+	demand      Resources
+	hasClass    bool
+	cpuClass    string
+	victimOwner string
 }
 
-func (r *Request) getShape() shape {
-	result := shape{rankCount: r.RankCount, demand: r.Demand}
+func (j *QueuedJob) getShape() shape {
+	r := &j.Request
+	result := shape{rankCount: r.RankCount, demand: r.Demand, victimOwner: j.VictimOwner}
 	if r.CPUClass != nil {
 		result.hasClass, result.cpuClass = true, *r.CPUClass
 	}
@@ -90,7 +98,7 @@ type admissionPass struct {
 }
 
 func (p *admissionPass) decide(job *QueuedJob) Admission {
-	if reason, found := p.shortages[job.Request.getShape()]; found {
+	if reason, found := p.shortages[job.getShape()]; found {
 		return Admission{Job: job, Reason: reason}
 	}
 	if p.preemption != nil {
@@ -102,9 +110,9 @@ func (p *admissionPass) decide(job *QueuedJob) Admission {
 	}
 	hosts, err := p.cluster.Place(job.Request)
 	if err != nil {
-		p.shortages[job.Request.getShape()] = err.Error()
 		p.recordBlocked(job)
-		if !slices.ContainsFunc(p.placed, func(other PlacedJob) bool { return other.Priority < job.Priority }) {
+		if !slices.ContainsFunc(p.placed, job.getVictimFilter().matches) {
+			p.shortages[job.getShape()] = err.Error()
 			return Admission{Job: job, Reason: err.Error()}
 		}
 		return p.preempt(job, NewPreemption(p.cluster, p.placed), err.Error())
@@ -124,12 +132,11 @@ func explainKeptSlots(jobID string) string {
 func (p *admissionPass) preempt(job *QueuedJob, preemption *Preemption, reason string) Admission {
 	admission := Admission{Job: job, Reason: reason}
 	// A later job of this shape may find victims, unless this one has tried and found none.
-	delete(p.shortages, job.Request.getShape())
 	if !job.MayPreempt {
 		return admission
 	}
-	if admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.Priority); !admission.IsPreempting {
-		p.shortages[job.Request.getShape()] = reason
+	if admission.VictimIDs, admission.IsPreempting = preemption.SelectVictims(job.Request, job.getVictimFilter()); !admission.IsPreempting {
+		p.shortages[job.getShape()] = reason
 	} else if p.preemption == nil {
 		p.preemption, p.preemptingID = preemption, job.ID
 	}

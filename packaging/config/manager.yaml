@@ -11,6 +11,9 @@ listen: ":7400"
 #peers: [a=manager-a:7401, b=manager-b:7401, c=manager-c:7401]
 #init: true
 
+# Users whose --priority also suspends the jobs of other users. Give each manager the same list.
+#preempting_users: [duty-forecaster]
+
 # Prometheus metrics, without authentication.
 #metrics_listen: ":7402"
 #log_format: json

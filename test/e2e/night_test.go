@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/gang-cluster/gang/internal/mpitest"
@@ -184,4 +185,17 @@ func TestOutputFollowsOnlyTheSubmittersLinkToAnotherFileSystem(t *testing.T) {
 	if entries := tc.Must(os.ReadDir(filepath.Join(scratch, "replaced")))(t); len(entries) > 0 {
 		t.Errorf("a host wrote %v into another directory", entries)
 	}
+}
+
+func TestHostWritesTheOutputOfARunThatLostItsTerminal(t *testing.T) {
+	t.Parallel()
+	f, g, directory := newFixture(t, defaultOptions), gates(t.TempDir()), t.TempDir()
+	const script = `echo ready; until [ -e "$0/end" ]; do sleep 0.1; done; echo high >level`
+	client := tc.Must(f.Start(f.ctx, directory, "run", "-J", jobName, "--mount", string(g), "sh", "-c", script, string(g)))(t)
+	f.check(client.WaitForStdout(f.ctx, "ready\n"))
+	f.check(client.Signal(syscall.SIGHUP))
+	client.Wait()
+	g.open(t, "end")
+	f.waitForEvent(jobName, "output_written")
+	f.expectFile(filepath.Join(directory, "level"), "high\n")
 }

@@ -63,6 +63,7 @@ func (e *Effects) IsEmpty() bool {
 
 // Core is the state of one term of leadership.
 type Core struct {
+	preemptingUsers  []string
 	clusterID        string
 	isRestorePending bool
 	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
@@ -102,6 +103,8 @@ type Config struct {
 	Name string
 	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
 	FailureTimeout time.Duration
+	// PreemptingUsers may preempt the jobs of other users, as administrators may.
+	PreemptingUsers []string
 }
 
 // New starts a term from the stored state. The seed must be secret, because the jobs' network secrets
@@ -115,6 +118,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		now:                 now,
 		hostsByName:         map[string]*host{},
 		detector:            newFailureDetector(config.FailureTimeout),
+		preemptingUsers:     config.PreemptingUsers,
 		clock:               liveness.NewClock(now),
 		staleHosts:          map[string]bool{},
 		jobsByID:            map[string]*job{},

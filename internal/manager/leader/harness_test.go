@@ -97,7 +97,7 @@ func (h *harness) generateID() string {
 
 // failOver replaces the Core with one that knows only what is stored.
 func (h *harness) failOver() {
-	h.core = leader.New(leader.Config{Name: "manager", FailureTimeout: h.failureTimeout}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
+	h.core = leader.New(leader.Config{Name: "manager", FailureTimeout: h.failureTimeout, PreemptingUsers: []string{dutyUser.Name}}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
 	h.calls = nil
 	for _, a := range h.agents {
 		a.session = 0
@@ -227,7 +227,11 @@ func newSpec(rankCount uint32) *gangpb.JobSpec {
 
 // trySubmit creates a job, and commits its input.
 func (h *harness) trySubmit(spec *gangpb.JobSpec) (string, error) {
-	response, err := h.core.CreateJob(admin, &gangpb.CreateJobRequest{Spec: spec})
+	return h.trySubmitAs(admin, spec)
+}
+
+func (h *harness) trySubmitAs(user pki.Identity, spec *gangpb.JobSpec) (string, error) {
+	response, err := h.core.CreateJob(user, &gangpb.CreateJobRequest{Spec: spec})
 	id := response.GetJob().GetId()
 	if err != nil {
 		return id, err
@@ -243,7 +247,12 @@ func (h *harness) trySubmit(spec *gangpb.JobSpec) (string, error) {
 
 func (h *harness) submit(spec *gangpb.JobSpec) *gangpb.Job {
 	h.t.Helper()
-	id, err := h.trySubmit(spec)
+	return h.submitAs(admin, spec)
+}
+
+func (h *harness) submitAs(user pki.Identity, spec *gangpb.JobSpec) *gangpb.Job {
+	h.t.Helper()
+	id, err := h.trySubmitAs(user, spec)
 	h.check(err)
 	h.flush()
 	return h.getJob(id)

@@ -21,12 +21,21 @@ func (c *Core) listPlacedJobs() []scheduler.PlacedJob {
 	for _, j := range c.jobs {
 		if j.isPlaced() && !j.isBatch() {
 			placed = append(placed, scheduler.PlacedJob{
-				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), Priority: j.GetSpec().GetPriority(),
+				ID: j.GetId(), Hosts: listRankHosts(j.Job), Demand: j.getDemand(), Priority: j.GetSpec().GetPriority(), Owner: j.GetOwner().GetName(),
 				IsLeaving: j.suspendCall != 0 || j.isSuspendRequested || j.GetStopRequest() != nil,
 			})
 		}
 	}
 	return placed
+}
+
+// getVictimFilter limits a job to preempting its owner's jobs, unless the administrators have allowed more.
+func (c *Core) getVictimFilter(j *job) scheduler.VictimFilter {
+	filter := scheduler.VictimFilter{Priority: j.GetSpec().GetPriority()}
+	if owner := j.GetOwner().GetName(); !j.record.GetHasAdminPriority() && !slices.Contains(c.preemptingUsers, owner) {
+		filter.Owner = owner
+	}
+	return filter
 }
 
 // preemptJobs suspends the victims for urgent, and returns the reason for which urgent waits.

@@ -91,7 +91,7 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 		if err != nil {
 			reason := c.mentionFullDisks(err.Error())
 			if firstBlocked == nil {
-				if victimIDs, _ := scheduler.NewPreemption(cluster, c.listPlacedJobs()).SelectVictims(request, j.GetSpec().GetPriority()); len(victimIDs) > 0 {
+				if victimIDs, _ := scheduler.NewPreemption(cluster, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {
 					reason = c.preemptJobs(j, victimIDs)
 				}
 			}
@@ -147,6 +147,7 @@ func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *jo
 			WaitTime:      c.uptime - j.waitingSince,
 			OvertakeCount: j.overtakeCount,
 			MayPreempt:    !j.GetSpec().GetNoQueue() || j.GetIncarnation() > 0,
+			VictimOwner:   c.getVictimFilter(j).Owner,
 		})
 	}
 	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs(), c.listPlacedJobs()...) {

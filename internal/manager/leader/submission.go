@@ -54,7 +54,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if activeCount >= MaxActiveJobs {
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
 	}
-	record := &statepb.JobRecord{RequestId: request.GetRequestId(), Job: &gangpb.Job{
+	record := &statepb.JobRecord{RequestId: request.GetRequestId(), HasAdminPriority: caller.Role == pki.RoleAdmin, Job: &gangpb.Job{
 		Spec:       spec,
 		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
 		SubmitTime: timestamppb.New(c.now),

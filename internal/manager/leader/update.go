@@ -35,8 +35,17 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	}
 	spec := buildUpdatedSpec(j.GetSpec(), request)
 	isResumed := request.GetResume() && (j.GetState() == stateSuspended || j.GetState().IsFinal())
-	if !isResumed && proto.Equal(spec, j.GetSpec()) {
+	hasAdminPriority := j.record.GetHasAdminPriority()
+	if request.Priority != nil {
+		hasAdminPriority = caller.Role == pki.RoleAdmin
+	}
+	if !isResumed && proto.Equal(spec, j.GetSpec()) && hasAdminPriority == j.record.GetHasAdminPriority() {
 		return nil
+	}
+	if len(request.GetOutputIdentities()) > 0 {
+		if _, err := NormalizeSpec(spec); err != nil {
+			return convertSpecError(err)
+		}
 	}
 	if err := c.checkUpdatedSpec(j, spec); err != nil {
 		return err
@@ -44,7 +53,7 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 	if !proto.Equal(spec.GetTimeLimit(), j.GetSpec().GetTimeLimit()) {
 		j.record.IsWarned = false
 	}
-	j.Spec = spec
+	j.Spec, j.record.HasAdminPriority = spec, hasAdminPriority
 	if isResumed {
 		c.requeueJob(j)
 	}
@@ -81,6 +90,9 @@ func buildUpdatedSpec(current *gangpb.JobSpec, request *gangpb.UpdateJobRequest)
 	}
 	if request.Priority != nil {
 		spec.Priority = request.GetPriority()
+	}
+	if identities := request.GetOutputIdentities(); len(identities) > 0 {
+		spec.OutputIdentities = identities
 	}
 	if request.MemoryBytesPerRank != nil {
 		spec.MemoryBytesPerRank = request.GetMemoryBytesPerRank()

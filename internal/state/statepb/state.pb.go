@@ -469,10 +469,12 @@ type JobRecord struct {
 	// The request IDs of the newest signals, newest last.
 	SignalRequestIds []string `protobuf:"bytes,51,rep,name=signal_request_ids,json=signalRequestIds,proto3" json:"signal_request_ids,omitempty"`
 	// The warning signal for the current time limit has been accepted.
-	IsWarned      bool                `protobuf:"varint,52,opt,name=is_warned,json=isWarned,proto3" json:"is_warned,omitempty"`
-	StepHistory   *gangpb.StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWarned    bool                `protobuf:"varint,52,opt,name=is_warned,json=isWarned,proto3" json:"is_warned,omitempty"`
+	StepHistory *gangpb.StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory,proto3" json:"step_history,omitempty"`
+	// An administrator submitted the job or last set its priority, so it may preempt the jobs of any user.
+	HasAdminPriority bool `protobuf:"varint,120,opt,name=has_admin_priority,json=hasAdminPriority,proto3" json:"has_admin_priority,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -638,6 +640,13 @@ func (x *JobRecord) GetStepHistory() *gangpb.StepHistory {
 	return nil
 }
 
+func (x *JobRecord) GetHasAdminPriority() bool {
+	if x != nil {
+		return x.HasAdminPriority
+	}
+	return false
+}
+
 // Link is the network between two hosts.
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +798,7 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
-	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xca\x06\n" +
+	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\"\xf8\x06\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -812,7 +821,8 @@ const file_internal_state_statepb_state_proto_rawDesc = "" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\x12,\n" +
 	"\x12signal_request_ids\x183 \x03(\tR\x10signalRequestIds\x12\x1b\n" +
 	"\tis_warned\x184 \x01(\bR\bisWarned\x127\n" +
-	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\"\x1c\n" +
+	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x12,\n" +
+	"\x12has_admin_priority\x18x \x01(\bR\x10hasAdminPriority\"\x1c\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"p\n" +
 	"\tJoinToken\x12\x12\n" +
