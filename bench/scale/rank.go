@@ -11,6 +11,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker"
@@ -53,7 +54,7 @@ func (r *modelledRank) Load(ctx context.Context, image sparse.Reader, _ []sparse
 		return err
 	}
 	if index := binary.LittleEndian.Uint64(page); index != uint64(r.index) {
-		return workerpb.NewFailure(workerpb.Fatal, fmt.Errorf("the image is of rank %d, expected %d", index, r.index))
+		return stepfailure.New(workerpb.Fatal, fmt.Errorf("the image is of rank %d, expected %d", index, r.index))
 	}
 	return nil
 }

@@ -15,10 +15,10 @@ import (
 	"github.com/gang-cluster/gang/internal/coordinator"
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/retry"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/timedcall"
 	"github.com/gang-cluster/gang/internal/worker"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
 // eventFlushTimeout bounds the wait that lets a caller find its task's events when the task returns.
@@ -84,7 +84,7 @@ func (s *agentService) runTask(ctx context.Context, target *gangpb.JobIncarnatio
 	err := retry.Until(ctx, migrationRetryDelay, func() (bool, error) {
 		err := running.RunTask(ctx, task)
 		attemptCount++
-		return task.Migrate == nil || !workerpb.IsMomentary(err) || attemptCount == maxMigrationAttemptCount, err
+		return task.Migrate == nil || !stepfailure.IsMomentary(err) || attemptCount == maxMigrationAttemptCount, err
 	})
 	flushCtx, cancel := context.WithTimeout(ctx, eventFlushTimeout)
 	defer cancel()

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
+	"github.com/gang-cluster/gang/internal/streamcheck"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -207,9 +209,9 @@ func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
 	for _, answer := range captured {
 		counters = append(counters, answer.Counters...)
 	}
-	err := vnetpb.VerifyCounters(counters)
+	err := streamcheck.VerifyCounters(counters)
 	if err != nil {
-		c.failOperation(owner, workerpb.NewFailure(workerpb.Transient, err))
+		c.failOperation(owner, stepfailure.New(workerpb.Transient, err))
 	}
 	return err == nil
 }
@@ -217,7 +219,7 @@ func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
 func (t *cut) commit(c *Coordinator, saved results) {
 	checkpoint, err := c.assembleCheckpoint(t.number, saved, len(c.job.Ranks))
 	if err != nil {
-		c.failOperation(t, workerpb.NewFailure(workerpb.Broken, err))
+		c.failOperation(t, stepfailure.New(workerpb.Broken, err))
 		return
 	}
 	checkpoint.CutTime = timestamppb.New(t.freezeTime)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -91,7 +92,7 @@ func (e *ending) fail(failure *workerpb.Failure) {
 	if e.stopRequest != nil {
 		e.decideFromStopRequest(failure.Message)
 	}
-	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: failure.ExitCode, Reason: failure.Message, Cause: failure.BuildCause()}, 0)
+	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: failure.ExitCode, Reason: failure.Message, Cause: stepfailure.BuildCause(failure)}, 0)
 }
 
 func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -231,7 +232,7 @@ func (c *Coordinator) checkRequiredHosts(owner protocol) {
 			timeout = min(max(reportUptime-current.startUptime, timeouts.Candidate), timeout)
 		}
 		if c.hosts[host] == nil && c.detector.uptime-reportUptime > timeout {
-			c.failOperation(owner, workerpb.NewHostFailure(workerpb.Transient, host, fmt.Errorf("no answer for %v", timeout.Round(time.Millisecond))))
+			c.failOperation(owner, stepfailure.NewForHost(workerpb.Transient, host, fmt.Errorf("no answer for %v", timeout.Round(time.Millisecond))))
 			return
 		}
 	}
@@ -245,7 +246,7 @@ func (c *Coordinator) timeOutStep(owner protocol, current *step) {
 		}
 	}
 	cause := fmt.Errorf("a step of operation %d timed out", owner.getOperation().number)
-	c.failOperation(owner, workerpb.NewHostFailure(workerpb.Transient, overdueHosts[0], cause))
+	c.failOperation(owner, stepfailure.NewForHost(workerpb.Transient, overdueHosts[0], cause))
 	if current.isSave() {
 		c.handleStalledSave(current, overdueHosts)
 	}

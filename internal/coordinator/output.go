@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -96,7 +97,7 @@ func (o *outputSave) completeStep(c *Coordinator, answers results) {
 	}
 	checkpoint, err := c.assembleCheckpoint(o.number, answers, 0)
 	if err != nil {
-		c.failOperation(o, workerpb.NewFailure(workerpb.Broken, err))
+		c.failOperation(o, stepfailure.New(workerpb.Broken, err))
 		return
 	}
 	o.phase = cutCommitting
@@ -121,7 +122,7 @@ func (*outputSave) end(c *Coordinator, cause error) {
 		c.endWithoutOutput(e.stopRequest, cause)
 	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
 		if !errors.Is(cause, ErrRefused) {
-			failure := workerpb.NewFailure(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
+			failure := stepfailure.New(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
 			failure.Host = c.job.Coordinator
 			if faultyHost := getFaultyHost(cause); slices.Contains(e.outputHosts, faultyHost) {
 				failure.Host = faultyHost
@@ -134,7 +135,7 @@ func (*outputSave) end(c *Coordinator, cause error) {
 }
 
 func getFinalSavePeriod(cause error) time.Duration {
-	if workerpb.ClassifyError(cause, workerpb.Transient).Reporter != "" {
+	if stepfailure.Classify(cause, workerpb.Transient).Reporter != "" {
 		return isolatedFinalSavePeriod
 	}
 	return finalSavePeriod

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -60,7 +61,7 @@ func (c *Coordinator) sendCommands(hosts []string, operation uint64, commands []
 			result, _ := reply.Message.(*workerpb.Result)
 			failure := result.GetFailure()
 			if reply.Err != nil {
-				failure = workerpb.NewLinkFailure(c.job.Coordinator, host, reply.Err)
+				failure = stepfailure.NewForLink(c.job.Coordinator, host, reply.Err)
 			}
 			answers[index] = result
 			pendingCount--

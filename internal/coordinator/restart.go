@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -17,9 +18,9 @@ func (c *Coordinator) requestRestart(reason string, suspectHosts ...string) {
 
 // restartAfter ends the incarnation, and passes on the host to which cause is attributed.
 func (c *Coordinator) restartAfter(cause error) {
-	failure := workerpb.ClassifyError(cause, workerpb.Transient)
+	failure := stepfailure.Classify(cause, workerpb.Transient)
 	if failure.Reporter == "" {
-		request := &gangpb.RequestRestartRequest{Reason: failure.Message, Cause: failure.BuildCause()}
+		request := &gangpb.RequestRestartRequest{Reason: failure.Message, Cause: stepfailure.BuildCause(failure)}
 		if failure.Host != "" {
 			request.SuspectHosts = []string{failure.Host}
 		}
@@ -61,7 +62,7 @@ func (c *Coordinator) restartUnlessFatal(cause error) {
 	if cause == nil || errors.Is(cause, ErrEnding) {
 		return
 	}
-	if failure := workerpb.ClassifyError(cause, workerpb.Transient); failure.Kind != workerpb.Fatal {
+	if failure := stepfailure.Classify(cause, workerpb.Transient); failure.Kind != workerpb.Fatal {
 		c.restartAfter(failure)
 	}
 }

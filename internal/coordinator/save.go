@@ -9,6 +9,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/liveness"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -73,7 +74,7 @@ func (c *Coordinator) handleStalledSave(save *step, overdueHosts []string) {
 // job would wait out: a delayed duplicate of a refused request may still commit, after which the leader
 // refuses every commit of this incarnation.
 func (c *Coordinator) handleCommitRefusal(owner protocol, refusal error) {
-	c.failOperation(owner, workerpb.NewFailure(workerpb.Transient, refusal))
+	c.failOperation(owner, stepfailure.New(workerpb.Transient, refusal))
 }
 
 func (c *Coordinator) getNextCheckpointID() uint64 {

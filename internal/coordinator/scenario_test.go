@@ -16,6 +16,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/coordinator"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -190,7 +191,7 @@ func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
 		case kind != "":
 			failureKind := workerpb.FailureKind(workerpb.FailureKind_value["FAILURE_KIND_"+strings.ToUpper(kind)])
 			faultyHost := cmp.Or(getArgument[string](t, data, "faulty"), request.Host)
-			reply.Message = &workerpb.Result{Failure: workerpb.NewHostFailure(failureKind, faultyHost, errors.New(kind+" failure"))}
+			reply.Message = &workerpb.Result{Failure: stepfailure.NewForHost(failureKind, faultyHost, errors.New(kind+" failure"))}
 		default:
 			reply.Message = s.buildSuccess(request)
 			if result, isResult := reply.Message.(*workerpb.Result); isResult {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -116,7 +117,7 @@ func (c *Coordinator) backOffAfterAbort(cause error) {
 	s := &c.schedule
 	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
 	s.abortCount++
-	if failure := workerpb.ClassifyError(cause, workerpb.Transient); failure.Host != "" {
+	if failure := stepfailure.Classify(cause, workerpb.Transient); failure.Host != "" {
 		s.failedReplicas = append(s.failedReplicas, failedReplica{host: failure.Host, reporter: failure.Reporter, time: c.now})
 	}
 	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
@@ -141,7 +142,7 @@ func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
 }
 
 func getFaultyHost(cause error) string {
-	return workerpb.ClassifyError(cause, workerpb.Transient).Host
+	return stepfailure.Classify(cause, workerpb.Transient).Host
 }
 
 func getLatest(a, b time.Time) time.Time {

@@ -10,6 +10,7 @@ import (
 	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vnet"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
@@ -70,7 +71,7 @@ func (r *Rank) classifyCaptureError(err error) error {
 	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
 	if ok && unsupported.Transient && !unsupported.External || errors.Is(err, vnet.ErrTransientState) {
 		if r.unsupportedCount++; r.unsupportedCount >= maxUnsupportedCount {
-			return workerpb.NewFailure(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
+			return stepfailure.New(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
 		}
 	}
 	return classifyError(err)

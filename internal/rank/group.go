@@ -18,6 +18,7 @@ import (
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/pmi"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/memory"
 	"github.com/gang-cluster/gang/internal/vnet"
@@ -93,7 +94,7 @@ func listLocations(job *gangpb.Job) []vnet.Location {
 }
 
 func (g *group) reportBroken(err error) {
-	g.config.OnFailure(workerpb.NewFailure(workerpb.Broken, fmt.Errorf("host %s: %w", g.host.Name, err)))
+	g.config.OnFailure(stepfailure.New(workerpb.Broken, fmt.Errorf("host %s: %w", g.host.Name, err)))
 }
 
 func (g *group) SetPlacement(operation uint64, job *gangpb.Job) {
@@ -125,9 +126,9 @@ func classifyError(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, vnet.ErrStreamFailed):
-		return workerpb.NewFailure(workerpb.Broken, err)
+		return stepfailure.New(workerpb.Broken, err)
 	case errors.Is(err, vnet.ErrUnsupported) || isPermanentlyUnsupported(err):
-		return workerpb.NewFailure(workerpb.Fatal, err)
+		return stepfailure.New(workerpb.Fatal, err)
 	case errors.Is(err, vnet.ErrTransient) || errors.Is(err, vnet.ErrTransientState) || errors.As(err, new(*vm.UnsupportedError)):
 		return &workerpb.Failure{Kind: workerpb.Transient, Message: err.Error(), IsMomentary: true}
 	default:

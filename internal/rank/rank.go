@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
@@ -121,7 +122,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	}
 	config, err := guestenv.BuildSandboxConfig(job, mountPath, host.HiddenPaths)
 	if err != nil {
-		return workerpb.NewHostFailure(workerpb.Fatal, host.Name, err)
+		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
 	}
 	config.OrphanTimeout = orphanTimeout
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)

@@ -10,6 +10,7 @@ import (
 	"github.com/gang-cluster/gang/internal/guestenv"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/vm"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/vnet"
@@ -107,7 +108,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 		machine, err = vm.Launch(ctx, r.vmConfig, commands[0], r.endpoint.Serve)
 	}
 	if errors.Is(err, sandbox.ErrCannotExecute) {
-		failure := workerpb.NewHostFailure(workerpb.Fatal, r.group.host.Name, err)
+		failure := stepfailure.NewForHost(workerpb.Fatal, r.group.host.Name, err)
 		failure.ExitCode = guestenv.GetLaunchExitCode(err)
 		return failure
 	}

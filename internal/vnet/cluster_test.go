@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/streamcheck"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
@@ -133,7 +134,7 @@ func (n *network) captureEndpoints(getEndpoint func(rank int) *Endpoint) ([]*vne
 	if err != nil {
 		return nil, err
 	}
-	return states, vnetpb.VerifyCounters(slices.Concat(counters...))
+	return states, streamcheck.VerifyCounters(slices.Concat(counters...))
 }
 
 // cluster is a network with a guest for each rank.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/internal/pacing"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -108,7 +109,7 @@ func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *
 		return forEachMember(ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Freeze(ctx) })
 	case sequencer.ResumeRanks:
 		if err := forEachMember(j.ctx, j.listMembers(), func(_ context.Context, m *member) error { return m.Resume() }); err != nil {
-			return workerpb.NewFailure(workerpb.Broken, err)
+			return stepfailure.New(workerpb.Broken, err)
 		}
 	case sequencer.DeliverSignals:
 		j.deliverSignals(action.Signals)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -168,7 +169,7 @@ func (s *saver) startImage(name, replica string, write writeImageFunc, record fu
 // classifyStoreError restarts the job if this host has lost blocks that its next images inherit.
 func classifyStoreError(err error) error {
 	if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrWiped) {
-		failure := workerpb.NewFailure(workerpb.Broken, err)
+		failure := stepfailure.New(workerpb.Broken, err)
 		failure.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost}
 		return failure
 	}
@@ -193,9 +194,9 @@ func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generati
 	tasks.Go(func() (err error) {
 		if replicaStoreID, err = image.Replicate(ctx, replicaAddress, generation); err != nil {
 			if errors.Is(err, store.ErrUnavailable) {
-				return workerpb.NewLinkFailure(c.Name, replica, err)
+				return stepfailure.NewForLink(c.Name, replica, err)
 			}
-			return workerpb.NewHostFailure(workerpb.Transient, replica, err)
+			return stepfailure.NewForHost(workerpb.Transient, replica, err)
 		}
 		return nil
 	})

@@ -22,6 +22,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/liveness"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
 	"github.com/gang-cluster/gang/internal/worker/sequencer"
@@ -150,7 +151,7 @@ func (h *Host) getJob(ctx context.Context, target *gangpb.JobIncarnation) (*job,
 			return nil, ctx.Err()
 		case <-expired:
 			cause := fmt.Errorf("incarnation %d of job %s is not assigned to this host", target.GetIncarnation(), target.GetJobId())
-			return nil, workerpb.NewFailure(workerpb.Stale, cause)
+			return nil, stepfailure.New(workerpb.Stale, cause)
 		}
 	}
 }
@@ -210,9 +211,9 @@ func (h *Host) Execute(ctx context.Context, command *workerpb.Command) (*workerp
 
 // describeFailure attributes err to this host, unless err is attributed to another or to the program.
 func (c *Config) describeFailure(err error) *workerpb.Failure {
-	failure := workerpb.ClassifyError(err, workerpb.Transient)
+	failure := stepfailure.Classify(err, workerpb.Transient)
 	if failure.Host == "" && failure.Kind != workerpb.Fatal {
-		return workerpb.NewHostFailure(failure.Kind, c.Name, err)
+		return stepfailure.NewForHost(failure.Kind, c.Name, err)
 	}
 	return failure
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -148,7 +149,7 @@ func (a *archiver) listSources(ctx context.Context, addresses map[string]string)
 		tasks.Go(func() error {
 			digests, err := a.listPeerFiles(ctx, address)
 			if err != nil {
-				return workerpb.NewHostFailure(workerpb.Transient, host, fmt.Errorf("list the host files: %w", err))
+				return stepfailure.NewForHost(workerpb.Transient, host, fmt.Errorf("list the host files: %w", err))
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/hostfile"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/timedcall"
 	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
@@ -214,7 +215,7 @@ func (j *job) recordFailure(err error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.failure == nil && j.ctx.Err() == nil {
-		j.failure = workerpb.ClassifyError(err, workerpb.Broken)
+		j.failure = stepfailure.Classify(err, workerpb.Broken)
 		// A broken connection may be the fault of either end, but an error of a local file is this host's.
 		isLocal := j.failure.Cause.GetKind() == gangpb.CauseDiskFull || errors.As(err, new(*os.PathError))
 		if isLocal && j.failure.Host == "" {

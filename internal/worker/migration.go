@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -126,7 +127,7 @@ func (j *job) receiveRanks(current *operation, step *workerpb.Receive, result *w
 	}
 	if err := tasks.Wait(); err != nil {
 		// The source is intact, so no failure here is fatal to the job.
-		return workerpb.NewFailure(workerpb.Transient, getCause(watchedCtx, err))
+		return stepfailure.New(workerpb.Transient, getCause(watchedCtx, err))
 	}
 	result.Pids = listPIDs(slices.Collect(maps.Values(current.arriving)))
 	return nil

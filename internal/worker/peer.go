@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/internal/liveness"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -28,7 +29,7 @@ func (c *Config) watchPeer(ctx context.Context, host, address string, timeout ti
 	go c.watchStore(ctx, address, watchdog.RecordAnswer)
 	go func() {
 		if watchdog.WaitForSilence(ctx, func() time.Duration { return timeout }) {
-			cancel(workerpb.NewLinkFailure(c.Name, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
+			cancel(stepfailure.NewForLink(c.Name, host, fmt.Errorf("no answer to host %s for %v", c.Name, timeout)))
 		}
 	}()
 	return ctx, func() { cancel(nil) }

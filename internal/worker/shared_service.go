@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/joblog"
 	"github.com/gang-cluster/gang/internal/pmi/pmipb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -88,7 +89,7 @@ func (h *Host) AppendLog(_ context.Context, request *workerpb.AppendLogRequest) 
 		err = shared.log.Append(request.Output, request.EndOfStream)
 	}
 	if err != nil {
-		j.recordFailure(workerpb.NewHostFailure(workerpb.Broken, h.config.Name, fmt.Errorf("append to the job's log: %w", err)))
+		j.recordFailure(stepfailure.NewForHost(workerpb.Broken, h.config.Name, fmt.Errorf("append to the job's log: %w", err)))
 		return nil, err
 	}
 	return &emptypb.Empty{}, nil

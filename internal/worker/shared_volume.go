@@ -17,6 +17,7 @@ import (
 	"github.com/gang-cluster/gang/internal/jobfs"
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -354,5 +355,5 @@ func (j *job) recordDirectoryFailure(description *gangpb.Job, err error) {
 }
 
 func (j *job) recordFatalFailure(err error) {
-	j.recordFailure(workerpb.NewFailure(workerpb.Fatal, err))
+	j.recordFailure(stepfailure.New(workerpb.Fatal, err))
 }

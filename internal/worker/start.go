@@ -14,6 +14,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/sparse"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -130,7 +131,7 @@ func DescribeRestoreError(description *gangpb.Job, image string, err error) erro
 	if slices.Contains(description.Cause.ListLostImages(checkpointID), image) {
 		kind = workerpb.Fatal
 	}
-	failure := workerpb.NewFailure(kind, err)
+	failure := stepfailure.New(kind, err)
 	failure.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost, Image: image, CheckpointId: checkpointID}
 	return failure
 }

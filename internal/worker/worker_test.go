@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -87,7 +88,7 @@ func TestLostImageIsFatalOnlyAfterARestart(t *testing.T) {
 		h.a.Assign([]*gangpb.JobIncarnation{h.getIncarnation()})
 		result := h.execute(h.a, h.addFence(1, h.newPrepare()))
 		h.expectFailure(result, expected)
-		if h.job.Cause = result.Failure.BuildCause(); h.job.Cause.Kind != gangpb.CauseImageLost || h.job.Cause.Image != "rank 0" {
+		if h.job.Cause = stepfailure.BuildCause(result.Failure); h.job.Cause.Kind != gangpb.CauseImageLost || h.job.Cause.Image != "rank 0" {
 			t.Errorf("cause is %v, expected the loss of the image of rank 0", h.job.Cause)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/store"
 	hostworker "github.com/gang-cluster/gang/internal/worker"
 	"github.com/gang-cluster/gang/internal/worker/sequencer"
@@ -23,7 +24,7 @@ const (
 var runningState = rankState{rankOutput: rankOutput{step: -1}}
 
 var (
-	errStreamBroken   = workerpb.NewFailure(workerpb.Broken, errors.New("a stream was reset"))
+	errStreamBroken   = stepfailure.New(workerpb.Broken, errors.New("a stream was reset"))
 	errTransientState = errors.New("a rank is in a state that cannot be saved")
 )
 
@@ -310,13 +311,13 @@ func (a *agent) pinOnTwoHosts(taken *image, replica *host, complete func(error))
 	saved, local := &gangpb.SavedImage{Reference: taken.reference}, a.host.store
 	a.schedule(a.process, max(a.drawDiskTime(local), a.drawDiskTime(replica.store)), func() {
 		if err := local.addPin(a.now, taken, taken.generation); errors.Is(err, store.ErrWiped) {
-			complete(workerpb.NewFailure(workerpb.Broken, err))
+			complete(stepfailure.New(workerpb.Broken, err))
 		} else if err != nil {
 			complete(err)
 		} else if !a.isReachable(&a.host.node, &replica.node) {
-			a.schedule(a.process, a.drawPeerTimeout(), func() { complete(workerpb.NewLinkFailure(a.host.name, replica.name, errNoAnswer)) })
+			a.schedule(a.process, a.drawPeerTimeout(), func() { complete(stepfailure.NewForLink(a.host.name, replica.name, errNoAnswer)) })
 		} else if err := replica.store.addPin(a.now, taken, taken.generation); err != nil {
-			complete(workerpb.NewHostFailure(workerpb.Transient, replica.name, err))
+			complete(stepfailure.NewForHost(workerpb.Transient, replica.name, err))
 		} else {
 			saved.Holders = []*gangpb.Holder{{Host: a.host.name, StoreId: local.id}, {Host: replica.name, StoreId: replica.store.id}}
 			complete(nil)

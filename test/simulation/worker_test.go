@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -83,7 +84,7 @@ func (w *worker) apply(effects sequencer.Effects) {
 		delete(w.responders, step)
 	}
 	if effects.Failure != nil && w.failure == nil {
-		w.failure = workerpb.ClassifyError(effects.Failure, workerpb.Broken)
+		w.failure = stepfailure.Classify(effects.Failure, workerpb.Broken)
 	}
 	if effects.IsClosed {
 		w.free()
@@ -179,7 +180,7 @@ func (a *agent) execute(target incarnation, command *workerpb.Command, deadline 
 		respond(response{message: result})
 	}
 	if w == nil {
-		answer(workerpb.NewFailure(workerpb.Stale, fmt.Errorf("%v is not assigned to this host", target)))
+		answer(stepfailure.New(workerpb.Stale, fmt.Errorf("%v is not assigned to this host", target)))
 		return
 	}
 	w.responders[step] = answer
@@ -187,9 +188,9 @@ func (a *agent) execute(target incarnation, command *workerpb.Command, deadline 
 }
 
 func (a *agent) describeFailure(err error) *workerpb.Failure {
-	failure := workerpb.ClassifyError(err, workerpb.Transient)
+	failure := stepfailure.Classify(err, workerpb.Transient)
 	if failure.Host == "" && failure.Kind != workerpb.Fatal {
-		return workerpb.NewHostFailure(failure.Kind, a.host.name, err)
+		return stepfailure.NewForHost(failure.Kind, a.host.name, err)
 	}
 	return failure
 }

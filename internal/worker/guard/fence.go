@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -37,9 +38,9 @@ func (f *Fence) Admit(command *workerpb.Command) error {
 	switch index := f.findOperation(command.Operation); {
 	case isFinish:
 	case index < 0:
-		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", command.Operation))
+		return stepfailure.New(workerpb.Stale, fmt.Errorf("operation %d is over", command.Operation))
 	case command.Sequence <= f.open[index].sequence:
-		return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("command sequence %d, expected more than %d", command.Sequence, f.open[index].sequence))
+		return stepfailure.New(workerpb.Stale, fmt.Errorf("command sequence %d, expected more than %d", command.Sequence, f.open[index].sequence))
 	default:
 		f.open[index].sequence = command.Sequence
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -17,7 +18,7 @@ const (
 	unwatchedSaveTimeout = 30 * time.Second
 )
 
-var errClosed error = workerpb.NewFailure(workerpb.Stale, errors.New("the incarnation is over on this host"))
+var errClosed error = stepfailure.New(workerpb.Stale, errors.New("the incarnation is over on this host"))
 
 type assignmentPhase int
 

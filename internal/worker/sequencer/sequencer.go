@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -239,5 +240,5 @@ func (s *Sequencer) answer(step *Step, err error) {
 }
 
 func newStaleError(o *operation) error {
-	return workerpb.NewFailure(workerpb.Stale, fmt.Errorf("operation %d is over", o.number))
+	return stepfailure.New(workerpb.Stale, fmt.Errorf("operation %d is over", o.number))
 }

@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/guard"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
-var errRanksGone = workerpb.NewFailure(workerpb.Broken, errors.New("the job's ranks are gone from this host"))
+var errRanksGone = stepfailure.New(workerpb.Broken, errors.New("the job's ranks are gone from this host"))
 
 // task is a list of actions that run one after another: those of a step, or of an operation's release.
 type task struct {

@@ -1,9 +1,11 @@
-// Package vnetpb holds the saved state and the wire formats of the virtual network.
-package vnetpb
+// Package streamcheck verifies that the streams of a cut have lost and duplicated no byte.
+package streamcheck
 
 import (
 	"errors"
 	"fmt"
+
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
 // endKey is a comparable StreamEnd.
@@ -12,12 +14,12 @@ type endKey struct {
 	isInitiator bool
 }
 
-func newEndKey(end *StreamEnd) endKey { return endKey{end.GetStreamId(), end.GetIsInitiator()} }
+func newEndKey(end *vnetpb.StreamEnd) endKey { return endKey{end.GetStreamId(), end.GetIsInitiator()} }
 
 // VerifyCounters checks that the counters of all ranks describe a consistent cut: every stream has
 // both ends or is finished, and for each TCP direction written == consumed + captured.
-func VerifyCounters(allCounters []*StreamCounters) error {
-	byEnd := make(map[endKey]*StreamCounters, len(allCounters))
+func VerifyCounters(allCounters []*vnetpb.StreamCounters) error {
+	byEnd := make(map[endKey]*vnetpb.StreamCounters, len(allCounters))
 	for _, counters := range allCounters {
 		end := newEndKey(counters.End)
 		if other := byEnd[end]; other != nil {
@@ -34,7 +36,7 @@ func VerifyCounters(allCounters []*StreamCounters) error {
 	return nil
 }
 
-func verifyDirection(sender, receiver *StreamCounters) error {
+func verifyDirection(sender, receiver *vnetpb.StreamCounters) error {
 	switch {
 	case sender == nil && receiver.Finished:
 		return nil

@@ -1,9 +1,13 @@
-package vnetpb
+package streamcheck
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
+)
 
 func TestVerifyCounters(t *testing.T) {
-	type counters = []*StreamCounters
+	type counters = []*vnetpb.StreamCounters
 	for name, test := range map[string]struct {
 		change  func(counters) counters
 		isValid bool
@@ -17,8 +21,8 @@ func TestVerifyCounters(t *testing.T) {
 		"one end finished": {func(c counters) counters { c[0].Finished = true; return c }, false},
 	} {
 		err := VerifyCounters(test.change(counters{
-			{End: &StreamEnd{StreamId: 1, IsInitiator: true}, HasByteCounts: true, WrittenBytes: 10, ConsumedBytes: 1, CapturedBytes: 2},
-			{End: &StreamEnd{StreamId: 1}, Rank: 1, HasByteCounts: true, WrittenBytes: 3, ConsumedBytes: 4, CapturedBytes: 6},
+			{End: &vnetpb.StreamEnd{StreamId: 1, IsInitiator: true}, HasByteCounts: true, WrittenBytes: 10, ConsumedBytes: 1, CapturedBytes: 2},
+			{End: &vnetpb.StreamEnd{StreamId: 1}, Rank: 1, HasByteCounts: true, WrittenBytes: 3, ConsumedBytes: 4, CapturedBytes: 6},
 		}))
 		if (err == nil) != test.isValid {
 			t.Errorf("%s: error is %v, expected valid=%t", name, err, test.isValid)
