@@ -18,6 +18,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/config"
 	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/transport"
 )
 
@@ -132,7 +133,7 @@ func (b *backoff) getNextDelay() time.Duration {
 	if b.delay == 0 {
 		b.firstFailure = time.Now()
 	}
-	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	b.delay = retry.DoubleDelay(b.delay, minRetryDelay, maxRetryDelay)
 	return b.delay
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/gang-cluster/gang/internal/pki"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/worker"
 )
 
@@ -84,23 +85,12 @@ func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, s
 		return status.Errorf(codes.FailedPrecondition, "job %s has no saved directory", job.Id)
 	}
 	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
-		writer := bufio.NewWriterSize(chunkWriter{stream}, chunkSize)
+		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
 		if err := jobfs.ExportChanges(ctx, image, writer, request.RestoredInputs...); err != nil {
 			return err
 		}
 		return writer.Flush()
 	})
-}
-
-type chunkWriter struct {
-	stream grpc.ServerStreamingServer[gangpb.Chunk]
-}
-
-func (w chunkWriter) Write(data []byte) (int, error) {
-	if err := w.stream.Send(&gangpb.Chunk{Data: data}); err != nil {
-		return 0, err
-	}
-	return len(data), nil
 }
 
 func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.ServerStreamingServer[gangpb.LogBatch]) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/liveness"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
@@ -29,7 +30,7 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 	timeout := min(max(c.estimateCutDuration(), timeouts.MinReplica), timeouts.MaxReplica)
 	// The aborts may stem from the overload that has extended timeouts already.
 	limit := liveness.ComputeTimeouts(c.detector.configuredTimeout * liveness.MaxFactor).MaxReplica
-	return min(timeout<<min(c.schedule.abortCount, maxDoublingCount), limit)
+	return retry.ComputeBackoff(timeout, min(c.schedule.abortCount, maxDoublingCount), limit)
 }
 
 func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.CheckpointPlan) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/scheduler"
 	"github.com/gang-cluster/gang/internal/stepfailure"
 	"github.com/gang-cluster/gang/internal/worker/guard"
@@ -115,7 +116,7 @@ func (c *Coordinator) recordCommittedCut(duration time.Duration) {
 // backOffAfterAbort delays the next attempt and avoids the host to which the failure is attributed.
 func (c *Coordinator) backOffAfterAbort(cause error) {
 	s := &c.schedule
-	s.retryTime = c.now.Add(min(maxCutBackoff, minCutBackoff<<min(s.abortCount, 16)))
+	s.retryTime = c.now.Add(retry.ComputeBackoff(minCutBackoff, s.abortCount, maxCutBackoff))
 	s.abortCount++
 	if failure := stepfailure.Classify(cause, workerpb.Transient); failure.Host != "" {
 		s.failedReplicas = append(s.failedReplicas, failedReplica{host: failure.Host, reporter: failure.Reporter, time: c.now})

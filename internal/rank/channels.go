@@ -2,7 +2,6 @@ package rank
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/pidfd"
 	"github.com/gang-cluster/gang/internal/pmi"
 	"github.com/gang-cluster/gang/internal/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/vm"
@@ -162,12 +162,8 @@ func (c *channels) capture(ctx, rankCtx context.Context, files []vm.ExternalFile
 }
 
 func duplicateGuestFile(file vm.ExternalFile) (*os.File, error) {
-	pidfd, err := unix.PidfdOpen(file.PID, 0)
+	descriptor, err := pidfd.FetchDescriptor(file.PID, file.Descriptor)
 	if err != nil {
-		return nil, os.NewSyscallError("pidfd_open", err)
-	}
-	descriptor, err := unix.PidfdGetfd(pidfd, file.Descriptor, 0)
-	if err := errors.Join(os.NewSyscallError("pidfd_getfd", err), unix.Close(pidfd)); err != nil {
 		return nil, err
 	}
 	return os.NewFile(uintptr(descriptor), "guest file"), nil

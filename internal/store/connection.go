@@ -3,7 +3,6 @@ package store
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/frame"
 	"github.com/gang-cluster/gang/internal/liveness"
 	"github.com/gang-cluster/gang/internal/pacing"
 	"github.com/gang-cluster/gang/internal/store/storepb"
@@ -23,9 +23,8 @@ import (
 
 const (
 	protocolVersion = 3
-	// A frame is the lengths of its header and payload (32 bits each), a protobuf header and the payload.
-	framePrefixSize = 8
-	maxHeaderSize   = 64 << 10
+	// maxHeaderSize bounds the message of a frame.
+	maxHeaderSize = 64 << 10
 	// writeChunkSize is the progress that a write must make within the connection's timeout.
 	writeChunkSize = 256 << 10
 
@@ -92,21 +91,19 @@ func (c *connection) send(header proto.Message, payload []byte) error {
 	return c.sendPaced(context.Background(), header, payload, nil)
 }
 
-// sendPaced writes payload as frame allows. The time for which it waits for that is not silence of the peer.
-func (c *connection) sendPaced(ctx context.Context, header proto.Message, payload []byte, frame *pacing.Frame) error {
-	defer frame.End()
-	prefix, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, framePrefixSize), header)
+// sendPaced writes payload as paced allows. The time for which it waits for that is not silence of the peer.
+func (c *connection) sendPaced(ctx context.Context, header proto.Message, payload []byte, paced *pacing.Frame) error {
+	defer paced.End()
+	head, err := frame.EncodeHead(nil, header, len(payload))
 	if err != nil {
 		return err
 	}
-	binary.LittleEndian.PutUint32(prefix, uint32(len(prefix)-framePrefixSize))
-	binary.LittleEndian.PutUint32(prefix[4:], uint32(len(payload)))
 	c.sendMu.Lock()
 	defer c.sendMu.Unlock()
-	err = c.write(prefix)
+	err = c.write(head)
 	for err == nil && len(payload) > 0 {
 		var length int
-		if length, err = frame.WaitForChunk(ctx, c.conn, len(payload)); err == nil {
+		if length, err = paced.WaitForChunk(ctx, c.conn, len(payload)); err == nil {
 			err, payload = c.write(payload[:length]), payload[length:]
 		}
 	}
@@ -149,11 +146,10 @@ func (c *connection) startKeepalives() (stop func()) {
 
 // receiveFrame decodes a frame into header and a prefix of buffer, which it returns.
 func receiveFrame(reader io.Reader, header proto.Message, buffer []byte) (payload []byte, err error) {
-	var prefix [framePrefixSize]byte
-	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+	headerSize, payloadSize, err := frame.ReadPrefix(reader)
+	if err != nil {
 		return nil, err
 	}
-	headerSize, payloadSize := binary.LittleEndian.Uint32(prefix[:]), binary.LittleEndian.Uint32(prefix[4:])
 	if headerSize > maxHeaderSize || uint64(payloadSize) > uint64(len(buffer)) {
 		return nil, fmt.Errorf("frame has a header of %d and a payload of %d bytes, expected at most %d and %d: %w",
 			headerSize, payloadSize, maxHeaderSize, len(buffer), ErrInvalid)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/frame"
 	"github.com/gang-cluster/gang/internal/store/storepb"
 )
 
@@ -53,7 +54,7 @@ func FuzzRequest(f *testing.F) {
 	header, _ := proto.Marshal(&storepb.Request{Operation: &storepb.Request_Put{Put: &storepb.Put{
 		Runs: []*storepb.PageRun{{SegmentId: 1, PageCount: 1}}, Checksum: xxh3.Hash(page)}}})
 	f.Add(slices.Concat(binary.LittleEndian.AppendUint64(nil, pageSize<<32|uint64(len(header))), header, page))
-	f.Add(bytes.Repeat([]byte{0xff}, framePrefixSize))
+	f.Add(bytes.Repeat([]byte{0xff}, frame.PrefixSize))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var request storepb.Request
 		payload, err := receiveFrame(bytes.NewReader(frame), &request, make([]byte, 2*pageSize))

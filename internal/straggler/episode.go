@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gang-cluster/gang/internal/retry"
 	"github.com/gang-cluster/gang/internal/straggler/detection"
 )
 
@@ -82,7 +83,7 @@ type backoff struct {
 }
 
 func (b backoff) extend(now time.Time, firstDelay time.Duration) backoff {
-	delay := min(max(firstDelay, 2*b.delay), maxBackoff)
+	delay := retry.DoubleDelay(b.delay, firstDelay, maxBackoff)
 	return backoff{delay: delay, end: now.Add(delay)}
 }
 

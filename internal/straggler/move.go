@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -72,7 +74,7 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 		m.reportAssessment(now, finished.attempt, resultSkipped, describeRefusal(action, outcome.Err.Error()))
 	default:
 		host.failedMoveCount++
-		host.moveRetryTime = now.Add(min(retryDelay<<min(host.failedMoveCount, 16), maxBackoff))
+		host.moveRetryTime = now.Add(retry.ComputeBackoff(retryDelay, host.failedMoveCount, maxBackoff))
 		message := fmt.Sprintf("could not %s to take %s off %s: %v", action.Kind, formatRanks(action.Ranks), action.Host, outcome.Err)
 		m.reportAssessment(now, finished.attempt, resultFailed, message)
 	}

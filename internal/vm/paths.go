@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/pidfd"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 )
 
@@ -133,13 +134,8 @@ func (h handle) close() { unix.Close(int(h)) }
 
 // fetchDescriptor duplicates a descriptor of another process.
 func fetchDescriptor(pid, number int) (handle, error) {
-	pidfd, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return -1, os.NewSyscallError("pidfd_open", err)
-	}
-	defer unix.Close(pidfd)
-	descriptor, err := unix.PidfdGetfd(pidfd, number, 0)
-	return handle(descriptor), os.NewSyscallError("pidfd_getfd", err)
+	descriptor, err := pidfd.FetchDescriptor(pid, number)
+	return handle(descriptor), err
 }
 
 // useHandle calls function with the descriptor of file. File.Fd would make it blocking.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/pidfd"
 	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
 )
 
@@ -27,7 +28,7 @@ type ExternalFile struct {
 }
 
 func (f ExternalFile) fetch() (int, error) {
-	descriptor, err := fetchDescriptor(f.PID, f.Descriptor)
+	descriptor, err := pidfd.FetchThreadDescriptor(f.PID, f.Descriptor)
 	if err != nil {
 		return -1, fmt.Errorf("fetch descriptor %d of process %d: %w", f.Descriptor, f.PID, err)
 	}

@@ -36,21 +36,6 @@ func getFileID(descriptor int) (uint64, error) {
 	return stat.Ino, err
 }
 
-// fetchDescriptor duplicates a descriptor of the thread that has the given ID. Before Linux 6.9 it
-// returns EINVAL unless that is the main thread of its process.
-func fetchDescriptor(threadID, descriptor int) (int, error) {
-	const pidfdThread = unix.O_EXCL
-	process, err := unix.PidfdOpen(threadID, pidfdThread)
-	if errors.Is(err, unix.EINVAL) {
-		process, err = unix.PidfdOpen(threadID, 0)
-	}
-	if err != nil {
-		return -1, err
-	}
-	defer closeDescriptors(process)
-	return unix.PidfdGetfd(process, descriptor, 0)
-}
-
 // pollDescriptor returns the events that are ready within timeout. A signal can end it early.
 func pollDescriptor(descriptor int, events int16, timeout time.Duration) int16 {
 	entries := []unix.PollFd{{Fd: int32(descriptor), Events: events}}

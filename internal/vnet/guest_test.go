@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/pidfd"
 	"github.com/gang-cluster/gang/internal/vm/sandbox"
 )
 
@@ -242,7 +243,7 @@ func (g *guest) getOption(descriptor, level, name, size int) []byte {
 
 // useSocket runs operation on a duplicate of the guest's descriptor.
 func (g *guest) useSocket(descriptor int, operation func(duplicate int)) {
-	duplicate := must(fetchDescriptor(g.pid, descriptor))
+	duplicate := must(pidfd.FetchThreadDescriptor(g.pid, descriptor))
 	defer closeDescriptors(duplicate)
 	operation(duplicate)
 }

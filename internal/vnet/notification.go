@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/pidfd"
 )
 
 // errRestartSyscall is the kernel's ERESTARTSYS. It may be returned only to a thread with a pending
@@ -107,11 +109,11 @@ func (n *notification) readProcField(file, name string) (string, error) {
 
 // fetchCallerDescriptor duplicates a descriptor of the calling thread.
 func (n *notification) fetchCallerDescriptor(number int) (int, error) {
-	descriptor, err := fetchDescriptor(int(n.threadID), number)
+	descriptor, err := pidfd.FetchThreadDescriptor(int(n.threadID), number)
 	if errors.Is(err, unix.EINVAL) {
 		field, _ := n.readProcField("status", "Tgid")
 		pid, _ := strconv.Atoi(field)
-		descriptor, err = fetchDescriptor(pid, number)
+		descriptor, err = pidfd.FetchThreadDescriptor(pid, number)
 	}
 	if err != nil {
 		return -1, err

@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/internal/hostfile"
 	"github.com/gang-cluster/gang/internal/sparse"
 	"github.com/gang-cluster/gang/internal/stepfailure"
+	"github.com/gang-cluster/gang/internal/transport"
 	"github.com/gang-cluster/gang/internal/worker/workerpb"
 )
 
@@ -49,15 +50,7 @@ func (h *Host) ReadHostFile(request *workerpb.ReadHostFileRequest, stream grpc.S
 	if err := errors.Join(jobError, digestError); err != nil {
 		return err
 	}
-	return j.hostFiles.ReadFile(stream.Context(), digest, chunkWriter{stream})
-}
-
-type chunkWriter struct {
-	stream grpc.ServerStreamingServer[gangpb.Chunk]
-}
-
-func (w chunkWriter) Write(data []byte) (int, error) {
-	return len(data), w.stream.Send(&gangpb.Chunk{Data: data})
+	return j.hostFiles.ReadFile(stream.Context(), digest, transport.ChunkWriter{Stream: stream})
 }
 
 func (j *job) getIncarnation() *gangpb.JobIncarnation {

@@ -1,17 +1,16 @@
-// Package wire frames the job directory's connections and transfer streams.
-//
-// A frame is two little-endian 32-bit lengths, a protobuf message and a raw payload. File contents
-// travel in the payload, so that encoding does not copy them.
+// Package wire reads and writes the frames of the job directory's connections and transfer streams, with
+// pooled buffers. Package frame defines their layout.
 package wire
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/frame"
 )
 
 const (
@@ -19,7 +18,6 @@ const (
 	// MaxPayloadSize bounds a frame's payload, and separately its message.
 	MaxPayloadSize = 1 << maxPayloadBits
 
-	headerSize = 8
 	// bufferSize batches small frames. Larger payloads bypass the buffer.
 	bufferSize = 32 << 10
 )
@@ -40,11 +38,10 @@ func NewReader(input io.Reader) *Reader {
 
 // ReadFrame decodes the next frame into message and returns its payload, which the caller owns.
 func (r *Reader) ReadFrame(message proto.Message) (*Buffer, error) {
-	var header [headerSize]byte
-	if _, err := io.ReadFull(r.input, header[:]); err != nil {
+	messageSize, payloadSize, err := frame.ReadPrefix(r.input)
+	if err != nil {
 		return nil, err
 	}
-	messageSize, payloadSize := binary.LittleEndian.Uint32(header[:]), binary.LittleEndian.Uint32(header[4:])
 	if messageSize > MaxPayloadSize || payloadSize > MaxPayloadSize {
 		return nil, fmt.Errorf("%w: message size %d or payload size %d exceeds %d bytes",
 			ErrInvalidFrame, messageSize, payloadSize, MaxPayloadSize)
@@ -77,18 +74,16 @@ type Writer struct {
 
 // NewWriter returns a Writer that buffers frames until Flush.
 func NewWriter(output io.Writer) *Writer {
-	return &Writer{output: bufio.NewWriterSize(output, bufferSize), encoded: make([]byte, headerSize, 256)}
+	return &Writer{output: bufio.NewWriterSize(output, bufferSize), encoded: make([]byte, 0, 256)}
 }
 
 // WriteFrame encodes one frame. It does not retain its arguments.
 func (w *Writer) WriteFrame(message proto.Message, payload []byte) error {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(w.encoded[:headerSize], message)
+	encoded, err := frame.EncodeHead(w.encoded, message, len(payload))
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", proto.MessageName(message), err)
 	}
 	w.encoded = encoded
-	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-headerSize))
-	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(payload)))
 	if _, err := w.output.Write(encoded); err != nil {
 		return err
 	}

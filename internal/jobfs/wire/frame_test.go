@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/frame"
 	"github.com/gang-cluster/gang/internal/jobfs/jobfspb"
 )
 
@@ -21,7 +22,7 @@ func encodeFrame(t testing.TB, message proto.Message, payload []byte) []byte {
 
 func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeFrame(f, &jobfspb.Request{Id: 7, Operation: &jobfspb.Request_Lookup{Lookup: []byte("name")}}, []byte("payload")))
-	f.Add(bytes.Repeat([]byte{0xff}, headerSize))
+	f.Add(bytes.Repeat([]byte{0xff}, frame.PrefixSize))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		expected, actual := &jobfspb.Request{}, &jobfspb.Request{}
 		expectedPayload, err := NewReader(bytes.NewReader(stream)).ReadFrame(expected)

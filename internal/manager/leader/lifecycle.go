@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/retry"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *Core) restartJob(j *job, cause *gangpb.Cause, reason string, events ...
 }
 
 func computeRestartDelay(failureCount uint32) time.Duration {
-	return min(coalescingDelay<<failureCount, maxRestartDelay)
+	return retry.ComputeBackoff(coalescingDelay, int(failureCount), maxRestartDelay)
 }
 
 // ReportStarted implements gangpb.ControlServer.ReportStarted for the agent on host caller.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/pidfd"
 	"github.com/gang-cluster/gang/internal/vm/procfs"
 )
 
@@ -57,12 +58,7 @@ func (t *Thread) readSocketTimeout() time.Duration {
 		return 0
 	}
 	status, _ := procfs.ReadStatus(t.TID)
-	process, err := unix.PidfdOpen(status.PID, 0)
-	if err != nil {
-		return 0
-	}
-	defer unix.Close(process)
-	socket, err := unix.PidfdGetfd(process, descriptor, 0)
+	socket, err := pidfd.FetchDescriptor(status.PID, descriptor)
 	if err != nil {
 		return 0
 	}
