@@ -60,8 +60,8 @@ test-qemu-systemd: build-qemu
 	test/qemu/run-systemd $$(ls -t dist/gang_*.deb | head -1)
 
 build-qemu: setup-qemu deb examples
-	go test -c -o build/zone.test ./internal/zone
-	go test -c -tags numa -o build/zone_numa.test ./internal/zone
+	go test -c -o build/zone.test ./internal/host/zone
+	go test -c -tags numa -o build/zone_numa.test ./internal/host/zone
 
 test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)

@@ -17,7 +17,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/gang-cluster/gang/guest"
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 // result is everything that a run produced.

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 const jobTimeout = 45 * time.Second

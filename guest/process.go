@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/proctree"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 const (

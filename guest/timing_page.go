@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 const (

@@ -4,7 +4,7 @@
 
 The initializer of etcd's package `embed` dumps the routing table over netlink, to find a default host name. Every `gang` command therefore
 waited for the kernel's rtnl lock, for seconds while network namespaces were being created. The managers use none of that package's
-listeners, so `internal/state` now fills `config.ServerConfig` itself and calls `etcdserver.NewServer`. A second binary for the manager
+listeners, so `internal/control/state` now fills `config.ServerConfig` itself and calls `etcdserver.NewServer`. A second binary for the manager
 would have removed all of etcd's initializers, but would end the single binary.
 
 `strace` shows no netlink call any more, and the binary shrank from 45.6 to 42.1 MB. On an idle one-core machine `gang version` took

@@ -229,7 +229,7 @@ a new wording would only add those jobs to the times.
 
 ## What CI did not prove
 
-Any skip passed, and two skips depended on the product: `internal/zone` skipped when it reported a mechanism as not in force, and the throttle test when
+Any skip passed, and two skips depended on the product: `internal/host/zone` skipped when it reported a mechanism as not in force, and the throttle test when
 no throttle happened. The first now asks the kernel, and the second measures an idle-priority process of its own before the cluster starts.
 
 `test/qemu` hung in 2 of 13 boots on a loaded machine. A backtrace showed one CPU looping in the breakpoint handler, just as the kernel patched a static

@@ -21,7 +21,7 @@ Three rules keep the leader from blaming hosts for its own trouble:
   10 s even if they refuse connections, and jobs and repairs wait for them. After that a job restarts elsewhere, or waits without limit
   for a holder of its images.
 
-Measured with `go test -bench SingleManager -benchtime 1x ./internal/manager`, four runs: a crash is visible to clients after 5.9 to
+Measured with `go test -bench SingleManager -benchtime 1x ./internal/control/manager`, four runs: a crash is visible to clients after 5.9 to
 10.9 ms, and a pause that begins just after a report after 2.99 to 3.01 s. In the failovers of `manager-scale.md`, with 1,200 agents
 that took up to 7.4 s to reconnect, no host was declared down. Other timeouts were not measured.
 

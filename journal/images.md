@@ -18,7 +18,7 @@ These were compared on paper; only the chosen one was built.
 
 ## Choice
 
-The sparse array (`internal/sparse`). A process's address space maps to one region of 2^48 bytes, so a page's offset is its
+The sparse array (`internal/storage/sparse`). A process's address space maps to one region of 2^48 bytes, so a page's offset is its
 address and needs no table. The input is checkpoint 0 and the output is the last checkpoint, so neither has code of its own in
 the leader's repair or retention.
 

@@ -15,7 +15,7 @@ each fetch the executable page by page.
    before a conflicting operation. Each connection is ordered, so the acknowledgement of a recall follows all the
    writes that relied on the lease, and a recall needs no separate flush. Chosen.
 
-`taskset -c 16-19 go test -bench . -benchtime 300ms -count 3 ./internal/jobfs`, Linux 6.18, 4 cores of an AMD EPYC.
+`taskset -c 16-19 go test -bench . -benchtime 300ms -count 3 ./internal/storage/jobfs`, Linux 6.18, 4 cores of an AMD EPYC.
 Other work kept the load average between 30 and 150 on 32 cores, so the microsecond figures are mostly scheduling
 delay and are upper bounds. The round trip is simulated with a 3 ms sleep, which took about 4.2 ms.
 Ranges cover three runs.

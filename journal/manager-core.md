@@ -1,7 +1,7 @@
 # The leader as a state machine
 
 The leader's decisions carry P1 and P4, and must survive its death at any point. They also have to run inside a deterministic
-simulator. So `internal/manager/leader` takes inputs and a time, and returns changes, directives and calls. One goroutine drives it.
+simulator. So `internal/control/leader` takes inputs and a time, and returns changes, directives and calls. One goroutine drives it.
 
 ## How changes reach etcd
 

@@ -1,6 +1,6 @@
 # Electing a manager, and bringing one back
 
-Figures are from `go test -bench 'Failover|SingleManager' -benchtime 1x ./internal/manager`, four runs on 4 cores of a busy machine.
+Figures are from `go test -bench 'Failover|SingleManager' -benchtime 1x ./internal/control/manager`, four runs on 4 cores of a busy machine.
 
 ## Election
 
@@ -53,7 +53,7 @@ It now refuses all calls but a backup, from the first host that knows better. Ho
 
 `TestOldDiskDoesNotVoteWithLaggingManager` and `TestSingleManagerWithOldDiskOnlyExportsRecords` fail if the comparison is disabled.
 
-A review found two gaps in the first version, each now with a test in `internal/state`. A disk from before the first host joined knew
+A review found two gaps in the first version, each now with a test in `internal/control/state`. A disk from before the first host joined knew
 no hosts, so half of them had always answered; it now also waits for a quorum of managers, which it needs to start anyway. And a single
 manager recorded its revision from its start, so its own writes could lift a disk that lacked a few records to the revision that the
 hosts remembered; it now records nothing until a host has reported.

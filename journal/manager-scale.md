@@ -1,6 +1,6 @@
 # The leader with 1,200 hosts
 
-Method: `go test -bench Night -benchtime 1x ./internal/manager`. Three manager processes and 1,200 scripted agents use mutual TLS on
+Method: `go test -bench Night -benchtime 1x ./internal/control/manager`. Three manager processes and 1,200 scripted agents use mutual TLS on
 loopback, with 40 jobs of 256 ranks. The agents are modelled: they run no VM and store no image. Everything shares 4 cores of a
 machine with a load average of 12 to 27, so the times include the agents' work. Each job commits every 5 s during the CPU measurement,
 120 times as often as by default.
@@ -30,5 +30,5 @@ From the three runs of the second row:
 | Crash of an agent until the next incarnation runs | 70 to 137 ms, of which 40 ms wait for further failures |
 | Death of the leader until all hosts are ready again | 2.0 to 2.8 s; up to 7.4 s in the other rows' runs |
 
-The scheduler alone places the 40 jobs in 15 ms (`go test -bench . ./internal/scheduler`), by scanning all hosts for each job. An
+The scheduler alone places the 40 jobs in 15 ms (`go test -bench . ./internal/control/scheduler`), by scanning all hosts for each job. An
 index of free slots was not built.

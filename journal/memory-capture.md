@@ -100,7 +100,7 @@ huge page, and a needless copy costs 90.
 ## Result before the collapse
 
 Time lost in the steady state, with dirty runs of 64 KiB, from `go test -bench Capture` in
-`internal/vm/memory`. Each cell is one run of 2 or 3 captures, small pages / huge pages.
+`internal/runtime/vm/memory`. Each cell is one run of 2 or 3 captures, small pages / huge pages.
 
 | Size, CPUs | 1% | 40% | 100% |
 |---|---|---|---|

@@ -76,15 +76,15 @@ no effect. For other libraries that ignore `PMI_FD`, it checks the size of `MPI_
 | Kind | Test |
 |---|---|
 | Files that moved on after the cut | `TestStaticFortranModelInheritsShellSettings` (appended logs, overwritten files), `TestMPIIO` |
-| Files that are missing or differ | `TestProcessState` (deleted files), `TestRestartAfterTheUserReplacedFiles`; `TestImageSurvivesUpgradeOfSystemFiles` in `internal/vm` |
+| Files that are missing or differ | `TestProcessState` (deleted files), `TestRestartAfterTheUserReplacedFiles`; `TestImageSurvivesUpgradeOfSystemFiles` in `internal/runtime/vm` |
 | Standard streams | Every comparison; `TestSeveralProgramsWithLargeOutput`, `TestShellWrapper` |
 | The second generation | Every comparison checkpoints, moves and restarts a restarted job |
-| A cut inside a collective; message matching | `TestCommunication`; `TestTransfersSurviveFreezes` in `internal/vm` |
+| A cut inside a collective; message matching | `TestCommunication`; `TestTransfersSurviveFreezes` in `internal/runtime/vm` |
 | Time, identity, memory shape, threads and signals | `TestProcessState` |
 | Language bindings | `TestFortranBindings` |
 | Silence | `TestFailuresNameTheirCause`, `TestOpenMPI5WithoutGuestLibraryFails`; `TestFailuresAreExplained` in `guest` |
-| Sleeps and timeouts across a restore | `TestClocksStandStillWhileVMIsSaved` in `internal/vm` |
-| Draining that never ends | `TestStreamToCrashedHostIsNotProgramFailure` in `internal/vnet`; `internal/coordinator/testdata/liveness` |
-| Half-written checkpoints | `TestPowerLoss` in `internal/store` |
-| Dirty tracking | `TestImageEqualsMemoryAfterRandomMutations` and `TestChangesThatCauseNoWriteFault` in `internal/vm/memory` |
-| Different machines | `TestLoadRejectsIncompatibleHost` and `TestClocksWorkUnderAnotherKernel` in `internal/vm` |
+| Sleeps and timeouts across a restore | `TestClocksStandStillWhileVMIsSaved` in `internal/runtime/vm` |
+| Draining that never ends | `TestStreamToCrashedHostIsNotProgramFailure` in `internal/runtime/vnet`; `internal/control/coordinator/testdata/liveness` |
+| Half-written checkpoints | `TestPowerLoss` in `internal/storage/store` |
+| Dirty tracking | `TestImageEqualsMemoryAfterRandomMutations` and `TestChangesThatCauseNoWriteFault` in `internal/runtime/vm/memory` |
+| Different machines | `TestLoadRejectsIncompatibleHost` and `TestClocksWorkUnderAnotherKernel` in `internal/runtime/vm` |

@@ -14,7 +14,7 @@ result and has the current figures.
 | Rewrite the worker as a pure state machine | Not built. Its steps are mostly I/O, and its two rules that matter for safety are pure already (`worker/guard`). |
 | Run the pure parts and model the rest | Chosen. The first version took 3.8 ms of CPU time for a schedule. |
 
-The price of the choice is that the model can drift from `internal/worker`, and cannot show that package's data races. The
+The price of the choice is that the model can drift from `internal/host/worker`, and cannot show that package's data races. The
 worker's unit tests run the same situations on the real code with `-race`.
 
 Choices that mattered:
@@ -45,13 +45,13 @@ The counts are from the first 12,000 schedules, on the code before any fix.
 | Bug | Fix | Test |
 |---|---|---|
 | P1: a holder's store ID was read after the pin, so a wipe between the two made an empty store a holder. | The ID is read first. | none; the window has no hook |
-| P2: after a failed freeze whose Settle never arrived, ranks ran with no hold, and the hold's timer spun. | The hold also applies during a pause. | `internal/worker` |
+| P2: after a failed freeze whose Settle never arrived, ranks ran with no hold, and the hold's timer spun. | The hold also applies during a pause. | `internal/host/worker` |
 | After a migration's commit nobody watched a source without ranks. If it went silent, the gang stayed frozen until the connection or a 5-minute timeout ended. | It is watched until it answers Place. | `testdata/migration` |
 | A refused commit whose duplicate committed later left the job held forever. | Refused commits count towards a restart. | `testdata/hold` shows only the abort |
 | A refused reservation whose duplicate succeeded later kept its slots. | It is aborted too. | `testdata/migration` |
 | A job that waited for a second host gave no reason. | An event names the refusal. | `testdata/hold` |
 | A disk that hung during a save was tried again forever, for an hour each time. | A shorter timeout, other replicas, then a restart. | `testdata/hold` |
-| The end of a pre-copy's brief freeze ended the network freeze of a hold that overlapped it. | Freezes are counted. | `internal/rank` |
+| The end of a pre-copy's brief freeze ended the network freeze of a hold that overlapped it. | Freezes are counted. | `internal/host/rank` |
 
 ## Wrong turns
 

@@ -18,7 +18,7 @@ one write of its pin record.
 
 ## Method
 
-`go test -run XXX -bench . ./internal/store`, on 4 virtual AMD EPYC cores. Both stores share those
+`go test -run XXX -bench . ./internal/storage/store`, on 4 virtual AMD EPYC cores. Both stores share those
 cores and one ext4 disk, and use mutual TLS over loopback. The "shaped" link adds 3 ms and the rate of
 53 MB/s to each connection in user space. Other work loaded the machine and its disk heavily, so the
 table gives the range of three runs. Separate machines are not measured.

@@ -27,7 +27,7 @@ Details that the choice forced:
 
 ## Measurements
 
-`go test -bench . ./internal/vm`: a guest with two threads and little memory; Linux 6.18, AMD EPYC, 32 vCPUs. **The machine was
+`go test -bench . ./internal/runtime/vm`: a guest with two threads and little memory; Linux 6.18, AMD EPYC, 32 vCPUs. **The machine was
 overloaded throughout (load average 53-69), so the figures are upper bounds and vary by 5x.** Each cell is the range of the
 medians, in ms, of 6 runs on four CPUs and 3 runs on one CPU, with tracer and guest confined to the same set.
 

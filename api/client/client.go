@@ -16,10 +16,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/pki"
-	"github.com/gang-cluster/gang/internal/retry"
-	"github.com/gang-cluster/gang/internal/transport"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/base/transport"
 )
 
 const (

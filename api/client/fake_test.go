@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/pki"
-	"github.com/gang-cluster/gang/internal/pki/pkitest"
-	"github.com/gang-cluster/gang/internal/transport"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/base/pki/pkitest"
+	"github.com/gang-cluster/gang/internal/base/transport"
 )
 
 // fakeCluster is a manager with one job, whose record a test changes. Each of its watch streams

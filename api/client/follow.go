@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/delivery"
+	"github.com/gang-cluster/gang/internal/storage/delivery"
 )
 
 // errStreamEnded is the transient error for a stream that was expected to continue.

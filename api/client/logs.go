@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/joblog"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
 )
 
 // drainTimeout limits the wait for the live log of a job that ended without saving it.

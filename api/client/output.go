@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/delivery"
-	"github.com/gang-cluster/gang/internal/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/delivery"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 const confirmationTimeout = 5 * time.Second

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 // sharedUploadCount is the number of shared inputs that are looked up or uploaded at a time.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 const (

@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/delivery"
-	"github.com/gang-cluster/gang/internal/jobfs/transfer"
-	"github.com/gang-cluster/gang/internal/pathname"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/delivery"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 const (

@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/atomicfile"
+	"github.com/gang-cluster/gang/internal/base/atomicfile"
 )
 
 type options struct {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/coordinator"
-	"github.com/gang-cluster/gang/internal/straggler"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/control/straggler"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 // traceDirectorySuffix follows a recording's path in that of its GANG_TRACE_DIRECTORY.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 // warmUpTime covers the job's start and its first checkpoint.

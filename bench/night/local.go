@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/mpienv"
+	"github.com/gang-cluster/gang/internal/host/mpienv"
 )
 
 const (

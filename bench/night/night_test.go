@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(tc.RunTests(m)) }

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 // node is this instance's part of the benchmark.

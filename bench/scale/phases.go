@@ -16,7 +16,7 @@ import (
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // faultPeriod is how long the consequences of a fault are observed. It exceeds every failure timeout.

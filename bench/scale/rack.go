@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/agent"
-	"github.com/gang-cluster/gang/internal/pki"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
-	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/app/agent"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
 
 func formatRackName(index int) string { return fmt.Sprintf("rack-%d", index) }

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/sparse"
-	"github.com/gang-cluster/gang/internal/stepfailure"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
-	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
-	"github.com/gang-cluster/gang/internal/worker"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
 // modelledGroup implements worker.Group without processes or streams.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/host/machine"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const (

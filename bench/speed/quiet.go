@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // quietBenchmark holds the settings of the commands that measure undisturbed jobs.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const largeHostCount = 8

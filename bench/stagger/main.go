@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/mutation"
+	"github.com/gang-cluster/gang/internal/testsupport/mutation"
 )
 
 const (
@@ -33,7 +33,7 @@ var sizeFactors = []float64{0.5, 1, 2, 0.5}
 
 // withoutStaggering makes the leader plan each cut as if no other job had reserved one.
 var withoutStaggering = []mutation.Substitution{{
-	File: "internal/manager/leader/plan.go", Old: "if other != j && other.cut != nil {", New: "if false {",
+	File: "internal/control/leader/plan.go", Old: "if other != j && other.cut != nil {", New: "if false {",
 }}
 
 type benchmark struct {

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 const (

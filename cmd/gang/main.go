@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/gang-cluster/gang/internal/cli"
+	"github.com/gang-cluster/gang/internal/app/cli"
 )
 
 func main() {

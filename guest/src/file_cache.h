@@ -1,4 +1,4 @@
-// The guest's side of package guestcache (internal/jobfs/guestcache).
+// The guest's side of package guestcache (internal/storage/jobfs/guestcache).
 #pragma once
 
 #include <stdbool.h>

@@ -1,4 +1,4 @@
-// The fast path of package fileview (internal/vm/fileview), which keeps file identities across a restore.
+// The fast path of package fileview (internal/runtime/vm/fileview), which keeps file identities across a restore.
 //
 // In a restored VM, stat and getdents go to the agent. That is slow, and a signal can interrupt the
 // wait with EINTR. These functions translate stat in the process, and repeat an interrupted call.

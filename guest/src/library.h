@@ -33,7 +33,7 @@ char *get_rank_count_entry(void);
 // current ticks.
 typedef uint64_t stopwatch;
 
-// Mirrors translatedCallMark in internal/vm/sandbox.
+// Mirrors translatedCallMark in internal/runtime/vm/sandbox.
 enum { TRANSLATED_CALL_MARK = 0x67616e67 };
 
 enum cpu_time_kind { TIME_OF_PROCESS, TIME_OF_THREAD, TIME_OF_CHILDREN };

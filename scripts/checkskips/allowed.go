@@ -31,10 +31,10 @@ var allowedSkips = []allowedSkip{
 
 	{``, "_PREFIX is not set", lacksMicromamba},
 	{`^guest TestCommittedLibrariesMatchTheirSources$`, "cc is not", lacksReferenceCompiler},
-	{`^internal/transport `, "TCP_RTO_MAX_MS", isKernelOlderThan(6, 15)},
-	{`^internal/vm/memory `, "", isKernelOlderThan(6, 7)},
-	{`^internal/vm/memory `, "transparent huge pages", lacksHugePages},
-	{`^internal/vnet `, "no IPv6", lacksIPv6},
+	{`^internal/base/transport `, "TCP_RTO_MAX_MS", isKernelOlderThan(6, 15)},
+	{`^internal/runtime/vm/memory `, "", isKernelOlderThan(6, 7)},
+	{`^internal/runtime/vm/memory `, "transparent huge pages", lacksHugePages},
+	{`^internal/runtime/vnet `, "no IPv6", lacksIPv6},
 	// Other work can leave so few CPUs no time for a process with idle priority.
 	{`^test/e2e TestBatchJobThatSlowsARank`, "idle priority", func() bool { return runtime.NumCPU() < 4 }},
 	{`^test/e2e TestNoiseOnOneCore`, "need four CPUs", func() bool { return runtime.NumCPU() < 4 }},

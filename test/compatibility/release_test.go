@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // releasedCommits lists every release whose formats must open.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func generateText(seed byte, length int) string {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const smallDiskBytes = 200 << 20

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/host/machine"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/host/machine"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 var largeRankCount = flag.Int("large-ranks", 0, "number of ranks in TestLargeJobRecovers, such as 256; 0 skips it")

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // startGatedModel starts the model in a shell that exits only when the gate "exit" is open, so

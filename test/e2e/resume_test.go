@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func (f *fixture) expectRefusal(message string, arguments ...string) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func TestSurvivorsRollBackFromTheirMemory(t *testing.T) {

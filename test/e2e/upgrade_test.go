@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	tc "github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // installLibrary replaces libversion.so in directory, as a package manager or a linker does.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/mutation"
+	"github.com/gang-cluster/gang/internal/testsupport/mutation"
 )
 
 var brokenFlag = flag.Bool("broken", false, "run TestBrokenBuilds, which builds gang once for each defect")
@@ -26,19 +26,19 @@ type defect struct {
 
 var defects = []defect{
 	{"commit with one replica", []mutation.Substitution{
-		{File: "internal/worker/cut.go", Old: "write(ctx, address)", New: `write(ctx, "")`},
-		{File: "internal/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
-		{File: "internal/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
-		{File: "internal/manager/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
-		{File: "internal/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
+		{File: "internal/host/worker/cut.go", Old: "write(ctx, address)", New: `write(ctx, "")`},
+		{File: "internal/host/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
+		{File: "internal/host/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
+		{File: "internal/control/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
+		{File: "internal/app/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.replaceDisk(i.getLastRankHost())
 	}, PromiseSaved, nil},
 
 	{"commit without fsync", []mutation.Substitution{
-		{File: "internal/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
-		{File: "internal/store/vfs/os.go", Old: "return directory.Sync()", New: "return nil"},
+		{File: "internal/storage/store/vfs/os.go", Old: "unix.Fdatasync(f.descriptor)", New: "nil"},
+		{File: "internal/storage/store/vfs/os.go", Old: "return directory.Sync()", New: "return nil"},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.cutPower(i.listNodes()...)
@@ -46,7 +46,7 @@ var defects = []defect{
 	}, PromiseOutput, nil},
 
 	{"drop in-flight bytes", []mutation.Substitution{
-		{File: "internal/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
+		{File: "internal/runtime/vnet/capture.go", Old: "counters.CapturedBytes = uint64(len(saved.Inbound))", New: "counters.CapturedBytes, saved.Inbound = uint64(len(saved.Inbound)), nil"},
 	}, func(i *injection) {
 		for range 3 {
 			// After a failure the job hangs, and further requests would only wait for their timeouts.
@@ -58,7 +58,7 @@ var defects = []defect{
 	}, PromiseOutput, nil},
 
 	{"forget dirty pages on abort", []mutation.Substitution{
-		{File: "internal/vm/memory/snapshot.go", Old: "Discard() { s.finish(false) }", New: "Discard() { s.finish(true) }"},
+		{File: "internal/runtime/vm/memory/snapshot.go", Old: "Discard() { s.finish(false) }", New: "Discard() { s.finish(true) }"},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)
 		i.waitForMoreSteps(10)
@@ -71,7 +71,7 @@ var defects = []defect{
 	}, PromiseOutput, (*cluster).separateScratchFromStores},
 
 	{"no hold", []mutation.Substitution{
-		{File: "internal/worker/guard/hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},
+		{File: "internal/protocol/guard/hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},
 	}, func(i *injection) {
 		i.managers[0].kill()
 		i.managers[1].kill()
@@ -80,27 +80,27 @@ var defects = []defect{
 	}, PromiseLostWork, nil},
 
 	{"job directory not rolled back", []mutation.Substitution{
-		{File: "internal/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
+		{File: "internal/host/worker/cut.go", Old: "replica := step.Plan.DirectoryReplica", New: `j.shared.directoryImages.discard()
 			time.Sleep(300 * time.Millisecond)
 			j.shared.directoryImages.snapshot, _ = j.shared.files.Snapshot()
 			replica := step.Plan.DirectoryReplica`},
 	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"replayed output printed twice", []mutation.Substitution{
-		{File: "internal/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)", New: "data, hasDiverged, _ := record.Data, false, reportRevision"},
+		{File: "internal/storage/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)", New: "data, hasDiverged, _ := record.Data, false, reportRevision"},
 	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"restart from the input", []mutation.Substitution{
-		{File: "internal/worker/start.go", Old: "if len(description.Checkpoint.GetRanks()) == 0 {", New: "if true {"},
-		{File: "internal/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
+		{File: "internal/host/worker/start.go", Old: "if len(description.Checkpoint.GetRanks()) == 0 {", New: "if true {"},
+		{File: "internal/host/worker/shared.go", Old: "description.Checkpoint.GetLogs(); saved != nil", New: "description.Checkpoint.GetLogs(); false"},
 	}, restartAfterMoreSteps, PromiseSaved, nil},
 
 	{"one slot too many", []mutation.Substitution{
-		{File: "internal/daemon/agent.go", Old: "int(a.ReservedCPUCount),\n", New: "int(a.ReservedCPUCount) + 1,\n"},
+		{File: "internal/app/daemon/agent.go", Old: "int(a.ReservedCPUCount),\n", New: "int(a.ReservedCPUCount) + 1,\n"},
 	}, func(*injection) {}, PromiseCapacity, nil},
 
 	{"restart after a short pause", []mutation.Substitution{
-		{File: "internal/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
+		{File: "internal/control/coordinator/liveness.go", Old: "c.listSilentHosts($timeouts.Failure); len", New: "c.listSilentHosts(600*time.Millisecond); len"},
 	}, func(i *injection) {
 		job := i.getScenarioJob()
 		i.pauseBriefly(i.getNode(slices.DeleteFunc(ListJobHosts(job), func(host string) bool { return host == job.Coordinator })[0]))

@@ -19,10 +19,10 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/config"
-	"github.com/gang-cluster/gang/internal/daemon"
-	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/pki"
+	"github.com/gang-cluster/gang/internal/app/daemon"
+	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 const (

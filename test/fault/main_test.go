@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 // sharedDirectoryVariable names the directory of the built programs in the re-executed test.

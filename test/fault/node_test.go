@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/daemon"
-	"github.com/gang-cluster/gang/internal/pki"
-	"github.com/gang-cluster/gang/internal/zone"
+	"github.com/gang-cluster/gang/internal/app/daemon"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/host/zone"
 )
 
 // Requests of ioctl(2), from linux/fs.h and linux/ext4.h.

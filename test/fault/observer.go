@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
 
 const (

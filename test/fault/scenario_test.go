@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 // scenarioJob is the number of a scenario's first job.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func TestBatchFilesSurviveTheirHost(t *testing.T) {

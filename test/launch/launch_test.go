@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func TestMain(m *testing.M) {

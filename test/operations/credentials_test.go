@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func expectFailure(ctx context.Context, t *testing.T, c *testcluster.Cluster, expectedMessage string, arguments ...string) {

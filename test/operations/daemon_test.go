@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/machine"
-	"github.com/gang-cluster/gang/internal/pki"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/host/machine"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // startDaemon runs `gang kind` with the packaged configuration until the test ends.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const (

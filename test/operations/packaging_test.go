@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func requireProgram(t *testing.T, name string) {

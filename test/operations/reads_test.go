@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/backup"
-	"github.com/gang-cluster/gang/internal/pki/pkitest"
-	"github.com/gang-cluster/gang/internal/state/statepb"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/base/pki/pkitest"
+	"github.com/gang-cluster/gang/internal/control/backup"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const historyHostCount, historyJobCount = 1200, 1000

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const restoreManagerCount, restoreHostCount = 3, 3

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/guest"
-	"github.com/gang-cluster/gang/internal/testcluster"
+	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 // createNextRelease copies gang with a change to its guest library, on which checkpoints depend most.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
 
 // tree creates files below a directory. Its methods take relative paths, and create their parents.

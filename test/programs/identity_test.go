@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
 
 // The program writes to fixed paths in /tmp, so it has no reference run. It fails if a probe does.

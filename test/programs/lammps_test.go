@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
 
 // lammpsInput is a Lennard-Jones liquid. It is chaotic, so any changed bit shows in the later output.

@@ -3,7 +3,7 @@ package programs
 import (
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 // newStaticModel returns a Fortran model that needs more than the usual 8 MiB of stack. Its run

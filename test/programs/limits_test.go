@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/mpitest"
-	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
 
 func TestFailuresNameTheirCause(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 // forEachMPI runs test with MPICH and Open MPI, versions 4 and 5, as far as they are installed.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
-	. "github.com/gang-cluster/gang/internal/testcluster" //nolint:staticcheck // Must is in most lines.
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
+	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
 
 func TestNamedPipes(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 func TestSetUpCallsAreNotInterrupted(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mpitest"
+	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
 func TestSmallFileCallsMatchTheKernel(t *testing.T) {

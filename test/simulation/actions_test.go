@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/stepfailure"
-	"github.com/gang-cluster/gang/internal/store"
-	hostworker "github.com/gang-cluster/gang/internal/worker"
-	"github.com/gang-cluster/gang/internal/worker/sequencer"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	hostworker "github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 const (

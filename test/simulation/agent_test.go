@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/coordinator"
-	"github.com/gang-cluster/gang/internal/liveness"
-	"github.com/gang-cluster/gang/internal/manager/leader"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 const (

@@ -6,16 +6,16 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/gang-cluster/gang/internal/mutation"
+	"github.com/gang-cluster/gang/internal/testsupport/mutation"
 )
 
 var runsBrokenBuilds = flag.Bool("broken-builds", false, "check that the schedules catch each deliberately broken build")
 
 const (
-	leaderDirectory      = "internal/manager/leader/"
-	coordinatorDirectory = "internal/coordinator/"
-	guardDirectory       = "internal/worker/guard/"
-	sequencerDirectory   = "internal/worker/sequencer/"
+	leaderDirectory      = "internal/control/leader/"
+	coordinatorDirectory = "internal/control/coordinator/"
+	guardDirectory       = "internal/protocol/guard/"
+	sequencerDirectory   = "internal/host/worker/sequencer/"
 )
 
 var brokenBuilds = []struct {

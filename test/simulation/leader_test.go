@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/manager/leader"
-	"github.com/gang-cluster/gang/internal/state/statepb"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 // tickPeriod is the period of the leader's and the coordinators' ticks, and of the hosts' reports.

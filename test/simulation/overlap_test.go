@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 func isSave(command *workerpb.Command) bool { return command.GetSave() != nil }

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/vnet/vnetpb"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 // The ranks form a ring. In step k, a rank mixes its predecessor's message of step k-messageLag into

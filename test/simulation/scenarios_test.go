@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/manager/leader"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 const scenarioSeedCount = 40

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/state/statepb"
-	"github.com/gang-cluster/gang/internal/worker/workerpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
 
 const (

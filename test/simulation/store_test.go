@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/store"
+	"github.com/gang-cluster/gang/internal/storage/store"
 )
 
 // image is the contents of one saved image.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/machine"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 // The values of Load.Kind.

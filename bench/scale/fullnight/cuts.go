@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
 
 // scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator

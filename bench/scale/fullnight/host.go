@@ -8,9 +8,9 @@ import (
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
 	"github.com/gang-cluster/gang/bench/internal/nightplan"
-	"github.com/gang-cluster/gang/internal/scheduler"
-	"github.com/gang-cluster/gang/internal/straggler"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/straggler"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 const (

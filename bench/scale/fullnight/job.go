@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/scheduler"
-	"github.com/gang-cluster/gang/internal/straggler"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/straggler"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 const (

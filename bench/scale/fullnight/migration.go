@@ -3,8 +3,8 @@ package main
 import (
 	"time"
 
-	"github.com/gang-cluster/gang/internal/scheduler"
-	"github.com/gang-cluster/gang/internal/straggler"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/straggler"
 )
 
 // migration measures its cost, copies the constant memory while the job runs, and the rest while it is stopped.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/bench/internal/nightplan"
-	"github.com/gang-cluster/gang/internal/scheduler"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
 
 const (

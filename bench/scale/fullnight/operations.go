@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gang-cluster/gang/internal/scheduler"
-	"github.com/gang-cluster/gang/internal/straggler"
-	"github.com/gang-cluster/gang/internal/straggler/stragglerpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/straggler"
+	"github.com/gang-cluster/gang/internal/protocol/stragglerpb"
 )
 
 // firstCutDelay is that of package coordinator.

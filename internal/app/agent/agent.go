@@ -1,0 +1,330 @@
+// Package agent wires one host together: its zones, store, network, ranks, batch jobs and the
+// coordinators that the leader assigns to it.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/metrics"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/base/transport"
+	"github.com/gang-cluster/gang/internal/control/witness"
+	"github.com/gang-cluster/gang/internal/host/batch"
+	"github.com/gang-cluster/gang/internal/host/rank"
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/host/zone"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
+	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// storeProtocol is the transport protocol of checkpoint blocks.
+const storeProtocol = "gang-store/1"
+
+type agent struct {
+	config      Config
+	description *gangpb.HostDescription
+	// ctx ends when the agent shuts down.
+	ctx context.Context
+	// closers run in reverse order at shutdown.
+	closers []func()
+
+	mux     *transport.Mux
+	streams net.Listener
+	peers   *transport.Pool
+	control gangpb.ControlClient
+	cluster gangpb.ClusterClient
+	// failureTimeout follows the leader's directives.
+	failureTimeout liveness.Timeout
+
+	zones        *zone.Zones
+	store        *store.Store
+	pacer        *pacing.Pacer
+	worker       *worker.Host
+	batch        *batch.Runner
+	coordinators *coordinators
+	events       *eventPublisher
+	retention    *retentionQueue
+	witness      *witness.Host
+	reportReady  func()
+	// lastReport and leaderContactSeconds, a Unix time, are kept for the metrics.
+	lastReport           atomic.Pointer[gangpb.HostReport]
+	leaderContactSeconds atomic.Int64
+	// clusterID is empty until the first directive. Only the goroutine of runSessions uses it.
+	clusterID string
+}
+
+// Run runs an agent until ctx ends. It kills the host's VMs before it returns.
+func Run(ctx context.Context, config Config) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	a := &agent{config: config, ctx: ctx, reportReady: func() {}}
+	if config.OnReady != nil {
+		a.reportReady = sync.OnceFunc(config.OnReady)
+	}
+	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
+		if err := open(); err != nil {
+			a.close()
+			return err
+		}
+	}
+	metrics.RegisterAgent(config.Metrics, func() metrics.AgentState {
+		return metrics.AgentState{Description: a.description, Report: a.lastReport.Load(), LeaderContactTime: time.Unix(a.leaderContactSeconds.Load(), 0)}
+	})
+	a.serve(tasks)
+	<-ctx.Done()
+	a.close()
+	return tasks.Wait()
+}
+
+func (a *agent) onClose(closer func()) {
+	a.closers = append(a.closers, closer)
+}
+
+func (a *agent) close() {
+	for _, closer := range slices.Backward(a.closers) {
+		closer()
+	}
+}
+
+func (a *agent) getPath(name string) string {
+	return filepath.Join(a.config.DataDirectory, name)
+}
+
+// prepareDirectory makes all paths canonical, and removes the scratch files of a predecessor.
+func (a *agent) prepareDirectory() error {
+	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	paths := append([]string{a.config.DataDirectory}, a.config.HiddenPaths...)
+	for index, path := range paths {
+		absolute, err := filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+		if paths[index], err = filepath.EvalSymlinks(absolute); err != nil {
+			return err
+		}
+	}
+	a.config.DataDirectory, a.config.HiddenPaths = paths[0], paths
+	return os.RemoveAll(a.getPath(scratchDirectoryName))
+}
+
+func (a *agent) openNetwork() (err error) {
+	if err := a.config.Credentials.LoadRevocations(a.getPath(revocationsFileName)); err != nil {
+		return err
+	}
+	if a.mux, err = transport.Listen(a.config.ListenAddress, a.config.Credentials); err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.mux.Close() })
+	if a.streams, err = net.Listen("tcp", a.config.StreamListenAddress); err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.streams.Close() })
+	leader, err := transport.DialLeader(a.config.Managers, a.config.Credentials)
+	if err != nil {
+		return err
+	}
+	leader.SetFailureTimeout(a.failureTimeout.Get)
+	a.peers, a.control, a.cluster = transport.NewPool(a.config.Credentials), gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
+	a.witness = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger)
+	a.events = newEventPublisher(a.control, a.config.Logger)
+	a.onClose(func() { _, _ = leader.Close(), a.peers.Close() })
+	return nil
+}
+
+func (a *agent) openZones() (err error) {
+	a.config.StagingMemoryBytes = cmp.Or(a.config.StagingMemoryBytes, a.config.ReservedMemoryBytes/2)
+	a.zones, err = zone.Open(zone.Config{
+		Name: a.config.Name, CPUs: a.config.CPUs, ReservedCPUCount: a.config.ReservedCPUCount, SharedCPUs: a.config.SharedCPUs,
+		ReservedMemoryBytes: a.config.ReservedMemoryBytes, StagingMemoryBytes: a.config.StagingMemoryBytes,
+		StateDirectory: GetZoneDirectory(a.config.DataDirectory), Logger: a.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	a.onClose(a.zones.Close)
+	return nil
+}
+
+func (a *agent) openStore() (err error) {
+	a.pacer = pacing.NewPacer(pacing.Config{Dial: a.newDialer(probeProtocol, transport.NewTimestampedConn), MaxBytesPerSecond: selectMaxRate(a.ctx, a.config)})
+	a.onClose(a.pacer.Close)
+	a.store, err = store.Open(store.Config{
+		Directory: a.getPath(storeDirectoryName),
+		Dial:      a.newDialer(storeProtocol, transport.NewBulkConn),
+		Pacer:     a.pacer,
+		Address:   a.getAdvertisedAddress(a.mux.Addr()),
+		OnDamage:  a.reportDamage,
+		Logger:    a.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	a.onClose(func() { _ = a.store.Close() })
+	return nil
+}
+
+func (a *agent) openBatchRunner() error {
+	a.batch = batch.NewRunner(batch.Config{
+		HostName: a.config.Name, Directory: a.getPath(batchDirectoryName), ScratchDirectory: filepath.Join(a.getPath(scratchDirectoryName), batchDirectoryName),
+		Store: a.store, Zones: a.zones, HiddenPaths: a.config.HiddenPaths, GracePeriod: batchGracePeriod,
+		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
+	})
+	a.onClose(a.batch.Close)
+	outputs := &outputRecords{directory: a.getPath(outputRecordsDirectoryName), cluster: a.cluster, control: a.control, checkpointIDs: map[string]uint64{}}
+	a.retention = newRetentionQueue(a.store, a.batch, outputs, a.config.Logger)
+	return nil
+}
+
+func (a *agent) openWorker() error {
+	openGroup := a.config.OpenGroup
+	if openGroup == nil {
+		if err := a.zones.ConfineAgent(); err != nil {
+			a.config.Logger.Info("the agent competes with ranks for CPU time", "error", err)
+		}
+		staging, err := memory.NewPool(a.config.StagingMemoryBytes)
+		if err != nil {
+			return err
+		}
+		ranks := &rank.Host{
+			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging, Pacer: a.pacer,
+			HiddenPaths:   a.config.HiddenPaths,
+			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+		}
+		a.onClose(ranks.Network.Close)
+		openGroup = ranks.OpenGroup
+	}
+	a.worker = worker.NewHost(worker.Config{
+		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
+		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+	})
+	a.onClose(a.worker.Close)
+	a.coordinators = &coordinators{agent: a}
+	a.onClose(a.coordinators.close)
+	return nil
+}
+
+// selectAdvertiseHost applies the default of Config.AdvertiseHost.
+func (a *agent) selectAdvertiseHost() (err error) {
+	switch address := a.mux.Addr().(*net.TCPAddr).IP; {
+	case a.config.AdvertiseHost != "":
+	case !address.IsUnspecified():
+		a.config.AdvertiseHost = address.String()
+	default:
+		a.config.AdvertiseHost, err = os.Hostname()
+	}
+	return err
+}
+
+func (a *agent) getAdvertisedAddress(listening net.Addr) string {
+	return net.JoinHostPort(a.config.AdvertiseHost, fmt.Sprint(listening.(*net.TCPAddr).Port))
+}
+
+func (a *agent) describeHost() error {
+	a.description = &gangpb.HostDescription{
+		Name: a.config.Name, Rack: a.config.Rack, Version: a.config.Version, ProtocolVersion: gangpb.ClusterProtocolVersion,
+		Address: &gangpb.HostAddress{
+			Control: a.getAdvertisedAddress(a.mux.Addr()),
+			Stream:  a.getAdvertisedAddress(a.streams.Addr()),
+		},
+		InstanceId: rand.Text(), AgentPid: int32(os.Getpid()), CpuClass: vm.GetCPUClass(),
+		ReservedCpuCount: uint32(a.config.ReservedCPUCount), ReservedMemoryBytes: a.config.ReservedMemoryBytes,
+		StagingMemoryBytes: a.config.StagingMemoryBytes, StorageBytesPerSecond: a.config.StorageBytesPerSecond,
+		Isolation: a.zones.ListIsolation(),
+	}
+	for _, cpu := range a.zones.ListCPUs() {
+		a.description.Cpus = append(a.description.Cpus, int32(cpu))
+	}
+	return nil
+}
+
+// serve starts every service. One that ends before the shutdown stops the agent.
+func (a *agent) serve(tasks *errgroup.Group) {
+	server := transport.NewGRPCServer(a.config.Credentials, map[string][]pki.Role{
+		gangpb.Agent_ServiceDesc.ServiceName:    {pki.RoleManager},
+		gangpb.Agent_Ping_FullMethodName:        {pki.RoleManager, pki.RoleAgent},
+		gangpb.JobData_ServiceDesc.ServiceName:  {pki.RoleAdmin, pki.RoleUser},
+		workerpb.Worker_ServiceDesc.ServiceName: {pki.RoleAgent},
+		workerpb.Shared_ServiceDesc.ServiceName: {pki.RoleAgent},
+	})
+	gangpb.RegisterAgentServer(server, &agentService{agent: a})
+	gangpb.RegisterJobDataServer(server, &jobDataService{agent: a})
+	workerpb.RegisterWorkerServer(server, a.worker)
+	workerpb.RegisterSharedServer(server, a.worker)
+	a.onClose(server.Stop)
+	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
+	probes := a.mux.GetListener(probeProtocol)
+	for _, service := range []func() error{
+		func() error { return server.Serve(calls) },
+		func() error { return a.store.Serve(transport.AdaptListener(blocks, transport.NewBulkConn)) },
+		func() error { return a.pacer.Serve(transport.AdaptListener(probes, transport.NewTimestampedConn)) },
+		func() error { return a.worker.ServeDirectories(directories) },
+		func() error { return a.events.run(a.ctx) },
+		func() error { return a.retention.run(a.ctx) },
+		func() error { return a.witness.SavePeriodically(a.ctx) },
+		a.runSessions,
+	} {
+		tasks.Go(func() error {
+			if err := service(); a.ctx.Err() == nil {
+				return cmp.Or(err, errors.New("a service of the agent stopped"))
+			}
+			return nil
+		})
+	}
+}
+
+func (a *agent) dial(ctx context.Context, address, protocol string) (net.Conn, error) {
+	return transport.Dial(ctx, a.config.Credentials, address, protocol)
+}
+
+// dialDirectory reaches this agent's own server without TLS and the network stack.
+func (a *agent) dialDirectory(ctx context.Context, address string) (net.Conn, error) {
+	if address == a.description.Address.Control {
+		client, server := net.Pipe()
+		go a.worker.ServeDirectory(server)
+		return client, nil
+	}
+	conn, err := a.dial(ctx, address, worker.DirectoryProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewBatchedConn(conn), nil
+}
+
+func (a *agent) connectWorker(address string) (workerpb.WorkerClient, error) {
+	conn, err := a.peers.Get(address)
+	return workerpb.NewWorkerClient(conn), err
+}
+
+func (a *agent) connectShared(address string) (workerpb.SharedClient, error) {
+	conn, err := a.peers.Get(address)
+	return workerpb.NewSharedClient(conn), err
+}
+
+func (a *agent) ping(ctx context.Context, address string) error {
+	conn, err := a.peers.Get(address)
+	if err == nil {
+		_, err = gangpb.NewAgentClient(conn).Ping(ctx, &emptypb.Empty{})
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/coordinator/driver"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
+)
+
+// coordinators is the set of coordinators on this host, by job ID.
+type coordinators struct {
+	agent *agent
+
+	mu      sync.Mutex
+	drivers map[string]*driver.Driver
+	closed  bool
+}
+
+// stopOthers stops every coordinator whose incarnation is not in jobs.
+func (c *coordinators) stopOthers(jobs []*gangpb.Job) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, running := range c.drivers {
+		if !slices.ContainsFunc(jobs, func(job *gangpb.Job) bool {
+			return job.Id == id && job.Incarnation == running.GetIncarnation().Incarnation
+		}) {
+			running.Close()
+			delete(c.drivers, id)
+		}
+	}
+}
+
+// start starts a coordinator for each job that has none, and passes signals and stop requests on.
+func (c *coordinators) start(jobs []*gangpb.Job) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return
+	}
+	if c.drivers == nil {
+		c.drivers = map[string]*driver.Driver{}
+	}
+	for _, job := range jobs {
+		if c.drivers[job.Id] == nil {
+			incarnation := getIncarnation(job)
+			c.drivers[job.Id] = driver.Start(driver.Config{
+				Job: job, Leader: c.agent.control, Connect: c.agent.peers.Get, Publish: c.agent.events.publish,
+				FailureTimeout: &c.agent.failureTimeout,
+				GetLog:         func() *joblog.Log { return c.agent.worker.GetLog(incarnation) },
+				Logger:         c.agent.config.Logger.With("job", job.Id, "incarnation", job.Incarnation),
+			})
+		}
+		c.drivers[job.Id].UpdateSignals(job.Signals)
+		if job.StopRequest != nil {
+			c.drivers[job.Id].RequestStop(job.StopRequest)
+		}
+	}
+}
+
+func (c *coordinators) close() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.stopOthers(nil)
+}
+
+// find returns the coordinator of target, or nil.
+func (c *coordinators) find(target *gangpb.JobIncarnation) *driver.Driver {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if running := c.drivers[target.GetJobId()]; running != nil && running.GetIncarnation().Incarnation == target.Incarnation {
+		return running
+	}
+	return nil
+}
+
+func (c *coordinators) getProgress() map[string]*gangpb.JobProgress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	progress := map[string]*gangpb.JobProgress{}
+	for id, running := range c.drivers {
+		if current := running.GetProgress(); current != nil {
+			progress[id] = current
+		}
+	}
+	return progress
+}
+
+func getIncarnation(job *gangpb.Job) *gangpb.JobIncarnation {
+	return &gangpb.JobIncarnation{JobId: job.Id, Incarnation: job.Incarnation}
+}

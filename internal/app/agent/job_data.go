@@ -1,0 +1,150 @@
+package agent
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io/fs"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/base/transport"
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/joblog"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// chunkSize is the size of the messages in which output is sent.
+const chunkSize = 1 << 20
+
+// jobDataService implements gangpb.JobDataServer.
+type jobDataService struct {
+	gangpb.UnimplementedJobDataServer
+	*agent
+}
+
+// getOwnJob returns the job with the given ID, if the caller owns it or is an administrator.
+func (s *jobDataService) getOwnJob(ctx context.Context, jobID string) (*gangpb.Job, error) {
+	caller, err := pki.GetPeerIdentity(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	job, err := s.cluster.GetJob(ctx, &gangpb.JobRequest{Job: jobID})
+	if err != nil {
+		return nil, err
+	}
+	if caller.Role != pki.RoleAdmin && caller.Name != job.Owner.GetName() {
+		return nil, status.Errorf(codes.PermissionDenied, "job %s belongs to %s, not to %s", job.Id, job.Owner.GetName(), caller.Name)
+	}
+	return job, nil
+}
+
+// readSavedImage calls read with one image of job's checkpoint.
+func (a *agent) readSavedImage(ctx context.Context, job *gangpb.Job, saved *gangpb.SavedImage, read func(*store.Image) error) error {
+	if saved == nil {
+		return nil
+	}
+	image, err := worker.OpenSavedImage(ctx, a.store, job, saved)
+	if err == nil {
+		defer image.Close()
+		err = read(image)
+	}
+	return convertReadError(job, err)
+}
+
+// readSavedDirectory calls read with the job directory of job's checkpoint.
+func (a *agent) readSavedDirectory(ctx context.Context, job *gangpb.Job, read func(sparse.Reader) error) error {
+	directory, err := worker.OpenSavedDirectory(ctx, a.store, job)
+	if err == nil {
+		defer directory.Close()
+		err = read(directory)
+	}
+	return convertReadError(job, err)
+}
+
+func convertReadError(job *gangpb.Job, err error) error {
+	if errors.Is(err, store.ErrLost) && !job.State.IsFinal() {
+		return status.Errorf(codes.Unavailable, "a newer checkpoint may have replaced checkpoint %d: %v", job.Checkpoint.GetId(), err)
+	}
+	return convertStoreError(err)
+}
+
+func (s *jobDataService) DownloadOutput(request *gangpb.DownloadOutputRequest, stream grpc.ServerStreamingServer[gangpb.Chunk]) error {
+	ctx := stream.Context()
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return err
+	}
+	if job.Checkpoint.GetDirectory() == nil {
+		return status.Errorf(codes.FailedPrecondition, "job %s has no saved directory", job.Id)
+	}
+	return s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
+		writer := bufio.NewWriterSize(transport.ChunkWriter{Stream: stream}, chunkSize)
+		if err := jobfs.ExportChanges(ctx, image, writer, request.RestoredInputs...); err != nil {
+			return err
+		}
+		return writer.Flush()
+	})
+}
+
+func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.ServerStreamingServer[gangpb.LogBatch]) error {
+	ctx := stream.Context()
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return err
+	}
+	if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH && job.Checkpoint.GetLogs() == nil {
+		readErr := s.batch.ReadLogs(ctx, job.Id, request.Follow, stream.Send)
+		if !errors.Is(readErr, fs.ErrNotExist) {
+			return readErr
+		}
+		// The job may have ended meanwhile, and its log moved to the store.
+		if job, err = s.getOwnJob(ctx, job.Id); err != nil || job.Checkpoint.GetLogs() == nil {
+			return status.Error(codes.Unavailable, readErr.Error())
+		}
+	}
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {
+		if err := log.Read(ctx, request.Follow, stream.Send); !errors.Is(err, joblog.ErrClosed) {
+			return convertStoreError(err)
+		}
+		if request.Follow {
+			return nil
+		}
+		return status.Errorf(codes.Unavailable, "incarnation %d of job %s has ended", job.Incarnation, job.Id)
+	}
+	return s.readSavedImage(ctx, job, job.Checkpoint.GetLogs(), func(image *store.Image) error {
+		return joblog.ReadImage(ctx, image, stream.Send)
+	})
+}
+
+func (s *jobDataService) WriteStdin(ctx context.Context, request *gangpb.WriteStdinRequest) (*gangpb.WriteStdinResponse, error) {
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil {
+		if response, err := log.WriteStdin(request); !errors.Is(err, joblog.ErrClosed) {
+			return response, err
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
+}
+
+func (s *jobDataService) GetTimeline(ctx context.Context, request *gangpb.GetTimelineRequest) (*gangpb.Timeline, error) {
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if running := s.coordinators.find(getIncarnation(job)); running != nil {
+		if timeline, err := running.GetTimeline(request); err == nil {
+			return timeline, nil
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
+}

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// notifyLeader repeats call until the leader accepts or rejects it, or ctx ends.
+func (a *agent) notifyLeader(ctx context.Context, subject string, call func() error) {
+	err := retry.Until(ctx, reconnectDelay, func() (bool, error) {
+		err := call()
+		code := status.Code(err)
+		return code != codes.Unavailable && code != codes.Unknown && code != codes.Internal, err
+	})
+	if err != nil && ctx.Err() == nil {
+		a.config.Logger.Info("the leader rejected a report", "subject", subject, "error", err)
+	}
+}
+
+func (a *agent) reportBatchStart(ctx context.Context, job *gangpb.Job, pid int) {
+	a.notifyLeader(ctx, "start of job "+job.Id, func() error {
+		_, err := a.control.ReportStarted(ctx, &gangpb.ReportStartedRequest{Job: getIncarnation(job), Pids: []int32{int32(pid)}})
+		return err
+	})
+}
+
+func (a *agent) reportBatchEnd(ctx context.Context, job *gangpb.Job, result *gangpb.JobResult) {
+	a.notifyLeader(ctx, "end of job "+job.Id, func() error {
+		_, err := a.control.EndJob(ctx, &gangpb.EndJobRequest{Job: getIncarnation(job), Result: result})
+		return err
+	})
+}
+
+func (a *agent) reportDamage(jobID string, reference store.Reference) {
+	go a.notifyLeader(a.ctx, "damaged copy of job "+jobID, func() error {
+		_, err := a.control.ReportDamagedCopy(a.ctx, &gangpb.ReportDamagedCopyRequest{JobId: jobID, Reference: reference, Host: a.config.Name})
+		return err
+	})
+}

@@ -1,0 +1,185 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/atomicfile"
+	"github.com/gang-cluster/gang/internal/base/cadence"
+	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/base/timedcall"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	reconnectDelay    = 100 * time.Millisecond
+	// inventoryInterval is how often the store's usage and jobs are read.
+	inventoryInterval = time.Second
+	// A host with less than minFreeDiskBytes gets no new ranks, copies or batch jobs.
+	minFreeDiskBytes = 16 << 20
+)
+
+var (
+	errLeaderSilent = errors.New("the leader sent nothing within the failure timeout")
+	errStoreWiped   = errors.New("the store was wiped, and a new session reports its new identity")
+	errOtherCluster = errors.New("the managers belong to another cluster")
+)
+
+type session = grpc.BidiStreamingClient[gangpb.HostReport, gangpb.HostDirective]
+
+// runSessions keeps a session with the leader. Jobs run on while there is none.
+func (a *agent) runSessions() error {
+	var lastMessage string
+	return retry.Until(a.ctx, reconnectDelay, func() (bool, error) {
+		err := a.runSession()
+		if a.ctx.Err() == nil && err.Error() != lastMessage {
+			level := slog.LevelInfo
+			if status.Code(err) == codes.FailedPrecondition {
+				level = slog.LevelError
+			}
+			a.config.Logger.Log(a.ctx, level, "no session with the leader", "error", err)
+		}
+		lastMessage = err.Error()
+		return errors.Is(err, errOtherCluster) || errors.Is(err, gangpb.ErrProtocolMismatch), err
+	})
+}
+
+// runSession always returns an error.
+func (a *agent) runSession() error {
+	ctx, cancel := context.WithCancelCause(a.ctx)
+	defer cancel(nil)
+	var watchdog liveness.Watchdog
+	go func() {
+		if watchdog.WaitForSilence(ctx, a.failureTimeout.Get) {
+			cancel(errLeaderSilent)
+		}
+	}()
+	stream, err := a.control.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	go a.sendReports(ctx, stream, cancel)
+	for {
+		directive, err := stream.Recv()
+		if err != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+		watchdog.RecordAnswer()
+		a.leaderContactSeconds.Store(time.Now().Unix())
+		a.witness.Observe(directive.DiskRevisions)
+		if !directive.Unchanged {
+			if err := a.applyDirective(directive); err != nil {
+				return err
+			}
+		}
+		a.reportReady()
+	}
+}
+
+// sendReports ends with the stream, whose error Recv returns. It touches no disk and does not
+// wait long for cgroup files, so that a busy host is not taken for a dead one.
+func (a *agent) sendReports(ctx context.Context, stream session, cancel context.CancelCauseFunc) {
+	var reportedJobs []string
+	description := proto.CloneOf(a.description)
+	var loadReading timedcall.Call[*gangpb.HostLoad]
+	load := &gangpb.HostLoad{}
+	for isFirst := true; ; isFirst = false {
+		inventory := a.retention.getInventory()
+		if current, ok := loadReading.Run(heartbeatInterval, a.zones.GetLoad); ok {
+			load = current
+		}
+		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress()}
+		for _, id := range a.batch.ListSavingJobs() {
+			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
+		}
+		report.Load.StoreUsedBytes, report.Load.StoreFreeBytes = inventory.usedBytes, inventory.freeBytes
+		report.Load.IsDiskFull = inventory.freeBytes < minFreeDiskBytes
+		if isFirst {
+			report.Description, description.StoreId = description, inventory.storeID
+			report.DiskRevisions = a.witness.GetRevisions()
+		}
+		if inventory.storeID != description.StoreId {
+			cancel(errStoreWiped)
+			return
+		}
+		if isFirst || !slices.Equal(inventory.jobIDs, reportedJobs) {
+			report.StoredJobs, reportedJobs = &gangpb.StoredJobs{JobIds: inventory.jobIDs}, inventory.jobIDs
+		}
+		a.lastReport.Store(report)
+		if stream.Send(report) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-cadence.After(heartbeatInterval):
+		}
+	}
+}
+
+func (a *agent) applyDirective(directive *gangpb.HostDirective) error {
+	// A leader of the first release admits every agent, and assigns it work until it exits.
+	if err := gangpb.CheckProtocolVersions(gangpb.ClusterProtocolVersion, directive.ProtocolVersion); err != nil {
+		return err
+	}
+	if err := a.checkClusterID(directive.ClusterId); err != nil {
+		return err
+	}
+	a.failureTimeout.Set(directive.ConfiguredFailureTimeout.AsDuration(), directive.FailureTimeout.AsDuration())
+	if a.config.Credentials.Revoke(directive.Revocations...) {
+		if err := a.config.Credentials.SaveRevocations(a.getPath(revocationsFileName)); err != nil {
+			a.config.Logger.Warn("a restarted agent will admit revoked peers until it reaches the leader", "error", err)
+		}
+	}
+	var batchJobs, coordinatedJobs []*gangpb.Job
+	for _, job := range directive.Jobs {
+		if job.Spec.Kind == gangpb.JobKind_JOB_KIND_BATCH {
+			batchJobs = append(batchJobs, job)
+		} else {
+			coordinatedJobs = append(coordinatedJobs, job)
+		}
+	}
+	// A stale coordinator stops before its ranks, so that it does not report their end as a fault.
+	a.coordinators.stopOthers(coordinatedJobs)
+	a.worker.ExpectRestarts(directive.RestartingJobIds)
+	a.worker.Assign(directive.Incarnations)
+	a.worker.End(directive.EndedIncarnations)
+	a.coordinators.start(coordinatedJobs)
+	a.batch.Assign(batchJobs)
+	a.retention.replace(directive.Retention)
+	return nil
+}
+
+// checkClusterID binds the data directory to the first cluster that it joins. Managers that have
+// lost their data know no job, and would otherwise have every checkpoint removed.
+func (a *agent) checkClusterID(clusterID string) error {
+	if a.clusterID == "" {
+		path := a.getPath(clusterIDFileName)
+		stored, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			stored, err = []byte(clusterID), atomicfile.Write(path, []byte(clusterID))
+		}
+		if err != nil {
+			return err
+		}
+		a.clusterID = string(stored)
+	}
+	if clusterID != a.clusterID {
+		return fmt.Errorf("%w: cluster ID %s, expected %s; to join it and drop this host's checkpoints, remove %s",
+			errOtherCluster, clusterID, a.clusterID, a.getPath(clusterIDFileName))
+	}
+	return nil
+}

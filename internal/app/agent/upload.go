@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/delivery"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// maxReplicaAttemptCount is the number of hosts that are tried for the input's second copy.
+const maxReplicaAttemptCount = 3
+
+type uploadStream = grpc.ClientStreamingServer[gangpb.UploadInputRequest, emptypb.Empty]
+
+func (s *jobDataService) UploadInput(stream uploadStream) error {
+	ctx := stream.Context()
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	job, err := s.getOwnJob(ctx, first.JobId)
+	if err != nil {
+		return err
+	}
+	if job.State != gangpb.JobState_JOB_STATE_UPLOADING {
+		// An earlier upload succeeded, but its answer was lost.
+		return stream.SendAndClose(&emptypb.Empty{})
+	}
+	reader := &uploadReader[*gangpb.UploadInputRequest]{receive: stream.Recv, data: first.Data}
+	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.ImportInput(ctx, reader, w, len(job.SharedInputs)) })
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	if err := s.commitInput(ctx, job, image, storedBytes); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&emptypb.Empty{})
+}
+
+// writeInput stores a new image, which write fills. The caller closes it.
+func (a *agent) writeInput(ctx context.Context, jobID string, write func(sparse.Writer) error) (image *store.Image, storedBytes uint64, err error) {
+	writer, err := a.store.NewWriter(ctx, jobID, nil, store.WriterOptions{})
+	if err != nil {
+		return nil, 0, convertStoreError(err)
+	}
+	if err = write(writer); err == nil {
+		image, err = writer.Finish(ctx)
+	}
+	if err != nil {
+		writer.Abort()
+		return nil, 0, convertStoreError(err)
+	}
+	return image, writer.GetStoredBytes(), nil
+}
+
+func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFileRequest, emptypb.Empty]) error {
+	ctx := stream.Context()
+	header, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	job, err := s.getOwnJob(ctx, header.JobId)
+	if err != nil {
+		return err
+	}
+	err = s.worker.UseDirectory(ctx, &gangpb.JobIncarnation{JobId: job.Id, Incarnation: header.Incarnation}, func(mountPath string) error {
+		return delivery.PutFile(ctx, mountPath, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(&emptypb.Empty{})
+}
+
+func (s *jobDataService) commitInput(ctx context.Context, job *gangpb.Job, image *store.Image, storedBytes uint64) error {
+	request := &gangpb.PlanCheckpointRequest{Job: getIncarnation(job)}
+	for {
+		plan, err := s.control.PlanCheckpoint(ctx, request)
+		if err != nil {
+			return err
+		}
+		saved, err := s.pinAsPlanned(ctx, image, store.Generation{}, plan)
+		if err == nil {
+			checkpoint := &gangpb.Checkpoint{Generation: &gangpb.Generation{}, Directory: saved, StoredBytes: storedBytes, CutTime: timestamppb.Now()}
+			_, err = s.control.CommitCheckpoint(ctx, &gangpb.CommitCheckpointRequest{Job: request.Job, Checkpoint: checkpoint})
+			return err
+		}
+		request.AvoidHosts = append(request.AvoidHosts, plan.DirectoryReplica)
+		if _, isReplicaFailure := errors.AsType[*workerpb.Failure](err); !isReplicaFailure || len(request.AvoidHosts) == maxReplicaAttemptCount {
+			return status.Errorf(codes.Unavailable, "save the input of job %s: %v", job.Id, err)
+		}
+	}
+}
+
+// pinAsPlanned saves image here and on the plan's directory replica. A cluster of one host has none.
+func (a *agent) pinAsPlanned(ctx context.Context, image *store.Image, generation store.Generation, plan *gangpb.CheckpointPlan) (*gangpb.SavedImage, error) {
+	if replica := plan.DirectoryReplica; replica != "" {
+		return a.worker.PinOnTwoHosts(ctx, image, generation, replica, plan.Addresses[replica].GetControl())
+	}
+	holders := []*gangpb.Holder{{Host: a.config.Name, StoreId: a.store.GetID()}}
+	return &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes(), Holders: holders}, image.Pin(ctx, generation)
+}
+
+// uploadReader reads the data of an upload's messages.
+type uploadReader[Message interface{ GetData() []byte }] struct {
+	receive func() (Message, error)
+	data    []byte
+}
+
+func (r *uploadReader[Message]) Read(buffer []byte) (int, error) {
+	for len(r.data) == 0 {
+		message, err := r.receive()
+		if err != nil {
+			return 0, err
+		}
+		r.data = message.GetData()
+	}
+	length := copy(buffer, r.data)
+	r.data = r.data[length:]
+	return length, nil
+}

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/client"
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/atomicfile"
+	"github.com/gang-cluster/gang/internal/base/config"
+)
+
+func (a *application) newWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "wait JOB...",
+		Short: "Wait for jobs to end, and write their output",
+		Long: "Wait for each job to end, and write its files to its output directory unless that was already\n" +
+			"done. Exit with the highest exit code of the jobs. Interrupting it cancels no job.",
+		Example:           "  gang wait $(gang run --detach -n 8 ./model)\n  gang wait --timeout 12h atlantic pacific",
+		Args:              expectSomeArguments("JOB"),
+		ValidArgsFunction: a.completeJob,
+		RunE:              a.withClient(a.waitForJobs),
+	}
+	a.addTimeoutFlag(command)
+	return command
+}
+
+func (a *application) waitForJobs(ctx context.Context, cluster *client.Client, idsOrNames []string) error {
+	jobs := make([]*gangpb.Job, len(idsOrNames))
+	for index, idOrName := range idsOrNames {
+		var err error
+		if jobs[index], err = cluster.GetJob(ctx, &gangpb.JobRequest{Job: idOrName}); err != nil {
+			return err
+		}
+	}
+	var highest exitCode
+	for _, job := range jobs {
+		ended, err := cluster.FollowJob(ctx, job.GetId(), a.newStateReporter())
+		if err != nil {
+			return err
+		}
+		highest = max(highest, a.finishJob(ctx, cluster, ended))
+	}
+	return highest
+}
+
+func (a *application) newFetchCommand() *cobra.Command {
+	var isFresh bool
+	command := &cobra.Command{
+		Use:               "fetch JOB DIRECTORY",
+		Short:             "Download the files that a job changed",
+		Long:              "Download the files that a job changed, as of its newest saved checkpoint. The job may still run.",
+		Example:           "  gang fetch atlantic ./preview\n  gang fetch --checkpoint atlantic ./preview",
+		Args:              expectArguments("JOB", "DIRECTORY"),
+		ValidArgsFunction: completeInOrder(a.completeJob, cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs)),
+		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			job, err := cluster.GetJob(ctx, &gangpb.JobRequest{Job: arguments[0]})
+			if err != nil {
+				return err
+			}
+			if isFresh {
+				job, err = takeFreshCheckpoint(ctx, cluster, job)
+			}
+			directory, _ := filepath.Abs(arguments[1])
+			isOutputDirectory := directory == job.GetSpec().GetOutputDirectory()
+			if err == nil && isOutputDirectory {
+				job, err = cluster.WaitForDelivery(ctx, job)
+			}
+			if err != nil {
+				return err
+			}
+			if job.GetCheckpoint().GetId() == 0 {
+				return fmt.Errorf("job %s is %s and has no saved checkpoint, so it has no output", job.GetId(), formatState(job))
+			}
+			summary, err := a.downloadOutput(ctx, cluster, job, arguments[1])
+			if err != nil {
+				return err
+			}
+			if isOutputDirectory && job.GetState().IsFinal() {
+				recordOutputWritten(job)
+			}
+			a.printMessage("wrote %s (%s) to %s", countNoun(summary.WrittenFileCount, "file"), humanize.IBytes(summary.WrittenBytes), arguments[1])
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&isFresh, "checkpoint", false, "first take a checkpoint, if the job runs")
+	return command
+}
+
+// takeFreshCheckpoint returns the job with its newest state saved. That of a job that does not run already is.
+func takeFreshCheckpoint(ctx context.Context, cluster *client.Client, job *gangpb.Job) (*gangpb.Job, error) {
+	request := &gangpb.JobRequest{Job: job.GetId()}
+	saved, err := cluster.CheckpointJob(ctx, request)
+	if status.Code(err) != codes.FailedPrecondition {
+		return saved, err
+	}
+	if current, getErr := cluster.GetJob(ctx, request); getErr == nil && current.GetState() != gangpb.JobState_JOB_STATE_RUNNING {
+		return current, nil
+	}
+	return nil, err
+}
+
+func (a *application) downloadOutput(ctx context.Context, cluster *client.Client, job *gangpb.Job, directory string) (client.OutputSummary, error) {
+	progress := a.startProgress("writing " + directory)
+	summary, err := cluster.DownloadOutput(ctx, job.GetId(), directory, progress.setByteCount)
+	progress.stop()
+	a.printWarnings(summary.Warnings)
+	return summary, err
+}
+
+func (a *application) printWarnings(warnings []string) {
+	for _, warning := range warnings {
+		a.printMessage("warning: %s", replaceControlCharacters(warning))
+	}
+}
+
+// writeOutputOnce writes a finished job's output to its recorded directory. Doing so twice would
+// overwrite later edits, and doing so for another user's job would let that user choose the path.
+func (a *application) writeOutputOnce(ctx context.Context, cluster *client.Client, job *gangpb.Job) error {
+	directory := job.GetSpec().GetOutputDirectory()
+	if directory == "" || job.GetCheckpoint().GetId() == 0 || job.GetOwner().GetName() != cluster.GetUserName() {
+		return nil
+	}
+	if _, err := os.Stat(getOutputMarkerPath(job)); err == nil {
+		return nil
+	}
+	job, err := cluster.WaitForDelivery(ctx, job)
+	switch delivery := job.GetOutputDelivery(); {
+	case err != nil || !job.GetState().IsFinal():
+		return err
+	case delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN:
+		a.printWarnings(delivery.GetWarnings())
+	default:
+		_, err = a.downloadOutput(ctx, cluster, job, directory)
+	}
+	if err == nil {
+		recordOutputWritten(job)
+	}
+	return err
+}
+
+// getOutputMarkerPath returns the file whose existence says that the job's output was written on
+// this machine. The submit time tells apart equal IDs of different clusters, and the checkpoint the
+// outputs of a job that failed and was resumed.
+func getOutputMarkerPath(job *gangpb.Job) string {
+	directory, err := config.GetStateDirectory()
+	if err != nil {
+		directory = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), filepath.Join(os.TempDir(), fmt.Sprint("gang-", os.Getuid())))
+	}
+	key := sha256.Sum256(fmt.Append(nil, job.GetId(), " ", job.GetSubmitTime().AsTime().UnixNano(), " ", job.GetCheckpoint().GetId()))
+	return filepath.Join(directory, "written", fmt.Sprintf("%x", key[:12]))
+}
+
+// recordOutputWritten ignores errors: without the marker, `gang wait` only repeats the download.
+func recordOutputWritten(job *gangpb.Job) {
+	_ = atomicfile.Write(getOutputMarkerPath(job), nil)
+}

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/gang-cluster/gang/internal/base/pki"
+)
+
+// revocableConn is the socket below a TLS connection. It closes when the peer's certificate is revoked.
+type revocableConn struct {
+	*net.TCPConn
+	stopWatching func()
+}
+
+// watchPeer returns the peer of secure, or an error if it is already revoked. It must be called after
+// the handshake, and before another goroutine uses the connection.
+func (c *revocableConn) watchPeer(secure *tls.Conn, node *pki.Credentials) (pki.Identity, error) {
+	peer, err := pki.GetConnIdentity(secure)
+	if err != nil {
+		return peer, err
+	}
+	c.stopWatching, err = node.WatchRevocation(peer, func() { _ = c.TCPConn.Close() })
+	return peer, err
+}
+
+func (c *revocableConn) Close() error {
+	if c.stopWatching != nil {
+		c.stopWatching()
+	}
+	return c.TCPConn.Close()
+}
+
+// newAgentDialer returns a dialer for agents that are not revoked.
+func newAgentDialer(node *pki.Credentials, protocol string) dialFunc {
+	dial := newDialer(node.NewClientConfig(pki.RoleAgent), protocol)
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		secure := conn.(*tls.Conn)
+		if _, err := secure.NetConn().(*batchingConn).Conn.(*revocableConn).watchPeer(secure, node); err != nil {
+			conn.Close()
+			return nil, fmt.Errorf("verify agent: %w", err)
+		}
+		return conn, nil
+	}
+}

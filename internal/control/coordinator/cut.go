@@ -1,0 +1,312 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/streamcheck"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// maxTaskAttemptCount is the number of aborted cuts after which a requested checkpoint fails.
+const maxTaskAttemptCount = 8
+
+// cutPhase is what a cut, or its save, waits for. The phases are in their order.
+type cutPhase int
+
+const (
+	// cutDeferred waits for other jobs' cuts, or for the end of a migration's switchover.
+	cutDeferred cutPhase = iota
+	// cutPlanning waits for the leader's choice of replica hosts.
+	cutPlanning
+	// cutPresaving waits for hosts with too little staging memory to save what has stopped changing, while
+	// the ranks run. cutPlanning then follows again.
+	cutPresaving
+	cutFreezing
+	cutCapturing
+	// cutResuming ends the cut proper. A cut that keeps the ranks frozen skips it.
+	cutResuming
+	// cutSaving runs in the background. Ranks may move meanwhile: their former hosts finish the save.
+	cutSaving
+	// cutCommitting ends only on a definite answer from the leader.
+	cutCommitting
+)
+
+func (p cutPhase) String() string {
+	return [...]string{"deferred", "planning", "presaving", "freezing", "capturing", "resuming", "saving", "committing"}[p]
+}
+
+// cut takes and saves one checkpoint.
+type cut struct {
+	operation
+	phase cutPhase
+	// tasks wait for this cut. They share one continuation.
+	tasks        []Task
+	continuation gangpb.Continuation
+	// planTime is the earliest end of cutDeferred.
+	planTime time.Time
+	// placementOperation is the coordinator's when the plan was requested, and canWait what that request said.
+	placementOperation uint64
+	canWait            bool
+
+	// presave is nil unless the cut has had cutPresaving.
+	presave *presave
+
+	// These are set from cutFreezing on.
+	plan       *gangpb.CheckpointPlan
+	freezeTime time.Time
+	wasHeld    bool
+	// These are set from cutResuming on. resumeAccount is the job's time account at resumeTime.
+	captured      results
+	resumeTime    time.Time
+	resumeAccount *gangpb.TimeAccount
+	// checkpoint is set in cutCommitting.
+	checkpoint *gangpb.Checkpoint
+}
+
+type presave struct {
+	startTime   time.Time
+	storedBytes uint64
+}
+
+func (c *Coordinator) startCut() {
+	t := &cut{}
+	for len(c.checkpointTasks) > 0 {
+		task := c.checkpointTasks[0]
+		if len(t.tasks) > 0 && task.Checkpoint.Continuation != t.continuation {
+			break
+		}
+		t.tasks, t.continuation, c.checkpointTasks = append(t.tasks, task), task.Checkpoint.Continuation, c.checkpointTasks[1:]
+	}
+	c.beginOperation(t)
+	c.cut = t
+	t.advance(c)
+}
+
+func (t *cut) String() string { return fmt.Sprintf("cut %v", t.phase) }
+
+func (t *cut) isInterruptible() bool { return t.phase != cutCommitting }
+
+func (t *cut) keepsRanksFrozen() bool { return t.continuation != gangpb.Continuation_CONTINUATION_RUN }
+
+// ownsRanks reports whether some host may have its ranks frozen for the cut.
+func (t *cut) ownsRanks() bool {
+	return t.phase >= cutFreezing && (t.phase <= cutResuming || t.keepsRanksFrozen())
+}
+
+func (t *cut) pausesRanks() bool { return t.ownsRanks() && t.phase != cutResuming }
+
+// isSaving reports whether the images of a cut are being written or sent.
+func (c *Coordinator) isSaving() bool {
+	return c.cut != nil && (c.cut.phase == cutSaving || c.cut.phase == cutPresaving)
+}
+
+func (t *cut) advance(c *Coordinator) {
+	if t.phase != cutDeferred || c.now.Before(t.planTime) || c.isSwitchingOver() {
+		return
+	}
+	t.phase, t.placementOperation, t.canWait = cutPlanning, c.placementOperation, len(t.tasks) == 0 && t.presave == nil && c.canCutWait()
+	request := c.newPlanRequest()
+	request.CanWait = t.canWait
+	c.askLeader(t, request)
+}
+
+func (t *cut) handleLeaderReply(c *Coordinator, reply Reply) {
+	switch {
+	case t.phase == cutCommitting && reply.Err != nil:
+		c.handleCommitRefusal(t, reply.Err)
+	case t.phase == cutCommitting:
+		t.recordCommit(c)
+	case reply.Err != nil:
+		c.endOperation(t, reply.Err)
+	default:
+		t.handlePlan(c, reply.Message.(*gangpb.CheckpointPlan))
+	}
+}
+
+func (t *cut) handlePlan(c *Coordinator, plan *gangpb.CheckpointPlan) {
+	presavingHosts := slices.DeleteFunc(c.listHosts(), func(host string) bool { return !c.hosts[host].mayOverflowStaging })
+	switch delay := plan.Delay.AsDuration(); {
+	case c.isSwitchingOver() || c.placementOperation != t.placementOperation:
+		// The plan may put the second copy of a rank's image on the rank's new host.
+		t.phase = cutDeferred
+	case t.canWait && delay > 0:
+		t.phase, t.planTime = cutDeferred, c.now.Add(delay)
+	case len(presavingHosts) > 0 && t.presave == nil && !t.keepsRanksFrozen() && !c.isHeld():
+		t.phase, t.presave = cutPresaving, &presave{startTime: c.now}
+		c.requireHosts(&t.operation, presavingHosts...)
+		step := &workerpb.Presave{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout())}
+		c.runSaveStep(t, presavingHosts, plan, &workerpb.Command{Step: &workerpb.Command_Presave{Presave: step}})
+	default:
+		t.phase, t.plan, t.freezeTime, t.wasHeld = cutFreezing, plan, c.now, c.isHeld()
+		started := c.newCutEvent(gangpb.EventCheckpointStarted, "", "started")
+		if t.presave != nil {
+			started.Numbers["presaved_bytes"] = float64(t.presave.storedBytes)
+		}
+		c.emit(started)
+		c.runStep(t, c.listHosts(), pauseTimeout, newFreezeCommand(nil))
+	}
+}
+
+func (t *cut) completeStep(c *Coordinator, answers results) {
+	switch t.phase {
+	case cutPresaving:
+		t.phase = cutDeferred
+		c.requireHosts(&t.operation)
+		for _, answer := range answers {
+			t.presave.storedBytes += answer.StoredBytes
+		}
+	case cutFreezing:
+		t.phase = cutCapturing
+		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())
+	case cutCapturing:
+		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, c.ledger.ComputeAccount()
+		c.mitigator.RecordPause(t.freezeTime, t.resumeTime)
+		if t.keepsRanksFrozen() {
+			t.save(c)
+			return
+		}
+		c.runStep(t, c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Resume{Resume: &workerpb.Resume{}}})
+	case cutResuming:
+		t.save(c)
+	case cutSaving:
+		t.commit(c, answers)
+	default:
+		panic(fmt.Sprintf("%v has no step", t))
+	}
+}
+
+func newFreezeCommand(movingRanks []uint32) *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Freeze{Freeze: &workerpb.Freeze{MovingRanks: movingRanks}}}
+}
+
+func newCaptureCommand() *workerpb.Command {
+	return &workerpb.Command{Step: &workerpb.Command_Capture{Capture: &workerpb.Capture{}}}
+}
+
+// save checks the counters here, and not during the pause, because only the commit depends on them.
+func (t *cut) save(c *Coordinator) {
+	if c.verifyStreams(t, t.captured) {
+		t.phase, t.captured = cutSaving, nil
+		c.requireHosts(&t.operation, c.listHosts()...)
+		c.runSave(t, c.listHosts(), t.plan)
+	}
+}
+
+// verifyStreams reports whether written == consumed + captured for every captured stream. If not,
+// it fails the operation.
+func (c *Coordinator) verifyStreams(owner protocol, captured results) bool {
+	var counters []*vnetpb.StreamCounters
+	for _, answer := range captured {
+		counters = append(counters, answer.Counters...)
+	}
+	err := streamcheck.VerifyCounters(counters)
+	if err != nil {
+		c.failOperation(owner, stepfailure.New(workerpb.Transient, err))
+	}
+	return err == nil
+}
+
+func (t *cut) commit(c *Coordinator, saved results) {
+	checkpoint, err := c.assembleCheckpoint(t.number, saved, len(c.job.Ranks))
+	if err != nil {
+		c.failOperation(t, stepfailure.New(workerpb.Broken, err))
+		return
+	}
+	checkpoint.CutTime = timestamppb.New(t.freezeTime)
+	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
+	if t.presave != nil {
+		checkpoint.StoredBytes += t.presave.storedBytes
+	}
+	if !t.keepsRanksFrozen() {
+		checkpoint.TimeAccount = t.resumeAccount
+	}
+	t.phase, t.checkpoint = cutCommitting, checkpoint
+	c.askLeader(t, &gangpb.CommitCheckpointRequest{Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: t.continuation})
+}
+
+func (t *cut) recordCommit(c *Coordinator) {
+	c.job.Checkpoint, c.savedOperation = t.checkpoint, t.number
+	maps.Copy(c.job.Addresses, t.plan.Addresses)
+	// Finish also ends the hold on the hosts that ranks have moved to during the save.
+	t.involveHosts(c.listHosts())
+	if t.continuation.EndsIncarnation() {
+		c.phase = jobOver
+	}
+	c.endOperation(t, nil)
+	if c.isOver() {
+		c.finish(ErrStale)
+	}
+}
+
+func (t *cut) end(c *Coordinator, cause error) {
+	c.cut = nil
+	if cause != nil {
+		t.abort(c, cause)
+		return
+	}
+	for _, task := range t.tasks {
+		c.completeTask(task, nil)
+	}
+	if c.isOver() {
+		return
+	}
+	checkpoint, duration := t.checkpoint, c.now.Sub(t.freezeTime)
+	if t.presave != nil {
+		duration = c.now.Sub(t.presave.startTime)
+	}
+	sizes := make([]uint64, len(checkpoint.Ranks))
+	for rank, image := range checkpoint.Ranks {
+		sizes[rank] = image.SizeBytes
+	}
+	c.mitigator.RecordCheckpoint(sizes, checkpoint.StoredBytes, duration)
+	c.recordCommittedCut(duration)
+	savedTime := t.resumeTime
+	if t.wasHeld {
+		// Held ranks have not run since the cut.
+		savedTime = c.now
+	}
+	c.releaseHolds()
+	c.scheduleCut(savedTime)
+}
+
+func (t *cut) abort(c *Coordinator, cause error) {
+	if t.phase == cutFreezing || t.phase == cutCapturing {
+		c.mitigator.RecordPause(t.freezeTime, c.now)
+	}
+	if t.phase >= cutPresaving {
+		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, getFaultyHost(cause), fmt.Sprintf("aborted: %v", cause)))
+	}
+	var retried []Task
+	for _, task := range t.tasks {
+		task.attemptCount++
+		if task.attemptCount < maxTaskAttemptCount {
+			retried = append(retried, task)
+		} else {
+			c.completeTask(task, cause)
+		}
+	}
+	c.checkpointTasks = append(retried, c.checkpointTasks...)
+	if !c.isOver() && !errors.Is(cause, ErrEnding) {
+		c.backOffAfterAbort(cause)
+		c.restartIfHoldCannotEnd(cause)
+	}
+}
+
+func (c *Coordinator) newCutEvent(eventType, host, predicate string) *gangpb.Event {
+	return &gangpb.Event{
+		Type:    eventType,
+		Host:    host,
+		Message: fmt.Sprintf("checkpoint %d %s", c.getNextCheckpointID(), predicate),
+		Numbers: map[string]float64{"checkpoint": float64(c.getNextCheckpointID())},
+	}
+}

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// holdReportDelay is how long after a commit a report of a hold may still predate that commit.
+const holdReportDelay = 500 * time.Millisecond
+
+// failureDetector judges hosts by the coordinator's uptime, so that its own stalls are not their silence.
+type failureDetector struct {
+	clock    liveness.Clock
+	uptime   time.Duration
+	overload liveness.Overload
+	// configuredTimeout is the managers' failure timeout, and hostTimeout what the leader has made of it.
+	configuredTimeout, hostTimeout time.Duration
+}
+
+func (d *failureDetector) getTimeouts() liveness.Timeouts {
+	return liveness.ComputeTimeouts(liveness.Extend(d.configuredTimeout, d.hostTimeout, d.overload.GetFactor(d.uptime)))
+}
+
+// hostState is what the coordinator last heard from one host.
+type hostState struct {
+	reportUptime time.Duration
+	workAtRisk   time.Duration
+	// releaseTime is when the latest commit ended the host's hold.
+	releaseTime        time.Time
+	mayOverflowStaging bool
+	// reportCount counts reports since output was last confirmed.
+	reportCount int
+	// sentSignal is the sequence of the newest signal that the host has, or that is on its way.
+	sentSignal uint64
+}
+
+func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
+	for _, open := range c.operations {
+		c.observeParticipant(open.getOperation(), host, report)
+	}
+	state := c.hosts[host]
+	if state == nil {
+		return
+	}
+	wasHeld := c.isHeld()
+	c.detector.overload.RecordAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
+	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
+	state.mayOverflowStaging = report.MayOverflowStaging
+	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
+	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
+		c.heldHosts = append(c.heldHosts, host)
+	}
+	if !wasHeld && c.isHeld() && c.ending.result == nil {
+		c.emit(&gangpb.Event{
+			Type:    gangpb.EventJobHeld,
+			Host:    host,
+			Message: fmt.Sprintf("the ranks ran %v past the newest saved checkpoint and wait for the next", c.getInterval()),
+		})
+	}
+	if report.Held {
+		c.mitigator.RecordPause(c.now.Add(-holdReportDelay), c.now)
+	}
+	c.mitigator.Observe(c.now, host, report.Samples, report.Signals)
+	c.recordSamples(host, report.Samples)
+	for _, exit := range report.Exits {
+		if c.job.FindRankHost(exit.Rank) == host {
+			c.observeExit(exit)
+		}
+	}
+	// Once the job is ending, killed ranks break streams. The answers to Stop are the verdict then.
+	if report.Failure != nil && c.ending.result == nil {
+		c.handleFailure(report.Failure)
+	}
+	c.confirmOutput(state)
+	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
+		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), peers[0], host, peers)
+	}
+}
+
+// observeExit records an exit. An unexplained SIGKILL usually comes from the host, so it restarts
+// the job, unless one also ended the previous incarnation and no cut has committed since.
+func (c *Coordinator) observeExit(exit *workerpb.RankExit) {
+	isRepeated := c.savedOperation == 0 && c.job.Cause.GetKind() == gangpb.CauseUnexplainedKill
+	if exit.UnexplainedKill && c.ending.result == nil && !isRepeated {
+		c.endIncarnation(&gangpb.RequestRestartRequest{
+			Reason: fmt.Sprintf("rank %d %s, which the cluster did not send", exit.Rank, exit.Description),
+			Cause:  &gangpb.Cause{Kind: gangpb.CauseUnexplainedKill, Host: c.job.FindRankHost(exit.Rank)},
+		})
+	}
+	c.ending.recordExit(c.now, exit)
+}
+
+// confirmOutput counts a report of one host. Two more reports from every host show that all were
+// alive at the previous confirmation, since at most one of the two was in flight then.
+func (c *Coordinator) confirmOutput(reporter *hostState) {
+	reporter.reportCount++
+	if c.isOver() || c.ending.isPending() {
+		return
+	}
+	for _, state := range c.hosts {
+		if state.reportCount < 2 {
+			return
+		}
+	}
+	for _, state := range c.hosts {
+		state.reportCount = 0
+	}
+	c.effects.OutputConfirmed = true
+}
+
+func (c *Coordinator) checkLiveness() {
+	timeouts := c.detector.getTimeouts()
+	if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
+		// The hosts that fell silent together reach the timeout a few reports apart.
+		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeouts.Failure), silent[0], c.job.Coordinator, c.listSilentHosts(timeouts.Suspicion))
+		return
+	}
+	c.checkOperationDeadlines()
+}
+
+func (c *Coordinator) listSilentHosts(timeout time.Duration) []string {
+	return slices.DeleteFunc(c.listHosts(), func(host string) bool { return c.detector.uptime-c.hosts[host].reportUptime <= timeout })
+}
+
+func (c *Coordinator) isHeld() bool {
+	return len(c.heldHosts) > 0
+}
+
+func (c *Coordinator) releaseHolds() {
+	c.heldHosts = nil
+	for _, state := range c.hosts {
+		state.releaseTime = c.now
+	}
+}
+
+func (c *Coordinator) getWorkAtRisk() time.Duration {
+	var longest time.Duration
+	for _, state := range c.hosts {
+		longest = max(longest, state.workAtRisk+c.detector.uptime-state.reportUptime)
+	}
+	return min(longest, c.getInterval())
+}

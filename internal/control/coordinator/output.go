@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+const (
+	// maxFinalSaveCount is the number of attempts to save a finished job's output.
+	maxFinalSaveCount = 8
+	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled. It
+	// outlasts the restart of a replica host.
+	finalSavePeriod = 10 * time.Minute
+	// isolatedFinalSavePeriod replaces it while this host cannot reach replica hosts that the leader can.
+	isolatedFinalSavePeriod = 2 * time.Minute
+)
+
+// stop is the operation that ends the ranks. It has one step, and its failure restarts the job.
+type stop struct{ operation }
+
+func (c *Coordinator) stopRanks() {
+	s := &stop{}
+	c.beginOperation(s)
+	step := &workerpb.Stop{GracePeriod: durationpb.New(c.ending.gracePeriod)}
+	c.runStep(s, c.listHosts(), pauseTimeout, &workerpb.Command{Step: &workerpb.Command_Stop{Stop: step}})
+}
+
+func (*stop) String() string { return "stop" }
+
+func (*stop) isInterruptible() bool { return false }
+
+func (s *stop) completeStep(c *Coordinator, answers results) {
+	c.ending.outputHosts = []string{c.job.Coordinator}
+	for index, host := range c.listHosts() {
+		if answers[index].HasDirectoryVolume && host != c.job.Coordinator {
+			c.ending.outputHosts = append(c.ending.outputHosts, host)
+		}
+	}
+	c.ending.phase, c.schedule.abortCount, c.schedule.retryTime = endStopped, 0, time.Time{}
+	c.endOperation(s, nil)
+	c.saveOutput()
+}
+
+func (*stop) end(c *Coordinator, cause error) {
+	if cause != nil && !c.isOver() {
+		c.restartAfter(cause)
+	}
+}
+
+// outputSave is the operation that commits the job directory and the logs together with the job's
+// result. It is a cut without ranks, so it skips the phases that freeze and resume them.
+type outputSave struct {
+	operation
+	phase cutPhase
+	plan  *gangpb.CheckpointPlan
+}
+
+func (c *Coordinator) saveOutput() {
+	o := &outputSave{phase: cutPlanning}
+	c.beginOperation(o)
+	c.askLeader(o, c.newPlanRequest())
+}
+
+func (o *outputSave) String() string { return fmt.Sprintf("output %v", o.phase) }
+
+func (*outputSave) isInterruptible() bool { return false }
+
+func (o *outputSave) handleLeaderReply(c *Coordinator, reply Reply) {
+	switch {
+	case o.phase == cutCommitting && reply.Err != nil:
+		c.handleCommitRefusal(o, reply.Err)
+	case o.phase == cutCommitting:
+		c.finish(ErrEnding)
+	case reply.Err != nil:
+		c.endOperation(o, reply.Err)
+	default:
+		o.phase, o.plan = cutCapturing, reply.Message.(*gangpb.CheckpointPlan)
+		c.runStep(o, c.ending.outputHosts, pauseTimeout, newCaptureCommand())
+	}
+}
+
+func (o *outputSave) completeStep(c *Coordinator, answers results) {
+	if o.phase == cutCapturing {
+		o.phase = cutSaving
+		c.runSave(o, c.ending.outputHosts, o.plan)
+		return
+	}
+	checkpoint, err := c.assembleCheckpoint(o.number, answers, 0)
+	if err != nil {
+		c.failOperation(o, stepfailure.New(workerpb.Broken, err))
+		return
+	}
+	o.phase = cutCommitting
+	c.askLeader(o, &gangpb.CommitCheckpointRequest{
+		Job: c.getIncarnation(), Checkpoint: checkpoint, Continuation: gangpb.Continuation_CONTINUATION_END, Result: c.ending.result,
+	})
+}
+
+// end handles a failed save. A job that succeeded never ends so without its output: it
+// waits for a second host, restarts elsewhere, or is canceled.
+func (*outputSave) end(c *Coordinator, cause error) {
+	if c.isOver() {
+		return
+	}
+	e := &c.ending
+	c.backOffAfterAbort(cause)
+	e.saveCount++
+	e.saveFailureTime = cmp.Or(e.saveFailureTime, c.now)
+	switch {
+	case e.saveCount < maxFinalSaveCount:
+	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
+		c.endWithoutOutput(e.stopRequest, cause)
+	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
+		if !errors.Is(cause, ErrRefused) {
+			failure := stepfailure.New(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
+			failure.Host = c.job.Coordinator
+			if faultyHost := getFaultyHost(cause); slices.Contains(e.outputHosts, faultyHost) {
+				failure.Host = faultyHost
+			}
+			c.restartAfter(failure)
+		}
+	case c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
+		c.endWithoutOutput(e.result, cause)
+	}
+}
+
+func getFinalSavePeriod(cause error) time.Duration {
+	if stepfailure.Classify(cause, workerpb.Transient).Reporter != "" {
+		return isolatedFinalSavePeriod
+	}
+	return finalSavePeriod
+}
+
+// endWithoutOutput ends the job with the files and logs of its checkpoint, and says so in its reason.
+func (c *Coordinator) endWithoutOutput(result *gangpb.JobResult, cause error) {
+	result = proto.CloneOf(result)
+	result.Reason += "; " + c.job.Checkpoint.DescribeUnsavedOutput(cause.Error())
+	c.endWithoutSaving(result)
+}

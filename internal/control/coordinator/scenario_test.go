@@ -1,0 +1,274 @@
+package coordinator_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// TestScenarios runs the scripts in testdata. The flag -rewrite regenerates their expected output.
+// A job has one rank on each host of "hosts", its coordinator on the first, and an interval of 60 s.
+//
+//	new hosts=(a,b) [restored] [cause=KIND]   create a coordinator; KIND ended the previous incarnation
+//	run hosts=(a,b) [restored]                the same, and complete its start without output
+//	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
+//	answer until=NAME                         answer all requests until one named NAME is pending
+//	answer only=NAME | answer except=NAME     leave the other requests, or those named NAME, pending
+//	answer copy=MIB omitted=MIB rate=MIB      what Scan finds for rank 1, and what Probe measures per second
+//	advance DURATION overflowing=(a)          these hosts report too little staging memory
+//	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
+//	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
+//	report host=HOST unreachable=HOST
+//	signal at=SECONDS                         record a signal that incarnation 1 got at this running time
+//	exit rank=N [code=N] [killed]
+//	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
+//
+// OUTCOME is "lost", "refused", "stale", "miscounted", or "fail=KIND [faulty=HOST]". Requests that no
+// operation waits for, such as Finish, are printed and then succeed at once.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &scenario{}
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			s.lines = nil
+			s.runCommand(t, data)
+			return cmp.Or(strings.Join(s.lines, "\n"), "no effect")
+		})
+	})
+}
+
+type scenario struct {
+	core *coordinator.Coordinator
+	now  time.Time
+	// hosts is indexed by rank.
+	hosts      []string
+	watched    map[string]string
+	pending    []coordinator.Request
+	lastTaskID uint64
+	isStopped  bool
+	lines      []string
+}
+
+func getArgument[T string | []string | int](t *testing.T, data *datadriven.TestData, key string) (value T) {
+	data.MaybeScanArgs(t, key, &value)
+	return value
+}
+
+func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
+	rank := getArgument[int](t, data, "rank")
+	switch data.Cmd {
+	case "new":
+		s.createCoordinator(t, data)
+	case "run":
+		s.createCoordinator(t, data)
+		for len(s.pending) > 0 {
+			s.answerPending(t, data)
+		}
+		s.lines = []string{"running"}
+	case "answer":
+		s.answerPending(t, data)
+		name := getArgument[string](t, data, "until")
+		for name != "" && len(s.pending) > 0 && getRequestName(s.pending[len(s.pending)-1].Message) != name {
+			s.answerPending(t, data)
+		}
+	case "advance":
+		s.advanceTime(t, data)
+	case "report":
+		report := &workerpb.Report{UnreachableHosts: []string{getArgument[string](t, data, "unreachable")}}
+		s.apply(coordinator.HostReport{Host: getArgument[string](t, data, "host"), Report: report})
+	case "exit":
+		code := int32(getArgument[int](t, data, "code"))
+		s.apply(coordinator.HostReport{Host: s.hosts[rank], Report: &workerpb.Report{Exits: []*workerpb.RankExit{{
+			Rank: uint32(rank), Code: code, Abnormal: code != 0, UnexplainedKill: data.HasArg("killed"),
+			Description: fmt.Sprintf("ended with code %d", code), Time: timestamppb.New(s.now),
+		}}}})
+	case "checkpoint":
+		request := &gangpb.CheckpointRequest{}
+		if data.HasArg("suspend") {
+			request.Continuation = gangpb.Continuation_CONTINUATION_SUSPEND
+		}
+		s.submitTask(coordinator.Task{Checkpoint: request})
+	case "migrate":
+		s.submitTask(coordinator.Task{Migrate: &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to")}})
+	case "signal":
+		runTime := time.Duration(getArgument[int](t, data, "at")) * time.Second
+		s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(runTime)}}})
+	case "cancel":
+		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, Reason: "by the user", IsForced: data.HasArg("forced")}})
+	default:
+		t.Fatalf("unknown command %q", data.Cmd)
+	}
+}
+
+func (s *scenario) createCoordinator(t *testing.T, data *datadriven.TestData) {
+	*s = scenario{now: time.Unix(1_800_000_000, 0), hosts: getArgument[[]string](t, data, "hosts")}
+	job := &gangpb.Job{
+		Id: "job", Incarnation: 1, Coordinator: s.hosts[0], Checkpoint: &gangpb.Checkpoint{},
+		Spec:      &gangpb.JobSpec{CheckpointInterval: durationpb.New(time.Minute)},
+		Addresses: map[string]*gangpb.HostAddress{},
+	}
+	for _, host := range s.hosts {
+		job.Ranks = append(job.Ranks, &gangpb.RankPlacement{Host: host})
+		job.Addresses[host] = &gangpb.HostAddress{Control: host}
+	}
+	if kind := getArgument[string](t, data, "cause"); kind != "" {
+		job.Cause = &gangpb.Cause{Kind: gangpb.CauseKind(gangpb.CauseKind_value["CAUSE_KIND_"+strings.ToUpper(kind)])}
+	}
+	if data.HasArg("restored") {
+		job.Incarnation, job.Checkpoint = 2, &gangpb.Checkpoint{Id: 7, Ranks: slices.Repeat([]*gangpb.SavedImage{{}}, len(s.hosts))}
+	}
+	var effects coordinator.Effects
+	s.core, effects = coordinator.New(s.now, job)
+	s.perform(effects)
+}
+
+func (s *scenario) submitTask(task coordinator.Task) {
+	s.lastTaskID++
+	task.ID = s.lastTaskID
+	s.apply(task)
+}
+
+func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
+	duration, err := time.ParseDuration(data.CmdArgs[0].Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	silent, held := getArgument[[]string](t, data, "silent"), getArgument[[]string](t, data, "held")
+	overflowing := getArgument[[]string](t, data, "overflowing")
+	transferring := getArgument[[]string](t, data, "transferring")
+	for range duration / coordinator.TickInterval {
+		s.now = s.now.Add(coordinator.TickInterval)
+		for host := range s.watched {
+			if !slices.Contains(silent, host) {
+				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
+				if slices.Contains(transferring, host) {
+					report.TransferredBytes = uint64(s.now.UnixMilli())
+				}
+				s.apply(coordinator.HostReport{Host: host, Report: report})
+			}
+		}
+		s.apply(coordinator.Tick{FailureTimeout: time.Duration(getArgument[int](t, data, "timeout")) * time.Second})
+	}
+}
+
+func (s *scenario) answerPending(t *testing.T, data *datadriven.TestData) {
+	from, requests := getArgument[string](t, data, "from"), s.pending
+	only, except := getArgument[string](t, data, "only"), getArgument[string](t, data, "except")
+	s.pending = nil
+	for _, request := range requests {
+		name := getRequestName(request.Message)
+		if from != "" && from != cmp.Or(request.Host, "leader") || only != "" && name != only || name == except {
+			s.pending = append(s.pending, request)
+			continue
+		}
+		reply := coordinator.Reply{RequestID: request.ID}
+		switch kind := getArgument[string](t, data, "fail"); {
+		case data.HasArg("lost"):
+			reply.Err = errors.New("connection lost")
+		case data.HasArg("refused"):
+			reply.Err = fmt.Errorf("%w: the leader's reason", coordinator.ErrRefused)
+		case data.HasArg("stale"):
+			reply.Err = coordinator.ErrStale
+		case data.HasArg("miscounted"):
+			reply.Message = &workerpb.Result{Counters: []*vnetpb.StreamCounters{
+				{End: &vnetpb.StreamEnd{IsInitiator: true}, HasByteCounts: true, WrittenBytes: 10},
+				{End: &vnetpb.StreamEnd{}, Rank: 1, HasByteCounts: true, ConsumedBytes: 4, CapturedBytes: 5},
+			}}
+		case kind != "":
+			failureKind := workerpb.FailureKind(workerpb.FailureKind_value["FAILURE_KIND_"+strings.ToUpper(kind)])
+			faultyHost := cmp.Or(getArgument[string](t, data, "faulty"), request.Host)
+			reply.Message = &workerpb.Result{Failure: stepfailure.NewForHost(failureKind, faultyHost, errors.New(kind+" failure"))}
+		default:
+			reply.Message = s.buildSuccess(request)
+			if result, isResult := reply.Message.(*workerpb.Result); isResult {
+				getBytes := func(key string) uint64 { return uint64(getArgument[int](t, data, key)) << 20 }
+				result.Changes = []*workerpb.MemoryChange{{Rank: 1, CopyBytes: getBytes("copy"), OmittedBytes: getBytes("omitted")}}
+				result.BytesPerSecond = float64(getBytes("rate"))
+			}
+		}
+		s.apply(reply)
+	}
+}
+
+func (s *scenario) buildSuccess(request coordinator.Request) proto.Message {
+	switch message := request.Message.(type) {
+	case *gangpb.PlanCheckpointRequest:
+		plan := &gangpb.CheckpointPlan{Delay: durationpb.New(message.Deadline.AsDuration() - message.ExpectedDuration.AsDuration())}
+		for _, host := range s.hosts {
+			plan.RankReplicas = append(plan.RankReplicas, "replica-of-"+host)
+		}
+		return plan
+	case *gangpb.ReserveMigrationRequest:
+		return &gangpb.ReserveMigrationResponse{Migration: message.Migration}
+	case *workerpb.Command:
+		result := &workerpb.Result{}
+		if request.Host == s.hosts[0] {
+			result.Directory, result.Logs = &gangpb.SavedImage{}, &gangpb.SavedImage{}
+		}
+		if rank := slices.Index(s.hosts, request.Host); rank >= 0 && !s.isStopped {
+			result.Images = []*workerpb.RankImage{{Rank: uint32(rank), Image: &gangpb.SavedImage{}}}
+			result.WorkAtRisk = &workerpb.WorkAtRisk{SinceSavedCut: durationpb.New(time.Duration(rank+1) * time.Second)}
+		}
+		s.isStopped = s.isStopped || message.GetStop() != nil
+		return result
+	default:
+		return nil
+	}
+}
+
+func (s *scenario) apply(event coordinator.Event) {
+	s.perform(s.core.Apply(s.now, event))
+}
+
+func (s *scenario) perform(effects coordinator.Effects) {
+	if effects.Watch != nil {
+		s.watched = effects.Watch
+	}
+	for _, event := range effects.Events {
+		s.lines = append(s.lines, "event: "+event.Message)
+		if event.Type == gangpb.EventMigrationCompleted && event.Numbers["predicted_cost_seconds"] > 1 {
+			s.lines = append(s.lines, fmt.Sprintf("predicted: %.1fs", event.Numbers["predicted_cost_seconds"]))
+		}
+	}
+	for _, completion := range effects.Completions {
+		s.lines = append(s.lines, fmt.Sprintf("task %d: %v", completion.TaskID, cmp.Or(completion.Err, errors.New("done"))))
+	}
+	s.lines = append(s.lines, formatRequests(effects.Requests)...)
+	for _, request := range effects.Requests {
+		if isAwaited(request.Message) {
+			s.pending = append(s.pending, request)
+		} else {
+			defer s.apply(coordinator.Reply{RequestID: request.ID, Message: s.buildSuccess(request)})
+		}
+	}
+}
+
+// isAwaited reports whether an operation waits for the answer to message.
+func isAwaited(message proto.Message) bool {
+	switch request := message.(type) {
+	case *workerpb.Command:
+		return request.GetFinish() == nil
+	case *gangpb.PlanCheckpointRequest:
+		return request.Deadline == nil
+	case *gangpb.FinishMigrationRequest:
+		return request.Commit
+	case *gangpb.CommitCheckpointRequest, *gangpb.ReserveMigrationRequest:
+		return true
+	default:
+		return false
+	}
+}

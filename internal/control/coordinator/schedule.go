@@ -1,0 +1,154 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/protocol/guard"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+const (
+	// The wait after an aborted cut doubles from minCutBackoff to maxCutBackoff.
+	minCutBackoff = 25 * time.Millisecond
+	maxCutBackoff = 2 * time.Second
+	// maxHeldAbortCount aborted cuts in a row, while the job is held, lead to a restart.
+	maxHeldAbortCount = 12
+	// replicaAvoidancePeriod is how long a host that failed to store a copy is avoided.
+	replicaAvoidancePeriod = 30 * time.Second
+)
+
+// cutSchedule decides when the next cut starts.
+type cutSchedule struct {
+	// startTime is just before the ranks first ran in this incarnation.
+	startTime time.Time
+	// savedTime is when the ranks left the newest cut of this incarnation.
+	savedTime time.Time
+	// dueTime is the start of the next periodic cut.
+	dueTime time.Time
+	// retryTime is the end of the back-off after an aborted cut.
+	retryTime  time.Time
+	abortCount int
+	// heldAbortCount counts aborted cuts since the job was held.
+	heldAbortCount int
+	// timeoutCount counts saves that timed out since the last commit.
+	timeoutCount   int
+	history        scheduler.CutHistory
+	failedReplicas []failedReplica
+	// isRefusalReported is set once an event has said why the leader plans no cut.
+	isRefusalReported bool
+}
+
+type failedReplica struct {
+	host string
+	// reporter is the host that could not reach it, if that was the failure.
+	reporter string
+	time     time.Time
+}
+
+func (c *Coordinator) getInterval() time.Duration {
+	return c.job.Spec.CheckpointInterval.AsDuration()
+}
+
+// isCutDue reports whether a cut should start now: by the schedule, for a task, or to end a hold.
+func (c *Coordinator) isCutDue() bool {
+	requested := len(c.checkpointTasks) > 0
+	return !c.now.Before(c.schedule.retryTime) && (requested || c.isHeld() || !c.now.Before(c.schedule.dueTime))
+}
+
+// canCutWait reports whether a cut that is due by the schedule can wait for those of other jobs.
+func (c *Coordinator) canCutWait() bool {
+	timeLeft := getLatest(c.schedule.savedTime, c.schedule.startTime).Add(c.getInterval()).Sub(c.now)
+	return len(c.checkpointTasks) == 0 && !c.isHeld() && timeLeft > c.schedule.history.ComputeWaitMargin(c.getInterval())
+}
+
+func (c *Coordinator) estimateCutDuration() time.Duration {
+	return c.schedule.history.EstimateDuration(c.getInterval())
+}
+
+// scheduleCut asks the leader for a start time at which the next cut commits within one interval
+// of savedTime, the time at which the ranks left the newest saved state.
+func (c *Coordinator) scheduleCut(savedTime time.Time) {
+	c.schedule.savedTime = savedTime
+	deadline, estimate := savedTime.Add(c.getInterval()-guard.ComputeLatencyMargin(c.getInterval())), c.schedule.history.EstimateRequiredTime(c.getInterval())
+	// A cut right after the previous one would save almost no work.
+	earliest := getLatest(c.now, savedTime.Add(c.getInterval()/10))
+	c.schedule.dueTime = getLatest(earliest, deadline.Add(-estimate))
+	if !deadline.After(earliest) {
+		return
+	}
+	request := c.newPlanRequest()
+	request.Deadline, request.ExpectedDuration = durationpb.New(deadline.Sub(c.now)), durationpb.New(estimate)
+	savedOperation, requestTime := c.savedOperation, c.now
+	c.callLeader(request, func(reply Reply) {
+		if plan, ok := reply.Message.(*gangpb.CheckpointPlan); ok && reply.Err == nil && c.savedOperation == savedOperation {
+			c.schedule.dueTime = getLatest(earliest, requestTime.Add(plan.Delay.AsDuration()))
+		}
+	})
+}
+
+// newPlanRequest returns a request for the replica hosts of a cut that starts now.
+func (c *Coordinator) newPlanRequest() *gangpb.PlanCheckpointRequest {
+	c.schedule.failedReplicas = slices.DeleteFunc(c.schedule.failedReplicas, func(replica failedReplica) bool {
+		return c.now.Sub(replica.time) > replicaAvoidancePeriod
+	})
+	request := &gangpb.PlanCheckpointRequest{Job: c.getIncarnation(), ExpectedDuration: durationpb.New(c.estimateCutDuration())}
+	for _, replica := range c.schedule.failedReplicas {
+		request.AvoidHosts = append(request.AvoidHosts, replica.host)
+	}
+	return request
+}
+
+func (c *Coordinator) recordCommittedCut(duration time.Duration) {
+	s := &c.schedule
+	s.abortCount, s.heldAbortCount, s.timeoutCount, s.isRefusalReported = 0, 0, 0, false
+	s.history.Add(duration)
+}
+
+// backOffAfterAbort delays the next attempt and avoids the host to which the failure is attributed.
+func (c *Coordinator) backOffAfterAbort(cause error) {
+	s := &c.schedule
+	s.retryTime = c.now.Add(retry.ComputeBackoff(minCutBackoff, s.abortCount, maxCutBackoff))
+	s.abortCount++
+	if failure := stepfailure.Classify(cause, workerpb.Transient); failure.Host != "" {
+		s.failedReplicas = append(s.failedReplicas, failedReplica{host: failure.Host, reporter: failure.Reporter, time: c.now})
+	}
+	if errors.Is(cause, ErrRefused) && !s.isRefusalReported {
+		s.isRefusalReported = true
+		c.emit(c.newCutEvent(gangpb.EventCheckpointAborted, "", fmt.Sprintf("waits: %v", cause)))
+	}
+}
+
+func (c *Coordinator) avoidReplica(host string) {
+	c.schedule.failedReplicas = append(c.schedule.failedReplicas, failedReplica{host: host, time: c.now})
+}
+
+// restartIfHoldCannotEnd restarts a held job whose cuts keep failing. A refused plan, such
+// as for lack of a second host, does not count: a restart would only lose the held work.
+func (c *Coordinator) restartIfHoldCannotEnd(cause error) {
+	if !c.isHeld() || errors.Is(cause, ErrRefused) {
+		return
+	}
+	if c.schedule.heldAbortCount++; c.schedule.heldAbortCount >= maxHeldAbortCount {
+		c.restartAfter(fmt.Errorf("no checkpoint could be saved within the interval: %w", cause))
+	}
+}
+
+func getFaultyHost(cause error) string {
+	return stepfailure.Classify(cause, workerpb.Transient).Host
+}
+
+func getLatest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

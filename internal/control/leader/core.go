@@ -1,0 +1,209 @@
+// Package leader holds the decisions of the leading manager: host membership, the ledger, the life
+// cycle of jobs, commit validation, repair, drain and retention.
+//
+// A Core performs no I/O, reads no clock, starts no goroutine and does not depend on map order, so
+// equal inputs give equal outputs. Its driver repeats these steps:
+//
+//  1. Call Tick with the time, and then any number of input methods.
+//  2. Call Flush.
+//  3. Store Effects.Changes in order, guarded by leadership. With no changes, verify leadership.
+//  4. Release the input methods' results and the other effects.
+//
+// If step 3 fails, the driver discards the Core and builds another from what is stored.
+//
+// Invariants, which also hold after any prefix of the changes:
+//   - The ranks and migration destinations on a host never exceed its reserved zone.
+//   - A job has ranks and a coordinator only on hosts that are not down, and whose agent process is
+//     the one that they were placed on.
+//   - Each incarnation of a job is placed once, from the checkpoint that is newest at that time.
+//   - A checkpoint is committed with every image on two hosts, by the incarnation that is placed.
+//
+// Errors are gRPC statuses, as specified in package gangpb. Messages that cross the boundary of a
+// Core, in either direction, are shared and must not be modified afterwards.
+package leader
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	// TickInterval is the longest time that the driver should let pass between calls of Tick.
+	TickInterval = 25 * time.Millisecond
+	// reconcileInterval bounds the delay of decisions that depend on time alone.
+	reconcileInterval = time.Second
+)
+
+// Effects is what the driver must do after a batch of inputs.
+type Effects struct {
+	Changes    []*statepb.Change
+	Directives []Directive
+	Calls      []Call
+	// CanceledCalls have results that no longer matter.
+	CanceledCalls []CallID
+	// ChangedJobs holds the IDs of jobs that changed or were removed.
+	ChangedJobs []string
+}
+
+// IsEmpty reports whether there is nothing to do.
+func (e *Effects) IsEmpty() bool {
+	return len(e.Changes)+len(e.Directives)+len(e.Calls)+len(e.CanceledCalls)+len(e.ChangedJobs) == 0
+}
+
+// Core is the state of one term of leadership.
+type Core struct {
+	preemptingUsers  []string
+	clusterID        string
+	isRestorePending bool
+	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
+	removedSinceRestore map[string]bool
+	random              *rand.ChaCha8
+	now                 time.Time
+	// uptime is the newest reading of clock.
+	clock  liveness.Clock
+	uptime time.Duration
+
+	hosts       []*host // by name
+	hostsByName map[string]*host
+	lastSession SessionID
+	detector    failureDetector
+	// hostFailureCount counts the failures of this term.
+	hostFailureCount int
+	// staleHosts need a new directive.
+	staleHosts map[string]bool
+
+	jobs     []*job // by sequence
+	jobsByID map[string]*job
+
+	events      eventLog
+	joinTokens  joinTokenSet
+	revocations revocationList
+	copies      copyList
+	calls       map[CallID]func(CallResult)
+	lastCall    CallID
+
+	// reconcileAt is the uptime at which reconcile runs next.
+	reconcileAt time.Duration
+	effects     Effects
+}
+
+// Config holds the settings of the manager that leads.
+type Config struct {
+	Name string
+	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	FailureTimeout time.Duration
+	// PreemptingUsers may preempt the jobs of other users, as administrators may.
+	PreemptingUsers []string
+}
+
+// New starts a term from the stored state. The seed must be secret, because the jobs' network secrets
+// derive from it.
+func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time) *Core {
+	c := &Core{
+		clusterID:           snapshot.GetClusterId(),
+		isRestorePending:    snapshot.GetIsRestorePending(),
+		removedSinceRestore: map[string]bool{},
+		random:              rand.NewChaCha8(seed),
+		now:                 now,
+		hostsByName:         map[string]*host{},
+		detector:            newFailureDetector(config.FailureTimeout),
+		preemptingUsers:     config.PreemptingUsers,
+		clock:               liveness.NewClock(now),
+		staleHosts:          map[string]bool{},
+		jobsByID:            map[string]*job{},
+		events:              newEventLog(snapshot.GetEvents()),
+		joinTokens:          newJoinTokenSet(snapshot.GetJoinTokens()),
+		revocations:         snapshot.GetRevocations(),
+		calls:               map[CallID]func(CallResult){},
+	}
+	if c.clusterID == "" {
+		c.clusterID = hex.EncodeToString(c.generateBytes(16))
+	}
+	for _, record := range snapshot.GetHosts() {
+		c.addHost(record)
+	}
+	bySequence := func(a, b *statepb.JobRecord) int { return cmp.Compare(a.GetSequence(), b.GetSequence()) }
+	for _, record := range slices.SortedFunc(slices.Values(snapshot.GetJobs()), bySequence) {
+		c.publishJob(c.addJob(proto.CloneOf(record)))
+	}
+	c.record(&statepb.Change{ClusterId: c.clusterID}, &gangpb.Event{
+		Type:    gangpb.EventLeaderElected,
+		Message: fmt.Sprintf("manager %s is the leader", config.Name),
+		Labels:  map[string]string{"manager": config.Name},
+	})
+	return c
+}
+
+// Tick sets the time of the inputs that follow.
+func (c *Core) Tick(now time.Time) {
+	c.now, c.uptime = now, c.clock.Advance(now)
+}
+
+// Flush makes the decisions that follow from the inputs so far, and hands over all effects.
+func (c *Core) Flush() Effects {
+	c.detectFailures()
+	if c.uptime >= c.reconcileAt {
+		c.reconcileAt = c.uptime + reconcileInterval
+		c.reconcile()
+	}
+	c.emitDirectives()
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+// reconcile derives all pending work from the current state, so a new leader continues whatever
+// its predecessor left unfinished.
+func (c *Core) reconcile() {
+	c.sendWarnings()
+	c.enforceDeadlines()
+	c.advanceChains()
+	c.scheduleJobs()
+	c.deliverOutputs()
+	c.repairImages()
+	c.verifyIdleCopies()
+	c.drainHosts()
+	c.expireRecords()
+}
+
+func (c *Core) requestReconcile() {
+	c.reconcileAt = 0
+}
+
+// hasReached reports whether the uptime has reached deadline. If not, reconcile runs when it does.
+func (c *Core) hasReached(deadline time.Duration) bool {
+	if c.uptime >= deadline {
+		return true
+	}
+	c.reconcileAt = min(c.reconcileAt, deadline)
+	return false
+}
+
+// record queues change for storage, with events in the same transaction.
+func (c *Core) record(change *statepb.Change, events ...*gangpb.Event) {
+	for _, event := range events {
+		if event.GetTime() == nil {
+			event.Time = timestamppb.New(c.now)
+		}
+		c.events.append(event)
+	}
+	change.Events = events
+	c.effects.Changes = append(c.effects.Changes, change)
+}
+
+func (c *Core) generateBytes(count int) []byte {
+	data := make([]byte, count)
+	_, _ = c.random.Read(data) // It cannot fail.
+	return data
+}

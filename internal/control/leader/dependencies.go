@@ -1,0 +1,197 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+)
+
+// MaxDependencyCount bounds the jobs that one job runs after, with each member of an ensemble counted.
+const MaxDependencyCount = 1000
+
+// overlayGeneration is that of an input that includes the output of the job's dependencies.
+var overlayGeneration = &gangpb.Generation{Operation: 1}
+
+// resolveDependencies replaces the references in spec.After with the IDs of jobs.
+func (c *Core) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) error {
+	var resolved []*gangpb.Dependency
+	for _, requested := range spec.GetAfter() {
+		jobs, isEnsemble, err := c.findJobOrEnsemble(caller, requested.GetJob())
+		if err != nil {
+			return status.Errorf(status.Code(err), "cannot run after %s: %s", requested.GetJob(), status.Convert(err).Message())
+		}
+		for _, j := range jobs {
+			dependency := &gangpb.Dependency{Job: j.GetId()}
+			if isEnsemble {
+				dependency.Subdirectory = j.GetSpec().GetName()
+			}
+			resolved = append(resolved, dependency)
+		}
+		if len(resolved) > MaxDependencyCount {
+			return status.Errorf(codes.InvalidArgument, "the job runs after more than %d jobs", MaxDependencyCount)
+		}
+	}
+	spec.After = resolved
+	return nil
+}
+
+// findJobOrEnsemble is findOwnJob, except that reference may also be the ID or name of an ensemble.
+func (c *Core) findJobOrEnsemble(caller pki.Identity, reference string) (jobs []*job, isEnsemble bool, err error) {
+	var ensemble *gangpb.Ensemble
+	for _, j := range c.jobs {
+		switch own := j.GetSpec().GetEnsemble(); {
+		case j.GetOwner().GetName() != caller.Name:
+		case j.GetSpec().GetName() == reference:
+			ensemble, jobs = nil, nil
+		case own != nil && own.GetId() == ensemble.GetId():
+			jobs = append(jobs, j)
+		case own != nil && (own.GetId() == reference || own.GetName() == reference):
+			ensemble, jobs = own, []*job{j}
+		}
+	}
+	if ensemble == nil || c.jobsByID[reference] != nil {
+		j, err := c.findOwnJob(caller, reference)
+		return []*job{j}, false, err
+	}
+	if len(jobs) != int(ensemble.GetMemberCount()) {
+		return nil, false, status.Errorf(codes.FailedPrecondition, "%d of the %d members of ensemble %s exist", len(jobs), ensemble.GetMemberCount(), ensemble.GetName())
+	}
+	return jobs, true, nil
+}
+
+// isStoppedByDependency reports whether the job is queued again once its dependencies are.
+func (j *job) isStoppedByDependency() bool {
+	return j.GetCause().GetKind() == gangpb.CauseDependencyFailed
+}
+
+// findDependent returns a job that still needs the output of j, or nil.
+func (c *Core) findDependent(j *job) *job {
+	for _, other := range c.jobs {
+		if other.GetAwaitsDependencies() && !other.GetState().IsFinal() &&
+			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool { return dependency.GetJob() == j.GetId() }) {
+			return other
+		}
+	}
+	return nil
+}
+
+// explainFailedDependency returns why the job's dependencies will not succeed, or "".
+func (c *Core) explainFailedDependency(j *job) string {
+	for _, dependency := range j.GetSpec().GetAfter() {
+		switch earlier := c.jobsByID[dependency.GetJob()]; {
+		case earlier == nil:
+			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
+		case earlier.isStoppedByDependency():
+			return earlier.GetReason()
+		case earlier.GetState() == stateSucceeded && earlier.GetCheckpoint().IsDirectoryLost():
+			return fmt.Sprintf("it runs after %s, of whose output no copy remains", earlier.formatReference())
+		case earlier.GetState() == stateFailed || earlier.GetState() == stateCanceled:
+			reason := fmt.Sprintf("it runs after %s, which ended as %s", earlier.formatReference(), earlier.GetState().FormatName())
+			if earlier.isResumable() {
+				reason += fmt.Sprintf("; `gang resume %s` continues the chain", earlier.GetId())
+			}
+			return reason
+		}
+	}
+	return ""
+}
+
+// advanceChains stops, requeues or prepares the jobs that await dependencies. A job follows its
+// dependencies in c.jobs, so one pass covers a whole chain.
+func (c *Core) advanceChains() {
+	for _, j := range c.jobs {
+		if !j.GetAwaitsDependencies() || j.GetState() != stateQueued && !j.isStoppedByDependency() {
+			continue
+		}
+		switch failure := c.explainFailedDependency(j); {
+		case failure != "" && j.GetState() == stateQueued:
+			c.endJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: failure, Cause: &gangpb.Cause{Kind: gangpb.CauseDependencyFailed}})
+		case failure != "":
+		case j.isStoppedByDependency():
+			c.requeueJob(j)
+			c.saveJob(j)
+			fallthrough
+		case c.isTaskIdle(&j.task):
+			c.setWaitReason(j, c.prepareInput(j))
+		}
+	}
+}
+
+// prepareInput starts the overlay of the job's input if it can, and returns the reason for which the job waits.
+func (c *Core) prepareInput(j *job) string {
+	request := &gangpb.OverlayInputRequest{Generation: overlayGeneration}
+	for _, dependency := range j.GetSpec().GetAfter() {
+		earlier := c.jobsByID[dependency.GetJob()]
+		if earlier.GetState() != stateSucceeded {
+			return "waiting for " + earlier.formatReference()
+		}
+		if directory := c.findUnreachableDirectoryImage(earlier); directory != nil {
+			return fmt.Sprintf("waiting for a host that holds the output of %s: %s", earlier.formatReference(), strings.Join(listHolderHosts(directory), ", "))
+		}
+	}
+	const preparing = "adding the output of the jobs that it runs after to its input"
+	if !c.hasReached(j.task.retryAt) {
+		return j.waitReason
+	}
+	target := c.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory())
+	if target == nil {
+		j.task.failedHosts = nil
+		return cmp.Or(j.waitReason, preparing)
+	}
+	if !target.hasTaskCapacity() {
+		return preparing
+	}
+	var err error
+	if request.Plan, err = c.planOverlay(j, target); err != nil {
+		return status.Convert(err).Message()
+	}
+	request.Job = c.buildTaskView(j)
+	for _, dependency := range j.GetSpec().GetAfter() {
+		view := c.buildTaskView(c.jobsByID[dependency.GetJob()])
+		view.Spec = nil
+		request.Dependencies = append(request.Dependencies, view)
+	}
+	c.startTask(&j.task, target, request, func(result CallResult) { c.completeOverlay(j, target, result) })
+	return preparing
+}
+
+func (c *Core) planOverlay(j *job, target *host) (*gangpb.CheckpointPlan, error) {
+	if c.countRequiredCopies(j.GetSpec()) == 1 {
+		return &gangpb.CheckpointPlan{}, nil
+	}
+	replicas, err := c.selectReplicas(j, []string{target.name}, j.task.failedHosts)
+	if err != nil {
+		return nil, err
+	}
+	return &gangpb.CheckpointPlan{DirectoryReplica: replicas[0], Addresses: c.collectAddresses(replicas)}, nil
+}
+
+func (c *Core) completeOverlay(j *job, target *host, result CallResult) {
+	err := result.Err
+	if err == nil {
+		err = c.validateCopies(j, result.Checkpoint)
+	}
+	reason := "the output of the jobs that it runs after cannot be added to its input: " + status.Convert(err).Message()
+	switch {
+	case status.Code(err) == codes.InvalidArgument:
+		c.failJob(j, gangpb.CauseCannotRun, reason)
+	case err != nil:
+		j.task.failedHosts, j.task.retryAt = append(j.task.failedHosts, target.name), c.uptime+taskRetryDelay
+		c.setWaitReason(j, truncateText(reason, maxReasonLength))
+	default:
+		c.setCheckpoint(j, result.Checkpoint)
+		j.AwaitsDependencies, j.waitReason, j.waitingSince = false, "", c.uptime
+		c.saveJob(j, &gangpb.Event{
+			Type:    gangpb.EventDependenciesMet,
+			Message: fmt.Sprintf("%s has the output of the jobs that it runs after, and can start", j.formatReference()),
+			Numbers: map[string]float64{"dependency_count": float64(len(j.GetSpec().GetAfter()))},
+		})
+	}
+}

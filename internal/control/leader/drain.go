@@ -1,0 +1,194 @@
+package leader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	drainRetryDelay  = time.Second
+	drainCallTimeout = 30 * time.Minute
+)
+
+// SetDraining starts or ends the drain of a host.
+func (c *Core) SetDraining(name string, isDraining bool) error {
+	h, err := c.findHost(name)
+	if err != nil || h.isDraining() == isDraining {
+		return err
+	}
+	drain := statepb.Drain_DRAIN_NONE
+	if isDraining {
+		drain = statepb.Drain_DRAIN_IN_PROGRESS
+		remainingCount := len(c.listHostNames(func(other *host) bool { return other != h && !other.isDraining() }))
+		if remainingCount < requiredCopyCount && c.holdsImage(h, func(*gangpb.SavedImage) bool { return true }) {
+			return status.Errorf(codes.FailedPrecondition, "cannot drain host %s: checkpoints need %d hosts; remaining hosts: %d", name, requiredCopyCount, remainingCount)
+		}
+	}
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = drain })
+	return nil
+}
+
+// GetDrain returns how far the drain of a host has come, whether or not the host is up.
+func (c *Core) GetDrain(name string) (statepb.Drain, error) {
+	h, err := c.findHost(name)
+	if err != nil {
+		return statepb.Drain_DRAIN_NONE, err
+	}
+	return h.record.GetDrain(), nil
+}
+
+// drainHosts moves work off draining hosts. Their copies are replaced by repairImages.
+func (c *Core) drainHosts() {
+	for _, j := range c.jobs {
+		if j.GetState() == stateRunning && !j.isBatch() && j.drainCall == 0 && c.hasReached(j.drainAt) {
+			c.evacuateJob(j)
+		}
+	}
+	for _, h := range c.hosts {
+		if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS && len(h.jobs) == 0 && !h.mayRunVMs() && !c.holdsNeededCopy(h) {
+			c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = statepb.Drain_DRAIN_COMPLETE },
+				&gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
+		}
+	}
+}
+
+// mayRunVMs reports whether the host may have a VM that the ledger no longer counts. A migration needs
+// its source for a moment after its commit, and the operator stops the host once it is drained. Only
+// the host's own report shows that to a leader that did not see the migration.
+func (h *host) mayRunVMs() bool {
+	return !h.isDown() && (!h.liveness.isConfirmed || h.load.GetReservedCpusUsed() > 0)
+}
+
+// holdsNeededCopy reports whether the host holds an image that lacks its copies elsewhere, or is
+// about to receive or write one.
+func (c *Core) holdsNeededCopy(h *host) bool {
+	isPlanned := func(j *job) bool {
+		return slices.Contains(j.listPlannedReplicas(), h.name) || j.cut != nil && slices.Contains(j.cutWriters, h.name)
+	}
+	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.needsRepair)
+}
+
+func (c *Core) holdsImage(h *host, matches func(*gangpb.SavedImage) bool) bool {
+	isOnHost := func(holder *gangpb.Holder) bool { return holder.GetHost() == h.name }
+	for _, j := range c.jobs {
+		for _, image := range iterateJobImages(j.Job) {
+			if slices.ContainsFunc(image.GetHolders(), isOnHost) && matches(image) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// evacuateJob starts the job's next step away from draining hosts, if it needs one.
+func (c *Core) evacuateJob(j *job) {
+	source, request, err := c.planDrainStep(j)
+	wait := func(err error) {
+		c.setWaitReason(j, fmt.Sprintf("the drain of host %s waits: %s", source, status.Convert(err).Message()))
+		j.drainAt = c.uptime + drainRetryDelay
+	}
+	if err != nil {
+		wait(err)
+		return
+	}
+	c.setWaitReason(j, "")
+	if source == "" {
+		return
+	}
+	j.drainCall = c.startCall(c.hostsByName[j.GetCoordinator()], request, drainCallTimeout, func(result CallResult) {
+		j.drainCall = 0
+		if result.Err != nil {
+			wait(result.Err)
+		}
+		c.requestReconcile()
+	})
+}
+
+// planDrainStep returns a draining host that the job uses, or "", and the request to its coordinator
+// that ends or reduces that use.
+func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
+	if source = c.findDrainingHost([]string{j.GetCoordinator()}); source != "" {
+		request, err = c.planHandover(j)
+	} else if source = c.findDrainingHost(listRankHosts(j.Job)); source != "" {
+		request, err = c.planEvacuation(j, source)
+	} else if source = c.findDrainingHost(j.listPlannedReplicas()); source != "" {
+		// The coordinator asks for a new plan for this cut, and drops the one from before the drain.
+		request = &gangpb.CheckpointRequest{Job: j.buildFence()}
+		j.drainAt = c.uptime + drainRetryDelay
+		if reason := checkHostCount(c.buildCluster((*host).isSchedulable)); reason != "" {
+			err = errors.New(reason)
+		}
+	}
+	return source, request, err
+}
+
+func (c *Core) findDrainingHost(names []string) string {
+	for _, name := range names {
+		if h := c.hostsByName[name]; h != nil && h.isDraining() {
+			return name
+		}
+	}
+	return ""
+}
+
+// listPlannedReplicas returns the hosts to which a cut that has not committed may send copies.
+func (j *job) listPlannedReplicas() []string {
+	if j.cut == nil {
+		return nil
+	}
+	return j.replicas
+}
+
+// planHandover returns the request that restarts the job from a fresh cut, if the job fits without
+// the draining hosts.
+func (c *Core) planHandover(j *job) (*gangpb.CheckpointRequest, error) {
+	cluster := c.buildCluster((*host).isSchedulable)
+	if reason := checkHostCount(cluster); reason != "" {
+		return nil, errors.New(reason)
+	}
+	// Jobs that are leaving already will take the same free slots, so one goes at a time.
+	if index := slices.IndexFunc(c.jobs, func(other *job) bool { return other.drainCall != 0 }); index >= 0 {
+		return nil, fmt.Errorf("job %s goes first", c.jobs[index].GetId())
+	}
+	cluster.Release(listRankHosts(j.Job), j.getDemand())
+	request := scheduler.Request{RankCount: len(j.GetRanks()), Demand: j.getDemand(), CPUClass: proto.String(j.record.GetCpuClass())}
+	if _, err := cluster.Place(request); err != nil {
+		return nil, err
+	}
+	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}, nil
+}
+
+// planEvacuation returns the request that moves all ranks from source in one freeze, to as few hosts as
+// take even shares of them, or else as many as one host takes.
+func (c *Core) planEvacuation(j *job, source string) (*gangpb.MigrateRequest, error) {
+	var ranks []uint32
+	for rank, placement := range j.GetRanks() {
+		if placement.GetHost() == source {
+			ranks = append(ranks, uint32(rank))
+		}
+	}
+	for hostCount := uint32(1); int(hostCount) <= len(ranks); hostCount++ {
+		if _, err := c.selectDestinations(j, ranks, "", &gangpb.ReserveMigrationRequest{MaxDestinationCount: hostCount}); err == nil {
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...), MaxDestinationCount: hostCount}, nil
+		}
+	}
+	for {
+		_, err := c.selectDestinations(j, ranks, "", nil)
+		if err == nil {
+			return &gangpb.MigrateRequest{Job: j.buildFence(), Ranks: j.GetSpec().ListVMRanks(ranks...)}, nil
+		}
+		if ranks = ranks[:len(ranks)-1]; len(ranks) == 0 {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// host is a member of the cluster.
+type host struct {
+	name string
+	// record is replaced, never modified.
+	record *statepb.HostRecord
+	load   *gangpb.HostLoad
+	// storedJobs holds the IDs of the jobs in the host's store, sorted.
+	storedJobs []string
+
+	// The ledger, which chargeJob derives from the jobs' records.
+	used          scheduler.Resources
+	batchJobCount int
+	jobs          map[string]*job
+	// replicaCount is the number of second copies that the jobs' current plans send here.
+	replicaCount int
+	// taskCount is the number of outstanding calls of a hostTask.
+	taskCount int
+	// stragglers covers this term only.
+	stragglers scheduler.StragglerHistory
+
+	// session is 0 while the agent is not connected.
+	session  SessionID
+	liveness hostLiveness
+	// endedIncarnations go into every directive, because any one may be lost. The newest is first.
+	endedIncarnations []*gangpb.JobIncarnation
+	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
+	avoidCopiesUntil time.Duration
+}
+
+func (h *host) getAddress() *gangpb.HostAddress { return h.record.GetDescription().GetAddress() }
+func (h *host) isDown() bool                    { return h.record.GetDown() }
+func (h *host) isDraining() bool                { return h.record.GetDrain() != statepb.Drain_DRAIN_NONE }
+
+// isLive reports whether the host is known to work. A host that is neither live nor down is suspect.
+func (h *host) isLive() bool {
+	return !h.isDown() && h.session != 0 && !h.liveness.isSilent
+}
+
+func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
+func (h *host) isUnresponsive() bool { return h.isDown() || h.liveness.isSilent }
+func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
+func (h *host) isDiskFull() bool     { return h.isLive() && h.load.GetIsDiskFull() }
+
+func (h *host) listJobs() []*job {
+	return slices.SortedFunc(maps.Values(h.jobs), func(a, b *job) int {
+		return cmp.Compare(a.record.GetSequence(), b.record.GetSequence())
+	})
+}
+
+func (c *Core) addHost(record *statepb.HostRecord) *host {
+	added := &host{name: record.GetDescription().GetName(), record: record, jobs: map[string]*job{}}
+	index, _ := slices.BinarySearchFunc(c.hosts, added, func(a, b *host) int { return cmp.Compare(a.name, b.name) })
+	c.hosts = slices.Insert(c.hosts, index, added)
+	c.hostsByName[added.name] = added
+	return added
+}
+
+func (c *Core) findHost(name string) (*host, error) {
+	if found := c.hostsByName[name]; found != nil {
+		return found, nil
+	}
+	return nil, status.Errorf(codes.NotFound, "host %q does not exist", name)
+}
+
+// updateHost stores a copy of the host's record that update has modified.
+func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*gangpb.Event) {
+	h.record = proto.CloneOf(h.record)
+	update(h.record)
+	c.record(&statepb.Change{Host: h.record}, events...)
+	c.requestReconcile()
+}
+
+// failHost marks the host as down. That is no failure if the host is drained.
+func (c *Core) failHost(h *host, cause string) {
+	eventType, reason := gangpb.EventHostFailed, fmt.Sprintf("host %s failed: %s", h.name, cause)
+	if h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE {
+		eventType, reason = gangpb.EventHostStopped, fmt.Sprintf("the drained host %s stopped: %s", h.name, cause)
+	} else {
+		c.hostFailureCount++
+	}
+	c.markHostDown(h, reason, &gangpb.Event{Type: eventType, Host: h.name, Message: reason})
+}
+
+// recordNewInstance records that the host's agent process was replaced, and its VMs are gone. That is
+// no failure of the host if the whole cluster was stopped.
+func (c *Core) recordNewInstance(h *host) {
+	if !h.liveness.isConfirmed && c.isColdStart() {
+		c.markHostDown(h, fmt.Sprintf("the agent of host %s restarted while no manager was leading", h.name))
+	} else {
+		c.failHost(h, "its agent restarted")
+	}
+}
+
+// markHostDown stores the host's jobs first, so that no stored state has a job on a host that is down.
+func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
+	c.cancelCall(&h.liveness.ping)
+	c.explainRestarts(h, reason)
+	for _, j := range h.listJobs() {
+		if j.runsOn(h.name) {
+			c.interruptJob(j, &gangpb.Cause{Kind: gangpb.CauseHostFailed, Host: h.name}, reason, nil)
+		} else {
+			j.Migration = nil
+			c.saveJob(j)
+		}
+	}
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Down = true }, events...)
+}
+
+// RemoveHost implements gangpb.ClusterServer.RemoveHost.
+func (c *Core) RemoveHost(name string) error {
+	h, err := c.findHost(name)
+	if err != nil {
+		return err
+	}
+	if !h.isDown() {
+		return status.Errorf(codes.FailedPrecondition, "host %s is not down: drain it and stop its agent first", name)
+	}
+	c.forgetCopiesOn(name)
+	c.hosts = slices.DeleteFunc(c.hosts, func(other *host) bool { return other == h })
+	delete(c.hostsByName, name)
+	c.record(&statepb.Change{RemovedHost: name})
+	return nil
+}
+
+// buildCluster returns the hosts that include selects, as the scheduler sees them.
+func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
+	hosts := make([]scheduler.Host, 0, len(c.hosts))
+	for _, h := range c.hosts {
+		if !include(h) {
+			continue
+		}
+		description := h.record.GetDescription()
+		hosts = append(hosts, scheduler.Host{
+			Name:     h.name,
+			Rack:     description.GetRack(),
+			CPUClass: description.GetCpuClass(),
+			CPUs:     getCPUSet(description),
+			Capacity: scheduler.Resources{
+				CPUs:                  int64(description.GetReservedCpuCount()),
+				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
+				StorageBytesPerSecond: int64(description.GetStorageBytesPerSecond()),
+			},
+			Used:              h.used,
+			Noise:             h.load.GetNoise(),
+			AverageNoise:      h.load.GetAverageNoise(),
+			EpisodeCount:      h.stragglers.CountEpisodes(c.now),
+			SinceStraggler:    h.stragglers.GetTimeSinceStraggler(c.now),
+			NeighborCPUs:      h.load.GetNeighborCpus(),
+			DiskQueueLength:   h.load.GetDiskQueueLength(),
+			Speed:             scheduler.Speed{Compute: h.load.GetComputeSpeed(), MemoryBytesPerSecond: h.load.GetMemoryBytesPerSecond()},
+			CommodityCPUCount: len(description.GetCpus()) - int(description.GetReservedCpuCount()),
+			IsThrottled:       h.load.GetCommodityShare() > 0 && h.load.GetCommodityShare() < 1,
+			BatchJobCount:     h.batchJobCount,
+			ReplicaCount:      h.replicaCount,
+			StoreFreeBytes:    h.load.GetStoreFreeBytes(),
+		})
+	}
+	return scheduler.NewCluster(hosts)
+}
+
+func getCPUSet(description *gangpb.HostDescription) scheduler.CPUSet {
+	machine, _, err := net.SplitHostPort(description.GetAddress().GetControl())
+	if err != nil || len(description.GetCpus()) == 0 {
+		return scheduler.CPUSet{}
+	}
+	return scheduler.CPUSet{Machine: machine, FirstCPU: description.GetCpus()[0]}
+}
+
+// getRack returns "" for an unknown host.
+func (c *Core) getRack(name string) string {
+	if h := c.hostsByName[name]; h != nil {
+		return h.record.GetDescription().GetRack()
+	}
+	return ""
+}
+
+// collectAddresses returns the addresses of those names that are hosts.
+func (c *Core) collectAddresses(nameLists ...[]string) map[string]*gangpb.HostAddress {
+	addresses := map[string]*gangpb.HostAddress{}
+	for _, name := range slices.Concat(nameLists...) {
+		if h := c.hostsByName[name]; h != nil {
+			addresses[name] = h.getAddress()
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,262 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// The job states, under short names.
+const (
+	stateUploading  = gangpb.JobState_JOB_STATE_UPLOADING
+	stateQueued     = gangpb.JobState_JOB_STATE_QUEUED
+	stateStarting   = gangpb.JobState_JOB_STATE_STARTING
+	stateRunning    = gangpb.JobState_JOB_STATE_RUNNING
+	stateRecovering = gangpb.JobState_JOB_STATE_RECOVERING
+	stateSuspended  = gangpb.JobState_JOB_STATE_SUSPENDED
+	stateSucceeded  = gangpb.JobState_JOB_STATE_SUCCEEDED
+	stateFailed     = gangpb.JobState_JOB_STATE_FAILED
+	stateCanceled   = gangpb.JobState_JOB_STATE_CANCELED
+)
+
+// job is a job's record and what the leader keeps about it in memory. Times are uptimes.
+type job struct {
+	// Job is record.Job. Both are private working copies, and saveJob must follow each change.
+	*gangpb.Job
+	record *statepb.JobRecord
+	// saved is the record as of the last saveJob. It is shared and never modified.
+	saved   *statepb.JobRecord
+	savedAt time.Duration
+
+	progress *gangpb.JobProgress
+	// stepHistory changes with each report. It is stored whenever the job is.
+	stepHistory *gangpb.StepHistory
+	// waitReason is the scheduler's part of the job's reason. It changes too often to be stored.
+	waitReason string
+	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
+	waitingSince  time.Duration
+	overtakeCount int
+	// startAt delays the next incarnation.
+	startAt time.Duration
+	// migrationSource is the source of the incarnation's latest migration in this term, or "".
+	migrationSource string
+	// cutWriters are the hosts of the ranks when the cut in progress was planned. They finish its save.
+	cutWriters []string
+	// probeCall is the outstanding probe of a broken link, and probeAt the time of the next.
+	probeCall CallID
+	probeAt   time.Duration
+	// stopRequestedAt is when the coordinator was asked to end the job.
+	stopRequestedAt time.Duration
+
+	// replicas is the newest plan's second holder of each rank's image, and then of the directory.
+	replicas []string
+	cut      *scheduler.Cut
+	repairAt time.Duration
+	// verificationTimes holds the uptime at which each copy is due, while the job is not placed.
+	verificationTimes map[heldCopy]time.Duration
+	// drainCall is the outstanding move or handover for a drain.
+	drainCall CallID
+	drainAt   time.Duration
+	// suspendCall is the outstanding suspension for a preemption, and suspendAt the earliest time of the next.
+	suspendCall CallID
+	suspendAt   time.Duration
+	// isSuspendRequested is set if a user has asked to suspend the placed incarnation.
+	isSuspendRequested bool
+	// task is the overlay of a queued job's input, or the delivery of an ended job's output.
+	task hostTask
+}
+
+func (j *job) isBatch() bool  { return j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH }
+func (j *job) isPlaced() bool { return holdsHosts(j.Job) }
+
+// holdsHosts reports whether the job's incarnation is placed. A finished batch job names its host,
+// but does not hold it.
+func holdsHosts(record *gangpb.Job) bool {
+	return record.GetCoordinator() != "" && !record.GetState().IsFinal()
+}
+
+func (j *job) formatReference() string {
+	return fmt.Sprintf("job %s (%s)", j.GetId(), j.GetSpec().GetName())
+}
+
+func compareEndTimes(a, b *job) int { return a.GetEndTime().AsTime().Compare(b.GetEndTime().AsTime()) }
+
+func (j *job) buildFence() *gangpb.JobIncarnation {
+	return &gangpb.JobIncarnation{JobId: j.GetId(), Incarnation: j.GetIncarnation()}
+}
+
+func (j *job) getDemand() scheduler.Resources {
+	return computeDemand(j.GetSpec())
+}
+
+// computeDemand returns what each VM reserves, which for the scheduler is one rank.
+func computeDemand(spec *gangpb.JobSpec) scheduler.Resources {
+	rankDemand := scheduler.ComputeRankDemand(spec.GetCpusPerRank(), spec.GetMemoryBytesPerRank(), spec.GetCheckpointInterval().AsDuration())
+	return scheduler.Resources{}.Add(rankDemand, spec.GetVMSize())
+}
+
+// runsOn reports whether the job has a rank or its coordinator on the host.
+func (j *job) runsOn(name string) bool {
+	return j.GetCoordinator() == name || slices.Contains(listRankHosts(j.Job), name)
+}
+
+func listRankHosts(record *gangpb.Job) []string {
+	hosts := make([]string, len(record.GetRanks()))
+	for rank, placement := range record.GetRanks() {
+		hosts[rank] = placement.GetHost()
+	}
+	return hosts
+}
+
+// getRunTime returns how long the job has been running, over all incarnations. The time after a stop
+// request does not count.
+func (c *Core) getRunTime(j *job) time.Duration {
+	runTime := j.record.GetRunTime().AsDuration()
+	if saved := j.saved.GetJob(); saved.GetState() == stateRunning && saved.GetStopRequest() == nil {
+		runTime += c.uptime - j.savedAt
+	}
+	return runTime
+}
+
+// getRemainingTime returns the time until the job reaches its time limit, if it has one.
+func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool) {
+	limit := j.GetSpec().GetTimeLimit()
+	if limit == nil {
+		return 0, false
+	}
+	return max(limit.AsDuration()-c.getRunTime(j), 0), true
+}
+
+func (c *Core) addJob(record *statepb.JobRecord) *job {
+	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime}
+	c.jobs = append(c.jobs, added)
+	c.jobsByID[added.GetId()] = added
+	return added
+}
+
+// saveJob stores the working copy, with events about the job in the same transaction.
+func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
+	j.record.RunTime, j.record.StepHistory = durationpb.New(c.getRunTime(j)), j.stepHistory
+	c.accountStateChange(j)
+	j.publishCause(events)
+	j.pruneSignals()
+	if saved := j.saved.GetJob(); getRetentionFloor(j.Job).Compare(getRetentionFloor(saved)) != 0 || isResultUnconfirmed(j.Job) || isResultUnconfirmed(saved) {
+		c.markStoringHostsStale(j.GetId())
+	}
+	c.publishJob(j)
+	for _, event := range events {
+		event.Job = j.GetId()
+	}
+	c.record(&statepb.Change{Job: j.saved}, events...)
+	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
+	c.requestReconcile()
+}
+
+// publishJob brings the saved record and the ledger up to date with the working copy.
+func (c *Core) publishJob(j *job) {
+	c.chargeJob(j, -1)
+	j.saved, j.savedAt = proto.CloneOf(j.record), c.uptime
+	c.chargeJob(j, +1)
+}
+
+// chargeJob adds the job's saved record to the ledger if sign is +1, and subtracts it if sign is -1.
+func (c *Core) chargeJob(j *job, sign int) {
+	saved := j.saved.GetJob()
+	if !holdsHosts(saved) {
+		return
+	}
+	charge := func(name string, rankCount int) {
+		h := c.hostsByName[name]
+		h.used = h.used.Add(j.getDemand(), sign*rankCount)
+		if sign > 0 {
+			h.jobs[j.GetId()] = j
+		} else {
+			delete(h.jobs, j.GetId())
+		}
+		c.staleHosts[name] = true
+	}
+	charge(saved.GetCoordinator(), 0)
+	if j.isBatch() {
+		c.hostsByName[saved.GetCoordinator()].batchJobCount += sign
+		return
+	}
+	for _, placement := range saved.GetRanks() {
+		charge(placement.GetHost(), 1)
+	}
+	for _, destination := range saved.GetMigration().ListDestinations() {
+		charge(destination, 1)
+	}
+}
+
+func (c *Core) setWaitReason(j *job, reason string) {
+	if j.waitReason != reason {
+		j.waitReason = reason
+		c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
+	}
+}
+
+// findJob resolves an ID or a name. A name selects the caller's newest job that has it, or else the
+// newest job of anyone.
+func (c *Core) findJob(caller pki.Identity, reference string) (*job, error) {
+	found := c.jobsByID[reference]
+	if found != nil {
+		return found, nil
+	}
+	for _, j := range slices.Backward(c.jobs) {
+		if j.GetSpec().GetName() != reference {
+			continue
+		}
+		if mayControl(caller, j) {
+			return j, nil
+		}
+		found = cmp.Or(found, j)
+	}
+	if found == nil {
+		return nil, status.Errorf(codes.NotFound, "job %q does not exist", reference)
+	}
+	return found, nil
+}
+
+func mayControl(caller pki.Identity, j *job) bool {
+	return caller.Role == pki.RoleAdmin || caller.Role == pki.RoleUser && caller.Name == j.GetOwner().GetName()
+}
+
+// findOwnJob is findJob for calls that change the job.
+func (c *Core) findOwnJob(caller pki.Identity, reference string) (*job, error) {
+	j, err := c.findJob(caller, reference)
+	if err == nil && isSharedInput(j.Job) {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is a shared input, which is removed with the last job that has it", j.GetId())
+	}
+	if err == nil && !mayControl(caller, j) {
+		return nil, status.Errorf(codes.PermissionDenied, "job %s belongs to %s, not to %s", j.GetId(), j.GetOwner().GetName(), caller.Name)
+	}
+	return j, err
+}
+
+// findIncarnation fences a call from the agent on host caller: the incarnation must be placed, with
+// its coordinator there.
+func (c *Core) findIncarnation(caller string, incarnation *gangpb.JobIncarnation) (*job, error) {
+	j := c.jobsByID[incarnation.GetJobId()]
+	if j == nil || !j.isPlaced() || j.GetIncarnation() != incarnation.GetIncarnation() {
+		return nil, status.Errorf(codes.FailedPrecondition, "incarnation %d of job %s has ended", incarnation.GetIncarnation(), incarnation.GetJobId())
+	}
+	if j.GetCoordinator() != caller {
+		return nil, status.Errorf(codes.PermissionDenied, "job %s has its coordinator on host %s, not on %s", j.GetId(), j.GetCoordinator(), caller)
+	}
+	return j, nil
+}
+
+func newStateError(operation string, j *job) error {
+	return status.Errorf(codes.FailedPrecondition, "cannot %s job %s in state %s", operation, j.GetId(), j.GetState().FormatName())
+}

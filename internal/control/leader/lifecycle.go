@@ -1,0 +1,163 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/retry"
+)
+
+const (
+	// coalescingDelay lets simultaneous failures arrive before the next incarnation is placed.
+	coalescingDelay = 40 * time.Millisecond
+	// MaxFailureCount is the number of restarts in a row, with no commit between them, that a job gets.
+	MaxFailureCount = 12
+	maxRestartDelay = 5 * time.Second
+
+	maxRecentCoordinators = 4
+	maxReasonLength       = 2048
+	// maxAdviceLength is the part of a reason that is kept for the command that resumes the job.
+	maxAdviceLength = 128
+)
+
+// startJob places the job's next incarnation, with one entry of hosts for each rank.
+func (c *Core) startJob(j *job, hosts []string) {
+	event := &gangpb.Event{Type: gangpb.EventJobStarted, Message: fmt.Sprintf("job %s started", j.GetId())}
+	switch checkpointID := j.GetCheckpoint().GetId(); {
+	case j.GetState() == stateRecovering:
+		event.Type = gangpb.EventJobRestarted
+		event.Message = fmt.Sprintf("job %s restarted from checkpoint %d: %s", j.GetId(), checkpointID, j.GetReason())
+	case j.isBatch():
+		j.State = stateRunning
+	case j.GetIncarnation() > 0:
+		event.Type = gangpb.EventJobResumed
+		event.Message = fmt.Sprintf("job %s resumed from checkpoint %d", j.GetId(), checkpointID)
+		j.State = stateStarting
+	default:
+		j.State = stateStarting
+	}
+	j.Incarnation++
+	j.Coordinator = c.selectCoordinator(j, hosts)
+	j.NetworkSecret = c.generateBytes(32)
+	j.StartTime = cmp.Or(j.GetStartTime(), timestamppb.New(c.now))
+	for _, name := range hosts {
+		j.Ranks = append(j.Ranks, &gangpb.RankPlacement{Host: name})
+	}
+	j.record.CpuClass = c.hostsByName[hosts[0]].record.GetDescription().GetCpuClass()
+	j.record.PreviousHosts = nil
+	c.dropExplainedLinks(j)
+	j.record.LastMigrationOperation, j.record.CommittedMigrationOperation = 0, 0
+	recent := append(j.record.GetRecentCoordinators(), j.GetCoordinator())
+	j.record.RecentCoordinators = recent[max(len(recent)-maxRecentCoordinators, 0):]
+	j.waitReason, j.overtakeCount, j.PreemptedBy = "", 0, ""
+	event.Host = j.GetCoordinator()
+	event.Numbers = map[string]float64{"incarnation": float64(j.GetIncarnation()), "checkpoint": float64(j.GetCheckpoint().GetId())}
+	c.saveJob(j, event)
+}
+
+// releaseJob ends the placed incarnation, if any, and puts the job in state. The caller saves it.
+func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
+	if j.isPlaced() && !j.isBatch() {
+		c.releaseMigrationSource(j)
+		j.record.PreviousHosts = listRankHosts(j.Job)
+		j.Ranks, j.Coordinator = nil, ""
+	}
+	j.State, j.Reason = state, truncateText(reason, maxReasonLength)
+	j.Migration, j.NetworkSecret = nil, nil
+	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
+	c.setReplicas(j, nil)
+	c.cancelCall(&j.drainCall)
+	c.cancelCall(&j.suspendCall)
+	c.resetTask(&j.task)
+	j.isSuspendRequested = false
+}
+
+// interruptJob ends the placed incarnation after a failure.
+func (c *Core) interruptJob(j *job, cause *gangpb.Cause, reason string, suspectHosts []string) {
+	switch {
+	case j.GetStopRequest() != nil:
+		c.endStoppedJob(j, reason)
+	case j.isBatch():
+		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: cause})
+	case j.record.GetFailureCount() >= MaxFailureCount:
+		c.failJob(j, gangpb.CauseRestartLimit, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
+	default:
+		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
+		j.record.FailureCount++
+		j.record.SuspectHosts = mergeNames(suspectHosts, j.record.GetSuspectHosts())
+		c.restartJob(j, cause, reason)
+	}
+}
+
+// restartJob ends the placed incarnation, and lets the job wait for its next.
+func (c *Core) restartJob(j *job, cause *gangpb.Cause, reason string, events ...*gangpb.Event) {
+	c.releaseJob(j, stateRecovering, reason)
+	j.Cause = cause
+	c.saveJob(j, events...)
+}
+
+func computeRestartDelay(failureCount uint32) time.Duration {
+	return retry.ComputeBackoff(coalescingDelay, int(failureCount), maxRestartDelay)
+}
+
+// ReportStarted implements gangpb.ControlServer.ReportStarted for the agent on host caller.
+func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	if rankCount := j.GetSpec().CountRanks(); len(request.GetPids()) != rankCount {
+		return status.Errorf(codes.Aborted, "job %s: %d process IDs, expected %d", j.GetId(), len(request.GetPids()), rankCount)
+	}
+	if j.GetState() == stateRunning && !j.isBatch() {
+		return nil
+	}
+	var events []*gangpb.Event
+	if j.GetState() == stateRecovering {
+		events = append(events, &gangpb.Event{
+			Type:    gangpb.EventJobRecovered,
+			Message: fmt.Sprintf("job %s runs again as incarnation %d", j.GetId(), j.GetIncarnation()),
+			Numbers: c.describeRecovery(j, request.GetTimes()),
+			Labels:  map[string]string{"slowest_host": request.GetTimes().GetSlowestHost().GetHost()},
+		})
+	}
+	for index := range j.GetRanks() {
+		j.SetPIDs([]uint32{uint32(index)}, request.GetPids()[index*j.GetSpec().GetVMSize():])
+	}
+	j.State, j.Reason = stateRunning, ""
+	c.saveJob(j, events...)
+	return nil
+}
+
+// RequestRestart implements gangpb.ControlServer.RequestRestart for the agent on host caller.
+func (c *Core) RequestRestart(caller string, request *gangpb.RequestRestartRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	suspectHosts := slices.DeleteFunc(slices.Clone(request.GetSuspectHosts()), func(name string) bool { return c.hostsByName[name] == nil })
+	if reporter := request.GetReporter(); reporter != "" {
+		recordBrokenLinks(j, reporter, slices.DeleteFunc(suspectHosts, func(name string) bool { return name == reporter }))
+		suspectHosts = nil
+	}
+	c.interruptJob(j, request.GetCause(), request.GetReason(), suspectHosts)
+	return nil
+}
+
+// truncateText returns at most maxLength bytes of text, as valid UTF-8.
+func truncateText(text string, maxLength int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxLength)], "")
+}
+
+// joinClauses joins the clauses that are not empty.
+func joinClauses(separator string, clauses ...string) string {
+	return strings.Join(slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" }), separator)
+}

@@ -1,0 +1,138 @@
+package leader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+)
+
+// ReserveMigration implements gangpb.ControlServer.ReserveMigration for the agent on host caller.
+func (c *Core) ReserveMigration(caller string, request *gangpb.ReserveMigrationRequest) (*gangpb.ReserveMigrationResponse, error) {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	migration := request.GetMigration()
+	if j.GetMigration() == nil || j.GetMigration().GetOperation() != migration.GetOperation() {
+		if migration.GetOperation() <= j.record.GetLastMigrationOperation() {
+			return nil, status.Errorf(codes.Aborted, "migration %d of job %s has ended or was replaced", migration.GetOperation(), j.GetId())
+		}
+		destinations, err := c.selectDestinations(j, migration.GetRanks(), migration.GetDestination(), request)
+		if err != nil {
+			return nil, status.Errorf(codes.Aborted, "migrate ranks %v of job %s: %v", migration.GetRanks(), j.GetId(), err)
+		}
+		j.Migration = &gangpb.Migration{Operation: migration.GetOperation(), Ranks: slices.Clone(migration.GetRanks()), Destination: destinations[0]}
+		if len(countNames(destinations)) > 1 {
+			j.Migration.Destinations = destinations
+		}
+		j.record.LastMigrationOperation = migration.GetOperation()
+		j.migrationSource = j.GetRanks()[migration.GetRanks()[0]].GetHost()
+		c.saveJob(j)
+	}
+	return &gangpb.ReserveMigrationResponse{Migration: proto.CloneOf(j.GetMigration()), Addresses: c.collectAddresses(j.GetMigration().ListDestinations())}, nil
+}
+
+// selectDestinations returns a host for each of ranks that has room once the job's current reservation is
+// released. If requested is not "", it is the only candidate. limits has the hosts to avoid, the most
+// noise and the most hosts, and may be nil.
+func (c *Core) selectDestinations(j *job, ranks []uint32, requested string, limits *gangpb.ReserveMigrationRequest) ([]string, error) {
+	if j.isBatch() || len(ranks) == 0 {
+		return nil, errors.New("there is no MPI rank to move")
+	}
+	request := scheduler.MigrationRequest{RankCount: len(ranks), Demand: j.getDemand(), CPUClass: j.record.GetCpuClass(), MaxNoise: limits.GetMaxNoise()}
+	for index, rank := range ranks {
+		if int(rank) >= len(j.GetRanks()) || slices.Index(ranks, rank) != index {
+			return nil, fmt.Errorf("rank %d is repeated or not in the range 0 to %d", rank, len(j.GetRanks())-1)
+		}
+		request.ExcludedHosts = append(request.ExcludedHosts, j.GetRanks()[rank].GetHost())
+		request.Holders = append(request.Holders, listHolderHosts(findImage(j.GetCheckpoint(), imageName(rank)))...)
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	cluster.Release(j.GetMigration().ListDestinations(), request.Demand)
+	if requested != "" {
+		return slices.Repeat([]string{requested}, len(ranks)), c.checkDestination(cluster, request, requested, j.GetSpec().GetVMSize())
+	}
+	request.ExcludedHosts = append(request.ExcludedHosts, limits.GetAvoidHosts()...)
+	if destinations := cluster.SelectDestinations(request, int(limits.GetMaxDestinationCount())); destinations != nil {
+		return destinations, nil
+	}
+	return nil, fmt.Errorf("no other host of the job's CPU class has enough free slots (%d needed)", len(ranks)*j.GetSpec().GetVMSize())
+}
+
+func (c *Core) checkDestination(cluster *scheduler.Cluster, request scheduler.MigrationRequest, name string, vmSize int) error {
+	switch destination := cluster.FindHost(name); {
+	case c.hostsByName[name] == nil:
+		return fmt.Errorf("host %q does not exist", name)
+	case slices.Contains(request.ExcludedHosts, name):
+		return fmt.Errorf("the rank runs on host %s already", name)
+	case destination == nil:
+		return fmt.Errorf("host %s is not ready", name)
+	case destination.CPUClass != request.CPUClass:
+		return fmt.Errorf("host %s has CPU class %q, expected %q", name, destination.CPUClass, request.CPUClass)
+	case destination.CountFreeSlots(request.Demand) < request.RankCount:
+		if vmSize > 1 {
+			return fmt.Errorf("host %s has no room for %d more ranks, in VMs of %d", name, request.RankCount*vmSize, vmSize)
+		}
+		return fmt.Errorf("host %s has %d free slots, expected at least %d", name, destination.CountFreeSlots(request.Demand), request.RankCount)
+	}
+	return nil
+}
+
+// FinishMigration implements gangpb.ControlServer.FinishMigration for the agent on host caller.
+// It returns ABORTED if the opposite outcome stands.
+func (c *Core) FinishMigration(caller string, request *gangpb.FinishMigrationRequest) error {
+	j, err := c.findIncarnation(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	operation, migration := request.GetOperation(), j.GetMigration()
+	isReserved := migration != nil && migration.GetOperation() == operation
+	isCommitted := operation != 0 && operation == j.record.GetCommittedMigrationOperation()
+	rankCount := len(j.GetSpec().ListVMRanks(migration.GetRanks()...))
+	switch {
+	case isCommitted && request.GetCommit():
+	case isCommitted:
+		return status.Errorf(codes.Aborted, "abort migration %d of job %s: it has committed", operation, j.GetId())
+	case !request.GetCommit():
+		c.abortMigration(j, operation)
+	case !isReserved:
+		return status.Errorf(codes.Aborted, "commit migration %d of job %s: it was aborted or replaced, or its destination failed", operation, j.GetId())
+	case len(request.GetPids()) != rankCount:
+		return status.Errorf(codes.Aborted, "commit migration %d of job %s: %d process IDs, expected %d", operation, j.GetId(), len(request.GetPids()), rankCount)
+	default:
+		for position, destination := range migration.ListDestinations() {
+			j.Ranks[migration.GetRanks()[position]] = &gangpb.RankPlacement{Host: destination}
+		}
+		j.SetPIDs(migration.GetRanks(), request.GetPids())
+		j.Migration, j.record.CommittedMigrationOperation = nil, operation
+		c.saveJob(j)
+	}
+	return nil
+}
+
+// abortMigration releases the reservations up to operation, and refuses those that arrive late.
+func (c *Core) abortMigration(j *job, operation uint64) {
+	last := j.record.GetLastMigrationOperation()
+	if operation > last || operation == last && j.GetMigration() != nil {
+		j.Migration, j.record.LastMigrationOperation = nil, operation
+		c.saveJob(j)
+	}
+}
+
+// releaseMigrationSource tells a migration's source that the incarnation is ending, so that it does not
+// keep slots for a switchover that nobody will complete.
+func (c *Core) releaseMigrationSource(j *job) {
+	const maxEndedCount = 4
+	if h := c.hostsByName[j.migrationSource]; h != nil {
+		h.endedIncarnations = append([]*gangpb.JobIncarnation{j.buildFence()}, h.endedIncarnations[:min(len(h.endedIncarnations), maxEndedCount-1)]...)
+		c.staleHosts[h.name] = true
+	}
+	j.migrationSource = ""
+}

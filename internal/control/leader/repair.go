@@ -1,0 +1,177 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+)
+
+const (
+	// maxCopyCount and maxCopyCountPerHost bound the outstanding repairs, in the cluster and for
+	// each source or destination, so that repair leaves bandwidth to checkpoints and ranks.
+	maxCopyCount        = 64
+	maxCopyCountPerHost = 2
+	// maxHolderCount bounds the holders of one image, those that are down included.
+	maxHolderCount = 4
+
+	repairRetryDelay = time.Second
+	// failedCopyAvoidance is how long repairs prefer other hosts after one failed to take a copy.
+	failedCopyAvoidance = 30 * time.Second
+	// A copy may take minCopyTimeout plus its size at minCopyBytesPerSecond. That is only a backstop, and less
+	// than a pre-empted repair gets: its destination ends a copy that does not advance.
+	minCopyTimeout        = time.Minute
+	minCopyBytesPerSecond = 256 << 10
+)
+
+// imageCopy is an outstanding repair or verification.
+type imageCopy struct {
+	call  CallID
+	job   *job
+	image imageKey
+	// hosts are the destination and then the sources.
+	hosts []string
+}
+
+// findImage returns nil if the job no longer needs the image.
+func (i *imageCopy) findImage() *gangpb.SavedImage {
+	return findImage(i.image.findCheckpoint(i.job.Job), i.image.name)
+}
+
+// copyList holds the outstanding repairs and verifications, oldest first.
+type copyList []*imageCopy
+
+func (l copyList) contains(j *job, key imageKey) bool {
+	return slices.ContainsFunc(l, func(other *imageCopy) bool { return other.job == j && other.image == key })
+}
+
+// listBusyHosts returns the hosts that take part in as many copies as they may.
+func (l copyList) listBusyHosts() []string {
+	var busy []string
+	counts := map[string]int{}
+	for _, pending := range l {
+		for _, name := range pending.hosts {
+			if counts[name]++; counts[name] == maxCopyCountPerHost {
+				busy = append(busy, name)
+			}
+		}
+	}
+	return busy
+}
+
+// repairImages starts copies of the images that have too few holders that are up and not draining.
+// A holder that is down stays listed, because its copy counts again when it returns.
+func (c *Core) repairImages() {
+	c.cancelObsoleteCopies()
+	cluster := c.buildCluster((*host).isSchedulable)
+	for _, j := range c.jobs {
+		for key, image := range iterateJobImages(j.saved.GetJob()) {
+			if len(c.copies) >= maxCopyCount {
+				return
+			}
+			if c.needsRepair(image) && c.hasReached(j.repairAt) && !c.copies.contains(j, key) {
+				c.startRepair(cluster, j, key, image)
+			}
+		}
+	}
+}
+
+func (c *Core) needsRepair(image *gangpb.SavedImage) bool {
+	count := 0
+	for _, holder := range image.GetHolders() {
+		if h := c.hostsByName[holder.GetHost()]; !h.isDraining() && (!h.isDown() || c.isAwaited(h.name)) {
+			count++
+		}
+	}
+	return count < requiredCopyCount
+}
+
+func (c *Core) cancelObsoleteCopies() {
+	c.copies = slices.DeleteFunc(c.copies, func(pending *imageCopy) bool {
+		isUp := func(name string) bool { return c.hostsByName[name] != nil && !c.hostsByName[name].isDown() }
+		isUseful := c.jobsByID[pending.job.GetId()] != nil && pending.findImage() != nil
+		if isUseful && isUp(pending.hosts[0]) && slices.ContainsFunc(pending.hosts[1:], isUp) {
+			return false
+		}
+		c.cancelCall(&pending.call)
+		return true
+	})
+}
+
+func (c *Core) listLiveHolders(image *gangpb.SavedImage) []string {
+	return slices.DeleteFunc(listHolderHosts(image), func(name string) bool { return !c.isHostLive(name) })
+}
+
+func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, image *gangpb.SavedImage) {
+	holders, sources := listHolderHosts(image), c.listLiveHolders(image)
+	if len(sources) == 0 {
+		return
+	}
+	busy := c.copies.listBusyHosts()
+	if !slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
+		return
+	}
+	request := scheduler.ReplicaRequest{
+		SourceRack:    c.getRack(sources[0]),
+		SizeBytes:     image.GetSizeBytes(),
+		ExcludedHosts: slices.Concat(holders, busy),
+		AvoidHosts:    c.listHostNames(func(h *host) bool { return c.uptime < h.avoidCopiesUntil }),
+	}
+	// The host that uses the image now has fetched its blocks already.
+	if j.isPlaced() && key.name >= 0 {
+		request.PreferredHosts = []string{j.GetRanks()[key.name].GetHost()}
+	} else if j.isPlaced() {
+		request.PreferredHosts = []string{j.GetCoordinator()}
+	}
+	if selected := cluster.SelectReplica(request); selected != nil {
+		c.startCopy(j, key, image, c.hostsByName[selected.Name], sources)
+	}
+}
+
+func (c *Core) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
+	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...)}
+	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
+	available.Holders = slices.DeleteFunc(slices.Clone(image.GetHolders()), func(holder *gangpb.Holder) bool { return !slices.Contains(sources, holder.GetHost()) })
+	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: key.getGeneration(), Image: available, Addresses: c.collectAddresses(sources)}
+	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second
+	pending.call = c.startCall(destination, message, timeout, func(result CallResult) { c.completeCopy(pending, destination, result) })
+	c.copies = append(c.copies, pending)
+}
+
+func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallResult) {
+	c.copies = slices.DeleteFunc(c.copies, func(other *imageCopy) bool { return other == pending })
+	c.requestReconcile()
+	j, image := pending.job, pending.findImage()
+	if c.jobsByID[j.GetId()] == nil || image == nil {
+		return
+	}
+	if result.Err != nil || result.Holder.GetHost() != destination.name || !c.isCurrentStore(result.Holder) {
+		j.repairAt, destination.avoidCopiesUntil = c.uptime+repairRetryDelay, c.uptime+failedCopyAvoidance
+		return
+	}
+	j.scheduleVerification(heldCopy{pending.image, destination.name}, c.uptime+verificationInterval)
+	if slices.Contains(listHolderHosts(image), destination.name) {
+		return
+	}
+	if len(image.GetHolders()) >= maxHolderCount {
+		isUnusable := func(holder *gangpb.Holder) bool { return !c.hostsByName[holder.GetHost()].isSchedulable() }
+		index := max(slices.IndexFunc(image.GetHolders(), isUnusable), 0)
+		image.Holders = slices.Delete(image.Holders, index, index+1)
+	}
+	image.Holders = append(image.Holders, proto.CloneOf(result.Holder))
+	checkpointID := pending.image.findCheckpoint(j.Job).GetId()
+	event := &gangpb.Event{
+		Type:    gangpb.EventReplicaRepaired,
+		Host:    destination.name,
+		Message: fmt.Sprintf("host %s has a new copy of %s of checkpoint %d", destination.name, pending.image.name.format(j.GetSpec()), checkpointID),
+		Numbers: map[string]float64{"checkpoint": float64(checkpointID), "size_bytes": float64(image.GetSizeBytes())},
+	}
+	if pending.image.name >= 0 {
+		event.Rank = proto.Uint32(j.GetSpec().ListVMRanks(uint32(pending.image.name))[0])
+	}
+	c.saveJob(j, event)
+}

@@ -1,0 +1,99 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// ExportRecords returns the stored state, without join tokens, for a backup.
+func (c *Core) ExportRecords() *statepb.Snapshot {
+	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events), Revocations: c.revocations}
+	for _, name := range slices.Sorted(maps.Keys(c.hostsByName)) {
+		snapshot.Hosts = append(snapshot.Hosts, proto.CloneOf(c.hostsByName[name].record))
+	}
+	for _, j := range c.jobs {
+		snapshot.Jobs = append(snapshot.Jobs, j.saved)
+	}
+	return snapshot
+}
+
+// BuildRestoreChanges returns the changes that turn empty storage into the cluster of backup. The
+// cluster ID comes last, so storage that has one holds all of them, and a prefix may be repeated.
+//
+// The hosts may have moved on since the backup. Therefore:
+//   - Hosts release no pin and remove no job until FinishRestore, and report the output of jobs that have ended.
+//   - No job runs until its owner resumes it, since it may have ended or been canceled.
+//   - Each job's incarnation jumps to the Unix time, past any that was placed since the backup, so
+//     that fences and generations still order old and new.
+func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Change {
+	records, backupTime := proto.CloneOf(backup.GetRecords()), backup.GetTime().AsTime().Format(time.RFC3339)
+	var changes []*statepb.Change
+	for _, record := range records.GetHosts() {
+		changes = append(changes, &statepb.Change{Host: record})
+	}
+	for _, record := range records.GetJobs() {
+		if !record.GetJob().GetState().IsFinal() {
+			stopRestoredJob(record, now, "the managers were restored from a backup of "+backupTime)
+		}
+		changes = append(changes, &statepb.Change{Job: record})
+	}
+	for _, revocation := range records.GetRevocations() {
+		changes = append(changes, &statepb.Change{Revocation: revocation})
+	}
+	events := newEventLog(records.GetEvents())
+	events.append(&gangpb.Event{
+		Time: timestamppb.New(now), Type: gangpb.EventClusterRestored,
+		Message: fmt.Sprintf("the managers were restored from a backup of %s; hosts delete nothing until `gang restore --finish`", backupTime),
+	})
+	for _, event := range events.events {
+		changes = append(changes, &statepb.Change{Events: []*gangpb.Event{event}})
+	}
+	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true)})
+}
+
+func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
+	restored := record.GetJob()
+	restored.Reason, restored.Migration, restored.NetworkSecret, restored.PreemptedBy = reason, nil, nil, ""
+	record.StateTime = timestamppb.New(now)
+	isBatch := restored.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH
+	if !isBatch {
+		restored.Ranks, restored.Coordinator = nil, ""
+	}
+	switch {
+	case isBatch || restored.GetState() == stateUploading:
+		restored.State, restored.ExitCode, restored.EndTime = stateFailed, exitCodeFailure, timestamppb.New(now)
+	default:
+		restored.State, restored.StopRequest = stateSuspended, nil
+	}
+	if restored.GetCheckpoint() != nil {
+		restored.Incarnation = max(restored.GetIncarnation()+1, uint64(now.Unix()))
+	}
+}
+
+// IsRestorePending reports whether hosts must keep everything that they store.
+func (c *Core) IsRestorePending() bool { return c.isRestorePending }
+
+// FinishRestore implements gangpb.ClusterServer.FinishRestore.
+func (c *Core) FinishRestore() {
+	if !c.isRestorePending {
+		return
+	}
+	c.isRestorePending = false
+	message := "the restore is finished; hosts delete what no job refers to"
+	if ids := c.listUnknownJobs(); len(ids) > 0 {
+		message = truncateText(fmt.Sprintf("%s, which includes the jobs %s", message, strings.Join(ids, ", ")), maxReasonLength)
+	}
+	c.record(&statepb.Change{IsRestorePending: new(false)}, &gangpb.Event{Type: gangpb.EventRestoreFinished, Message: message})
+	for _, h := range c.hosts {
+		c.staleHosts[h.name] = true
+	}
+}

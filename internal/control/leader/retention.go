@@ -1,0 +1,136 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	// FinishedJobRetention is how long a finished job and its output are kept. Output that no client
+	// has fetched is kept until one does, or removes the job.
+	FinishedJobRetention = 7 * 24 * time.Hour
+	// MaxFinishedJobs bounds the finished jobs of each kind, and apart from them the resumable ones, so
+	// that batch jobs displace no output and successes displace no checkpoint.
+	MaxFinishedJobs = 1000
+	// maxRemovedEventCount keeps a change within one etcd transaction.
+	maxRemovedEventCount = 100
+)
+
+// ConfirmOutput implements gangpb.ClusterServer.ConfirmOutput.
+func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputRequest) error {
+	j, err := c.findOwnJob(caller, request.GetJob())
+	if err == nil && isResultUnconfirmed(j.Job) && j.GetCheckpoint().GetId() == request.GetCheckpointId() {
+		if j.GetOutputDelivery().GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN {
+			j.OutputDelivery.IsConfirmed = true
+		}
+		j.HasUnfetchedOutput, j.waitingSince = false, c.uptime
+		c.saveJob(j)
+	}
+	return err
+}
+
+// isResultUnconfirmed reports whether no client has seen how the job ended. Its holders then keep its record.
+func isResultUnconfirmed(record *gangpb.Job) bool {
+	delivery := record.GetOutputDelivery()
+	// Outputs may refer to a shared input.
+	return isSharedInput(record) || record.GetHasUnfetchedOutput() || delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed()
+}
+
+// RemoveJob implements gangpb.ClusterServer.RemoveJob.
+func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
+	j, err := c.findOwnJob(caller, reference)
+	if err != nil {
+		return err
+	}
+	if !j.GetState().IsFinal() {
+		return newStateError("remove", j)
+	}
+	if dependent := c.findDependent(j); dependent != nil {
+		return status.Errorf(codes.FailedPrecondition, "cannot remove job %s: %s runs after it and needs its output", j.GetId(), dependent.formatReference())
+	}
+	c.removeJob(j)
+	return nil
+}
+
+func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
+	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
+	delete(c.jobsByID, j.GetId())
+	c.resetTask(&j.task)
+	if c.isRestorePending {
+		c.removedSinceRestore[j.GetId()] = true
+	}
+	c.markStoringHostsStale(j.GetId())
+	c.record(&statepb.Change{RemovedJob: j.GetId()}, events...)
+	c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
+}
+
+// buildRetention returns what the host must do with its data of a stored job.
+func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
+	j := c.jobsByID[jobID]
+	switch {
+	case c.isRestorePending:
+		return &gangpb.Retention{JobId: jobID, IsRestorePending: true}
+	case j == nil:
+		return &gangpb.Retention{JobId: jobID, Remove: true}
+	}
+	saved := j.saved.GetJob()
+	retention := &gangpb.Retention{JobId: jobID, Floor: getRetentionFloor(saved)}
+	if isResultUnconfirmed(saved) && slices.Contains(listHolderHosts(saved.GetCheckpoint().GetDirectory()), h.name) {
+		retention.UnfetchedCheckpointId = saved.GetCheckpoint().GetId()
+	}
+	return retention
+}
+
+func (c *Core) expireRecords() {
+	c.expireJobs((*job).isBatch)
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && j.isResumable() })
+	c.expireJobs(func(j *job) bool { return !j.isBatch() && !j.isResumable() })
+	c.expireSharedInputs()
+	c.expireJoinTokens()
+	for sequences := range slices.Chunk(c.events.trim(c.jobsByID), maxRemovedEventCount) {
+		c.record(&statepb.Change{RemovedEvents: sequences})
+	}
+}
+
+func (j *job) mayExpire() bool {
+	return j.GetState().IsFinal() && !j.GetHasUnfetchedOutput() && !j.IsDeliveryPending()
+}
+
+// expireJobs removes the finished jobs that include selects, in the order of their ends. A job must also have
+// been finished for an hour of this term to expire by age, so that a clock that is briefly wrong
+// deletes no output.
+func (c *Core) expireJobs(include func(*job) bool) {
+	var finished []*job
+	for _, j := range c.jobs {
+		if j.mayExpire() && !isSharedInput(j.Job) && include(j) {
+			finished = append(finished, j)
+		}
+	}
+	slices.SortStableFunc(finished, compareEndTimes)
+	for index, j := range finished {
+		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
+		if (isOld || len(finished)-index > MaxFinishedJobs) && c.findDependent(j) == nil {
+			c.expireJob(j)
+		}
+	}
+}
+
+// expireJob records an event if the job has saved work that no client is known to have a copy of.
+func (c *Core) expireJob(j *job) {
+	var events []*gangpb.Event
+	if j.GetCheckpoint().GetId() > 0 && (j.isResumable() || j.GetState() == stateCanceled) {
+		events = append(events, &gangpb.Event{
+			Type: gangpb.EventJobExpired, Job: j.GetId(),
+			Message: fmt.Sprintf("%s job %s (%s) expired, and its checkpoint and output were deleted", j.GetState().FormatName(), j.GetId(), j.GetSpec().GetName()),
+		})
+	}
+	c.removeJob(j, events...)
+}

@@ -1,0 +1,285 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+)
+
+const (
+	// requiredCopyCount is the number of hosts that must hold each image (P1).
+	requiredCopyCount = 2
+	// recoveryHoldTimeout is how long a job that cannot recover keeps queued jobs off its slots.
+	recoveryHoldTimeout = 10 * time.Minute
+	// After repeatedFailureCount failures in a row, a restart waits for up to suspectAvoidanceTimeout
+	// for slots that are not on its suspects.
+	repeatedFailureCount    = 3
+	suspectAvoidanceTimeout = 15 * time.Second
+)
+
+// scheduleJobs starts what can start: recovering jobs first, and then the queue.
+func (c *Core) scheduleJobs() {
+	var recovering, queued, batch []*job
+	for _, j := range c.jobs {
+		switch {
+		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
+		case c.failIfLost(j):
+		case j.GetAwaitsDependencies():
+		case j.isBatch():
+			batch = append(batch, j)
+		case j.GetState() == stateRecovering:
+			recovering = append(recovering, j)
+		case j.GetState() == stateQueued || j.isPreempted():
+			queued = append(queued, j)
+		}
+	}
+	if len(recovering)+len(queued)+len(batch) == 0 {
+		return
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	firstBlocked := c.recoverJobs(cluster, recovering)
+	c.admitJobs(cluster, queued, firstBlocked)
+	c.startBatchJobs(cluster, batch)
+}
+
+// recoverJobs places the jobs that can restart, and leaves the previous slots of the others reserved
+// in cluster. It returns the first job that the queue must wait for, or nil.
+func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocked *job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	// unheld lacks the holds that keep one job's lost ranks off the slots of another job's survivors.
+	unheld := cluster.Clone()
+	listHeldSlots := func(j *job) []string {
+		if c.uptime-j.waitingSince >= recoveryHoldTimeout {
+			return nil
+		}
+		return j.record.GetPreviousHosts()
+	}
+	for _, j := range jobs {
+		cluster.Reserve(listHeldSlots(j), j.getDemand())
+	}
+	for _, j := range jobs {
+		if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostDown) {
+			// The back-off is for failures that may repeat, and the next incarnation will not use that host.
+			j.startAt = min(j.startAt, j.waitingSince+coalescingDelay)
+		}
+		if !c.hasReached(j.startAt) {
+			firstBlocked = cmp.Or(firstBlocked, j)
+			continue
+		}
+		if index := slices.IndexFunc(j.record.GetPreviousHosts(), c.isAwaited); index >= 0 {
+			c.setWaitReason(j, fmt.Sprintf("waiting to hear from host %s", j.record.GetPreviousHosts()[index]))
+			firstBlocked = cmp.Or(firstBlocked, j)
+			continue
+		}
+		if blockingReason := c.findBlockingReason(cluster, j); blockingReason != "" {
+			c.setWaitReason(j, blockingReason)
+			continue
+		}
+		request := c.buildRequest(j)
+		cluster.Release(listHeldSlots(j), request.Demand)
+		hosts, err := c.placeRestart(cluster, j, request)
+		if err != nil {
+			hosts, err = c.placeRestart(unheld, j, request)
+		}
+		if err != nil {
+			reason := c.mentionFullDisks(err.Error())
+			if firstBlocked == nil {
+				if victimIDs, _ := scheduler.NewPreemption(cluster, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {
+					reason = c.preemptJobs(j, victimIDs)
+				}
+			}
+			c.setWaitReason(j, reason)
+			cluster.Reserve(listHeldSlots(j), request.Demand)
+			if _, err := cluster.CloneEmpty().Place(request); err == nil {
+				firstBlocked = cmp.Or(firstBlocked, j)
+			}
+			continue
+		}
+		cluster.Reserve(hosts, request.Demand)
+		unheld.Reserve(hosts, request.Demand)
+		c.startJob(j, hosts)
+	}
+	return firstBlocked
+}
+
+// placeRestart is cluster.Place, except that a job never returns to both ends of a broken link, and
+// that one that keeps failing waits for other jobs' slots, for up to suspectAvoidanceTimeout, before
+// it returns to its newest suspect.
+func (c *Core) placeRestart(cluster *scheduler.Cluster, j *job, request scheduler.Request) ([]string, error) {
+	hosts, err := cluster.Place(request)
+	if err == nil {
+		err = c.checkLinks(j, hosts)
+	}
+	suspects := j.record.GetSuspectHosts()
+	if err != nil || len(suspects) == 0 || j.record.GetFailureCount() < repeatedFailureCount || !slices.Contains(hosts, suspects[0]) {
+		return hosts, err
+	}
+	if alone, _ := cluster.CloneEmpty().Place(request); slices.Contains(alone, suspects[0]) || c.hasReached(j.startAt+suspectAvoidanceTimeout) {
+		return hosts, nil
+	}
+	return nil, fmt.Errorf("waiting for slots that avoid host %s", suspects[0])
+}
+
+func (c *Core) admitJobs(cluster *scheduler.Cluster, jobs []*job, recovering *job) {
+	var queue []*scheduler.QueuedJob
+	for _, j := range jobs {
+		blockingReason := c.findBlockingReason(cluster, j)
+		if recovering != nil && recovering.GetSpec().GetPriority() >= j.GetSpec().GetPriority() {
+			blockingReason = fmt.Sprintf("the recovery of job %s goes first", recovering.GetId())
+		}
+		if blockingReason != "" {
+			c.keepQueued(j, blockingReason)
+			continue
+		}
+		timeLimit, _ := c.getRemainingTime(j)
+		queue = append(queue, &scheduler.QueuedJob{
+			ID:            j.GetId(),
+			Request:       c.buildRequest(j),
+			Priority:      j.GetSpec().GetPriority(),
+			TimeLimit:     timeLimit,
+			WaitTime:      c.uptime - j.waitingSince,
+			OvertakeCount: j.overtakeCount,
+			MayPreempt:    !j.GetSpec().GetNoQueue() || j.GetIncarnation() > 0,
+			VictimOwner:   c.getVictimFilter(j).Owner,
+		})
+	}
+	for _, admission := range cluster.Admit(queue, c.listTimeLimitedJobs(), c.listPlacedJobs()...) {
+		j := c.jobsByID[admission.Job.ID]
+		j.overtakeCount = admission.Job.OvertakeCount
+		switch {
+		case admission.Hosts != nil:
+			c.startJob(j, admission.Hosts)
+		case admission.IsPreempting:
+			c.setWaitReason(j, c.preemptJobs(j, admission.VictimIDs))
+		default:
+			c.keepQueued(j, c.mentionFullDisks(admission.Reason))
+		}
+	}
+}
+
+func (c *Core) startBatchJobs(cluster *scheduler.Cluster, jobs []*job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.GetSpec().GetPriority(), a.GetSpec().GetPriority()) })
+	// Free room only shrinks during a pass.
+	isFull := map[string]bool{}
+	for _, j := range jobs {
+		if input := c.findUnreachableInput(j); input != nil {
+			c.keepQueued(j, "waiting for a host that holds the input: "+strings.Join(listHolderHosts(input), ", "))
+			continue
+		}
+		name := j.GetSpec().GetHost()
+		if !isFull[name] {
+			if target := cluster.SelectBatchHost(name); target != nil {
+				target.BatchJobCount++
+				c.startJob(j, []string{target.Name})
+				continue
+			}
+		}
+		isFull[name] = true
+		c.keepQueued(j, c.mentionFullDisks(explainBatchShortage(name)))
+	}
+}
+
+func explainBatchShortage(name string) string {
+	if name == "" {
+		return fmt.Sprintf("no host is ready with fewer than %d batch jobs", scheduler.MaxBatchJobsPerHost)
+	}
+	return fmt.Sprintf("host %s is not ready, or runs %d batch jobs", name, scheduler.MaxBatchJobsPerHost)
+}
+
+// keepQueued records why the job cannot start now, or refuses it if it must not wait.
+func (c *Core) keepQueued(j *job, reason string) {
+	if j.GetSpec().GetNoQueue() && j.GetIncarnation() == 0 && !c.IsStarting() {
+		c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeRefused, Reason: "the job cannot start now: " + reason, Cause: &gangpb.Cause{Kind: gangpb.CauseRefused}})
+		return
+	}
+	c.setWaitReason(j, reason)
+}
+
+// findBlockingReason returns what, other than a lack of slots, keeps the job from starting, or "".
+func (c *Core) findBlockingReason(cluster *scheduler.Cluster, j *job) string {
+	for name, image := range iterateImages(j.GetCheckpoint()) {
+		if holders := listHolderHosts(image); !slices.ContainsFunc(holders, c.isHostLive) {
+			return fmt.Sprintf("waiting for a host that holds %s of checkpoint %d: %s", name.format(j.GetSpec()), j.GetCheckpoint().GetId(), strings.Join(holders, ", "))
+		}
+	}
+	if input := c.findUnreachableInput(j); input != nil {
+		return "waiting for a host that holds a shared input: " + strings.Join(listHolderHosts(input), ", ")
+	}
+	return c.mentionFullDisks(checkHostCount(cluster))
+}
+
+// mentionFullDisks adds to a reason for waiting, unless it is empty, that a host is left out for its disk.
+func (c *Core) mentionFullDisks(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	if index := slices.IndexFunc(c.hosts, (*host).isDiskFull); index >= 0 {
+		return fmt.Sprintf("%s; the disk of host %s is full", reason, c.hosts[index].name)
+	}
+	return reason
+}
+
+func checkHostCount(cluster *scheduler.Cluster) string {
+	if cluster.CountHosts() < requiredCopyCount {
+		return fmt.Sprintf("checkpoints need %d hosts; available hosts: %d", requiredCopyCount, cluster.CountHosts())
+	}
+	return ""
+}
+
+func (c *Core) isHostLive(name string) bool {
+	h := c.hostsByName[name]
+	return h != nil && h.isLive()
+}
+
+func (c *Core) isHostDown(name string) bool {
+	h := c.hostsByName[name]
+	return h != nil && h.isDown()
+}
+
+// failIfLost fails a job that holds no hosts if some image has no copy left, and reports if it did.
+func (c *Core) failIfLost(j *job) bool {
+	for name, image := range iterateImages(j.GetCheckpoint()) {
+		if len(image.GetHolders()) == 0 {
+			reason := fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name.format(j.GetSpec()), j.GetCheckpoint().GetId())
+			c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: buildLossCause(j.GetCheckpoint(), name)})
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) buildRequest(j *job) scheduler.Request {
+	request := scheduler.Request{
+		RankCount:     j.GetSpec().CountVMs(),
+		RanksPerVM:    j.GetSpec().GetVMSize(),
+		Demand:        j.getDemand(),
+		PreviousHosts: j.record.GetPreviousHosts(),
+		AvoidHosts:    c.listSuspects(j),
+		KeepSpare:     j.GetState() != stateRecovering,
+	}
+	for _, image := range j.GetCheckpoint().GetRanks() {
+		request.Holders = append(request.Holders, listHolderHosts(image))
+		request.ImageBytes = max(request.ImageBytes, image.GetSizeBytes())
+	}
+	if len(request.Holders) > 0 {
+		request.CPUClass = proto.String(j.record.GetCpuClass())
+	}
+	return request
+}
+
+func (c *Core) listTimeLimitedJobs() []scheduler.RunningJob {
+	var running []scheduler.RunningJob
+	for _, j := range c.jobs {
+		if remaining, isLimited := c.getRemainingTime(j); isLimited && j.isPlaced() && !j.isBatch() {
+			running = append(running, scheduler.RunningJob{Hosts: listRankHosts(j.Job), Demand: j.getDemand(), RemainingTime: remaining})
+		}
+	}
+	return running
+}

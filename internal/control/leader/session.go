@@ -1,0 +1,159 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// SessionID identifies one call of Control.Connect within one Core. It is never 0.
+type SessionID uint64
+
+// Directive is a message for a session. It supersedes the earlier ones.
+type Directive struct {
+	Session SessionID
+	Message *gangpb.HostDirective
+}
+
+// Connect starts a session with its first report, and supersedes the host's earlier session.
+// The name is the one in the agent's certificate.
+func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error) {
+	description := report.GetDescription()
+	if description.GetName() != name {
+		return 0, status.Errorf(codes.PermissionDenied, "agent reports host name %q, but its certificate names %q", description.GetName(), name)
+	}
+	if err := validateDescription(description); err != nil {
+		return 0, status.Errorf(codes.InvalidArgument, "description of host %s: %v", name, err)
+	}
+	h := c.hostsByName[name]
+	if err := gangpb.CheckProtocolVersions(description.GetProtocolVersion(), gangpb.ClusterProtocolVersion); err != nil {
+		// An agent that outlived an upgrade of the managers still answers pings.
+		if h != nil && !h.isDown() {
+			c.failHost(h, err.Error())
+		}
+		return 0, status.Errorf(codes.FailedPrecondition, "the leader refuses host %s: %v", name, err)
+	}
+	if h == nil {
+		h = c.addHost(&statepb.HostRecord{Description: description, Down: true})
+	} else {
+		c.applyDescription(h, description)
+	}
+	c.lastSession++
+	h.session = c.lastSession
+	c.staleHosts[name] = true
+	c.requestReconcile()
+	return h.session, c.Report(name, h.session, report)
+}
+
+// applyDescription acts on what has changed since a known host last connected. A change leaves the
+// host down, until Report marks it as joined.
+func (c *Core) applyDescription(h *host, description *gangpb.HostDescription) {
+	previous := h.record.GetDescription()
+	if previous.GetInstanceId() == description.GetInstanceId() && previous.GetStoreId() == description.GetStoreId() {
+		c.detector.hasSurvivor = c.detector.hasSurvivor || !h.liveness.isConfirmed
+	} else {
+		if !h.isDown() {
+			c.recordNewInstance(h)
+		}
+		c.expediteVerifications(h.name)
+		// The silence before a new process is no sign of overload.
+		h.liveness.reportedAt = c.uptime
+	}
+	if previous.GetStoreId() != description.GetStoreId() {
+		c.forgetCopiesOn(h.name)
+	}
+	if !proto.Equal(previous, description) {
+		c.updateHost(h, func(record *statepb.HostRecord) { record.Description = description })
+	}
+	if !proto.Equal(previous.GetAddress(), description.GetAddress()) {
+		for _, j := range c.jobs {
+			c.staleHosts[j.GetCoordinator()] = true
+		}
+	}
+}
+
+// Report takes a heartbeat. After an error the driver ends the session.
+func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport) error {
+	h := c.hostsByName[name]
+	if h == nil || h.session != session {
+		return status.Errorf(codes.Aborted, "session of host %s was superseded", name)
+	}
+	c.recordReport(h)
+	if h.isDown() {
+		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = false },
+			&gangpb.Event{Type: gangpb.EventHostJoined, Host: name, Message: fmt.Sprintf("host %s joined", name)})
+	}
+	if report.GetLoad() != nil {
+		h.load = report.GetLoad()
+	}
+	if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS {
+		c.requestReconcile()
+	}
+	if report.GetStoredJobs() != nil {
+		h.storedJobs = slices.Sorted(slices.Values(report.GetStoredJobs().GetJobIds()))
+		c.staleHosts[name] = true
+	}
+	for id, progress := range report.GetProgress() {
+		if j := h.jobs[id]; j != nil && j.GetCoordinator() == name {
+			j.progress, j.stepHistory = progress, addStepSample(j.stepHistory, c.now, progress)
+		}
+	}
+	return nil
+}
+
+// Disconnect records the end of a session, and checks at once whether the agent is alive.
+func (c *Core) Disconnect(name string, session SessionID) {
+	if h := c.hostsByName[name]; h != nil && h.session == session {
+		h.session = 0
+		if !h.isDown() {
+			c.pingHost(h)
+		}
+	}
+}
+
+// markStoringHostsStale schedules directives for the hosts whose stores have the job.
+func (c *Core) markStoringHostsStale(jobID string) {
+	for _, h := range c.hosts {
+		if _, found := slices.BinarySearch(h.storedJobs, jobID); found {
+			c.staleHosts[h.name] = true
+		}
+	}
+}
+
+func (c *Core) emitDirectives() {
+	for _, name := range slices.Sorted(maps.Keys(c.staleHosts)) {
+		if h := c.hostsByName[name]; h != nil && h.session != 0 {
+			c.effects.Directives = append(c.effects.Directives, Directive{Session: h.session, Message: c.buildDirective(h)})
+		}
+	}
+	clear(c.staleHosts)
+}
+
+func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
+	directive := &gangpb.HostDirective{
+		ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: c.clusterID, Revocations: c.revocations,
+		FailureTimeout: durationpb.New(c.getFailureTimeout(h)),
+	}
+	directive.EndedIncarnations, directive.ConfiguredFailureTimeout = h.endedIncarnations, durationpb.New(c.detector.configuredTimeout)
+	for _, j := range h.listJobs() {
+		directive.Incarnations = append(directive.Incarnations, j.buildFence())
+		if j.GetCoordinator() == h.name {
+			directive.Jobs = append(directive.Jobs, c.buildFullView(j))
+		}
+	}
+	for _, id := range h.storedJobs {
+		if j := c.jobsByID[id]; j != nil && j.GetState() == stateRecovering && slices.Contains(j.record.GetPreviousHosts(), h.name) {
+			directive.RestartingJobIds = append(directive.RestartingJobIds, id)
+		}
+		directive.Retention = append(directive.Retention, c.buildRetention(h, id))
+	}
+	return directive
+}

@@ -1,0 +1,222 @@
+package leader
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	// MaxActiveJobs bounds the jobs that have not finished, or whose output has not been fetched.
+	MaxActiveJobs      = 10_000
+	uploadHostCount    = 3
+	maxRequestIDLength = 128
+)
+
+// CreateJob implements gangpb.ClusterServer.CreateJob.
+func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
+	if len(request.GetRequestId()) > maxRequestIDLength {
+		return nil, status.Errorf(codes.InvalidArgument, "request_id has %d bytes, above the limit of %d", len(request.GetRequestId()), maxRequestIDLength)
+	}
+	if err := validateSharedInputs(request.GetSpec()); err != nil {
+		return nil, err
+	}
+	if request.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_SHARED_INPUT {
+		return c.createSharedInput(caller, request.GetSpec())
+	}
+	activeCount := 0
+	for _, j := range c.jobs {
+		if request.GetRequestId() != "" && j.record.GetRequestId() == request.GetRequestId() && j.GetOwner().GetName() == caller.Name {
+			c.refreshUploadHosts(j)
+			return c.buildCreateResponse(caller, j), nil
+		}
+		if !j.mayExpire() {
+			activeCount++
+		}
+	}
+	spec, err := NormalizeSpec(request.GetSpec())
+	if err != nil {
+		return nil, convertSpecError(err)
+	}
+	if err := c.resolveDependencies(caller, spec); err != nil {
+		return nil, err
+	}
+	if activeCount >= MaxActiveJobs {
+		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
+	}
+	record := &statepb.JobRecord{RequestId: request.GetRequestId(), HasAdminPriority: caller.Role == pki.RoleAdmin, Job: &gangpb.Job{
+		Spec:       spec,
+		Owner:      &gangpb.Owner{Name: caller.Name, Uid: caller.UID, Gid: caller.GID},
+		SubmitTime: timestamppb.New(c.now),
+
+		AwaitsDependencies: len(spec.GetAfter()) > 0,
+	}}
+	if spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH {
+		record.UploadHosts, err = c.checkBatchAdmission(spec)
+	} else {
+		record.UploadHosts, err = c.checkGangAdmission(spec)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if request.GetDryRun() {
+		return &gangpb.CreateJobResponse{Job: record.GetJob()}, nil
+	}
+	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
+	j := c.addJob(record)
+	c.saveJob(j)
+	return c.buildCreateResponse(caller, j), nil
+}
+
+// convertSpecError returns the status for an error of NormalizeSpec.
+func convertSpecError(err error) error {
+	if errors.Is(err, errAboveLimit) {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
+	}
+	return status.Errorf(codes.InvalidArgument, "invalid job: %v", err)
+}
+
+// RenewUpload implements gangpb.ClusterServer.RenewUpload.
+func (c *Core) RenewUpload(caller pki.Identity, reference string) error {
+	j, err := c.findOwnJob(caller, reference)
+	if err == nil && j.GetState() == stateUploading {
+		j.waitingSince = c.uptime
+	}
+	return err
+}
+
+func (c *Core) getNextJobSequence() uint64 {
+	if len(c.jobs) == 0 {
+		return 0
+	}
+	return c.jobs[len(c.jobs)-1].record.GetSequence() + 1
+}
+
+// generateJobID returns a random ID. A counter would repeat IDs after the managers are restored
+// from a backup, while the hosts' stores still have data under them.
+func (c *Core) generateJobID() string {
+	for {
+		if id := "j" + hex.EncodeToString(c.generateBytes(5)); c.jobsByID[id] == nil {
+			return id
+		}
+	}
+}
+
+func (c *Core) buildCreateResponse(caller pki.Identity, j *job) *gangpb.CreateJobResponse {
+	return &gangpb.CreateJobResponse{Job: c.buildView(caller, j), UploadHosts: j.saved.GetUploadHosts()}
+}
+
+// refreshUploadHosts replaces the upload hosts that have failed, if the job still needs any.
+func (c *Core) refreshUploadHosts(j *job) {
+	if j.GetState() != stateUploading {
+		return
+	}
+	live := slices.DeleteFunc(slices.Clone(j.record.GetUploadHosts()), func(name string) bool { return !c.isHostLive(name) })
+	if names := c.selectUploadHosts(live); len(names) > 0 && !slices.Equal(names, j.record.GetUploadHosts()) {
+		j.record.UploadHosts = names
+		c.saveJob(j)
+	}
+}
+
+func (c *Core) submitJob(j *job) {
+	j.State, j.waitingSince = stateQueued, c.uptime
+	c.saveJob(j, &gangpb.Event{
+		Type:    gangpb.EventJobSubmitted,
+		Message: fmt.Sprintf("%s submitted job %s (%s)", j.GetOwner().GetName(), j.GetId(), j.GetSpec().GetName()),
+		Numbers: map[string]float64{"rank_count": float64(j.GetSpec().CountRanks())},
+	})
+}
+
+// checkBatchAdmission refuses a batch job that cannot be accepted. Otherwise it returns the upload hosts.
+func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
+	if spec.GetHost() != "" {
+		if _, err := c.findHost(spec.GetHost()); err != nil {
+			return nil, err
+		}
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	if target := cluster.SelectBatchHost(spec.GetHost()); target != nil {
+		uploadHosts = []string{target.Name}
+	} else if spec.GetNoQueue() {
+		return nil, status.Errorf(codes.ResourceExhausted, "the job cannot start now: %s", explainBatchShortage(spec.GetHost()))
+	}
+	// A draining host still takes a second copy.
+	upCount := len(c.listHostNames((*host).isLive))
+	if uploadHosts = c.selectUploadHosts(uploadHosts); len(uploadHosts) == 0 || upCount < c.countRequiredCopies(spec) {
+		return nil, c.newUploadError(fmt.Sprintf("it needs %d hosts, one of them ready; hosts that are up: %d", c.countRequiredCopies(spec), upCount))
+	}
+	return uploadHosts, nil
+}
+
+func (c *Core) newUploadError(reason string) error {
+	code := codes.ResourceExhausted
+	if slices.ContainsFunc(c.hosts, (*host).isSuspect) {
+		// The client tries again. Agents need seconds to leave a leader that is paused or cut off.
+		code = codes.Unavailable
+	}
+	return status.Errorf(code, "the job's input cannot be saved now: %s", reason)
+}
+
+// checkCanEverFit refuses a request that would not fit even if every host were up and idle.
+func (c *Core) checkCanEverFit(request scheduler.Request) error {
+	everyHost := c.buildCluster(func(*host) bool { return true }).CloneEmpty()
+	if reason := checkHostCount(everyHost); reason != "" {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %s", reason)
+	}
+	if _, err := everyHost.Place(request); err != nil {
+		return status.Errorf(codes.ResourceExhausted, "the job can never fit: %v", err)
+	}
+	return nil
+}
+
+// checkGangAdmission refuses an MPI job that cannot fit. Otherwise it returns the upload hosts.
+func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
+	request := scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), KeepSpare: true}
+	if err := c.checkCanEverFit(request); err != nil {
+		return nil, err
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	if reason := checkHostCount(cluster); reason != "" {
+		return nil, c.newUploadError(reason)
+	}
+	placement, err := cluster.Place(request)
+	if err != nil && spec.GetNoQueue() {
+		return nil, status.Errorf(codes.ResourceExhausted, "the job cannot start now: %v", err)
+	}
+	// The first host of the placement is the likely coordinator, which needs the input anyway.
+	return c.selectUploadHosts(placement[:min(len(placement), 1)]), nil
+}
+
+// selectUploadHosts returns preferred, followed by random hosts.
+func (c *Core) selectUploadHosts(preferred []string) []string {
+	names := slices.Clone(preferred)
+	first := int(c.random.Uint64() % uint64(len(c.hosts)+1))
+	for _, h := range slices.Concat(c.hosts[first:], c.hosts[:first]) {
+		if len(names) < uploadHostCount && h.isSchedulable() && !slices.Contains(names, h.name) {
+			names = append(names, h.name)
+		}
+	}
+	return names
+}
+
+// findUpload fences a call from the agent on host caller that stores a job's input.
+func (c *Core) findUpload(caller, jobID string) (*job, error) {
+	j := c.jobsByID[jobID]
+	if j == nil || j.GetState().IsFinal() && j.GetCheckpoint() == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "job %s no longer waits for its input", jobID)
+	}
+	if !slices.Contains(j.record.GetUploadHosts(), caller) {
+		return nil, status.Errorf(codes.PermissionDenied, "host %s is not an upload host of job %s", caller, jobID)
+	}
+	return j, nil
+}

@@ -1,0 +1,152 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+)
+
+// ResumeJob is UpdateJob with only resume set.
+func (c *Core) ResumeJob(caller pki.Identity, reference string) error {
+	return c.UpdateJob(caller, &gangpb.UpdateJobRequest{Job: reference, Resume: true})
+}
+
+// UpdateJob changes the job's settings. With resume it also queues a job that is suspended or
+// resumable, and leaves the state of one that is queued or has resumed as it is.
+func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) error {
+	j, err := c.findOwnJob(caller, request.GetJob())
+	if err != nil {
+		return err
+	}
+	if err := checkUpdatable(j, request.GetResume()); err != nil {
+		return err
+	}
+	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
+		if failure := c.explainFailedDependency(j); failure != "" {
+			return status.Errorf(codes.FailedPrecondition, "cannot resume job %s: %s", j.GetId(), failure)
+		}
+	}
+	spec := buildUpdatedSpec(j.GetSpec(), request)
+	isResumed := request.GetResume() && (j.GetState() == stateSuspended || j.GetState().IsFinal())
+	hasAdminPriority := j.record.GetHasAdminPriority()
+	if request.Priority != nil {
+		hasAdminPriority = caller.Role == pki.RoleAdmin
+	}
+	if !isResumed && proto.Equal(spec, j.GetSpec()) && hasAdminPriority == j.record.GetHasAdminPriority() {
+		return nil
+	}
+	if len(request.GetOutputIdentities()) > 0 {
+		if _, err := NormalizeSpec(spec); err != nil {
+			return convertSpecError(err)
+		}
+	}
+	if err := c.checkUpdatedSpec(j, spec); err != nil {
+		return err
+	}
+	if !proto.Equal(spec.GetTimeLimit(), j.GetSpec().GetTimeLimit()) {
+		j.record.IsWarned = false
+	}
+	j.Spec, j.record.HasAdminPriority = spec, hasAdminPriority
+	if isResumed {
+		c.requeueJob(j)
+	}
+	c.saveJob(j)
+	return nil
+}
+
+func checkUpdatable(j *job, resume bool) error {
+	operation := "update"
+	if resume {
+		operation = "resume"
+	}
+	switch {
+	case j.isPlaced() && j.GetStopRequest() != nil:
+		return status.Errorf(codes.FailedPrecondition, "cannot %s job %s: it is ending; `gang wait %[2]s` returns once it has", operation, j.GetId())
+	case j.GetState() == stateUploading && resume:
+		return newStateError(operation, j)
+	case !j.GetState().IsFinal() || resume && j.isResumable():
+		return nil
+	case j.isResumable():
+		return status.Errorf(codes.FailedPrecondition, "cannot update job %s in state %s; `gang resume` continues it with new limits", j.GetId(), j.GetState().FormatName())
+	case !resume || j.GetState() == stateSucceeded:
+		return newStateError(operation, j)
+	}
+	return status.Errorf(codes.FailedPrecondition, "cannot resume job %s in state %s: it has no complete checkpoint", j.GetId(), j.GetState().FormatName())
+}
+
+func buildUpdatedSpec(current *gangpb.JobSpec, request *gangpb.UpdateJobRequest) *gangpb.JobSpec {
+	spec := proto.CloneOf(current)
+	if request.TimeLimit != nil {
+		if spec.TimeLimit = request.GetTimeLimit(); spec.GetTimeLimit().AsDuration() == 0 {
+			spec.TimeLimit = nil
+		}
+	}
+	if request.Priority != nil {
+		spec.Priority = request.GetPriority()
+	}
+	if identities := request.GetOutputIdentities(); len(identities) > 0 {
+		spec.OutputIdentities = identities
+	}
+	if request.MemoryBytesPerRank != nil {
+		spec.MemoryBytesPerRank = request.GetMemoryBytesPerRank()
+		for _, program := range spec.GetPrograms() {
+			program.MemoryBytesPerRank = 0
+		}
+	}
+	return spec
+}
+
+// checkUpdatedSpec refuses settings under which the job could not make progress.
+func (c *Core) checkUpdatedSpec(j *job, spec *gangpb.JobSpec) error {
+	if err := validateAmounts(spec); err != nil {
+		return convertSpecError(err)
+	}
+	if limit, runTime := spec.GetTimeLimit(), c.getRunTime(j); limit != nil && limit.AsDuration() <= runTime && (!j.isBatch() || j.isPlaced()) {
+		return status.Errorf(codes.FailedPrecondition, "job %s has run for %v, so a time limit of %v is used up; --time-limit takes a higher total, or 0 for no limit",
+			j.GetId(), runTime.Round(time.Second), limit.AsDuration())
+	}
+	hasHigherLimit := slices.ContainsFunc(j.GetSpec().GetPrograms(), func(program *gangpb.Program) bool {
+		return spec.GetMemoryBytesPerRank() > j.GetSpec().GetMemoryLimit(program)
+	}) && !slices.ContainsFunc(spec.GetPrograms(), func(program *gangpb.Program) bool { return program.GetMemoryBytesPerRank() > 0 })
+	switch current := j.GetSpec().GetMemoryBytesPerRank(); {
+	case j.GetCause().GetKind() == gangpb.CauseMemoryLimit && (!hasHigherLimit || spec.GetMemoryBytesPerRank() < current):
+		return status.Errorf(codes.FailedPrecondition, "job %s exceeded its memory limit of %s, and would again; resume it with a higher --memory-per-rank",
+			j.GetId(), humanize.IBytes(current))
+	case spec.GetMemoryBytesPerRank() == current:
+		return nil
+	case j.isBatch():
+		return newBatchError("change the memory of", j)
+	case j.isPlaced() || j.GetState() == stateRecovering:
+		// The ledger and the hosts' slots hold the current size (P4).
+		return status.Errorf(codes.FailedPrecondition, "cannot change the memory of job %s in state %s; `gang suspend` it first", j.GetId(), j.GetState().FormatName())
+	}
+	request := c.buildRequest(j)
+	request.Demand, request.KeepSpare = computeDemand(spec), true
+	if len(j.getResumePoint().GetRanks()) > 0 {
+		request.CPUClass = proto.String(j.record.GetCpuClass())
+	}
+	return c.checkCanEverFit(request)
+}
+
+// requeueJob returns a suspended or ended job to the queue. The caller saves it.
+func (c *Core) requeueJob(j *job) {
+	if j.GetCheckpoint().IsOutput() {
+		j.exchangeCheckpoints()
+	}
+	if j.isBatch() {
+		// It starts over from its input.
+		j.Ranks, j.Coordinator, j.record.RunTime = nil, "", nil
+	}
+	j.State, j.waitingSince = stateQueued, c.uptime
+	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
+	j.HasUnfetchedOutput, j.Cause, j.OutputDelivery, j.PreemptedBy = false, nil, nil, ""
+	c.resetTask(&j.task)
+	j.record.FailureCount, j.record.SuspectHosts = 0, nil
+}

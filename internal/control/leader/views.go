@@ -1,0 +1,175 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// GetJob implements gangpb.ClusterServer.GetJob.
+func (c *Core) GetJob(caller pki.Identity, reference string) (*gangpb.Job, error) {
+	j, err := c.findJob(caller, reference)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildView(caller, j), nil
+}
+
+// ListJobs implements gangpb.ClusterServer.ListJobs. Jobs are in order of creation.
+func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
+	var views []*gangpb.Job
+	for _, j := range c.jobs {
+		if activeOnly && j.GetState().IsFinal() || isSharedInput(j.Job) {
+			continue
+		}
+		view := c.buildBaseView(j)
+		hideSecrets(view)
+		hideSharedInputs(view)
+		view.RetainedCheckpoint = nil
+		if view.GetCheckpoint() != nil {
+			view.Checkpoint = copyShallow(view.GetCheckpoint())
+			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil
+			view.Checkpoint.DirectoryVolumes = nil
+		}
+		views = append(views, view)
+	}
+	return views
+}
+
+// buildView returns the job as caller may see it.
+func (c *Core) buildView(caller pki.Identity, j *job) *gangpb.Job {
+	view := c.buildFullView(j)
+	if caller.Role != pki.RoleAgent {
+		view.StepHistory = j.stepHistory
+	}
+	switch h := c.hostsByName[caller.Name]; {
+	case caller.Role == pki.RoleAgent && h != nil && h.jobs[j.GetId()] != nil:
+	case mayControl(caller, j):
+		view.NetworkSecret = nil
+	default:
+		hideSecrets(view)
+		if caller.Role != pki.RoleAgent {
+			hideSharedInputs(view)
+		}
+	}
+	return view
+}
+
+func (c *Core) buildFullView(j *job) *gangpb.Job {
+	view := c.buildBaseView(j)
+	names := slices.Concat(listRankHosts(view), []string{view.GetCoordinator()}, view.GetMigration().ListDestinations())
+	for _, image := range iterateImages(view.GetCheckpoint()) {
+		names = append(names, listHolderHosts(image)...)
+	}
+	view.SharedInputs = c.listSharedInputs(j)
+	for _, input := range view.SharedInputs {
+		names = append(names, listHolderHosts(input.GetImage())...)
+	}
+	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
+	// A suspect of an earlier failure must not rank with a host that is known to be silent now.
+	suspects := slices.DeleteFunc(slices.Collect(maps.Keys(view.Addresses)), func(name string) bool { return !c.hostsByName[name].isUnresponsive() })
+	if len(suspects) == 0 {
+		suspects = c.listSuspects(j)
+	}
+	for name, address := range view.Addresses {
+		if slices.Contains(suspects, name) {
+			view.Addresses[name] = &gangpb.HostAddress{Control: address.GetControl(), Stream: address.GetStream(), IsSuspect: true}
+		}
+	}
+	return view
+}
+
+// buildTaskView returns what the host of a hostTask needs of the job.
+func (c *Core) buildTaskView(j *job) *gangpb.Job {
+	view := c.buildFullView(j)
+	hideSecrets(view)
+	checkpoint := copyShallow(view.GetCheckpoint())
+	checkpoint.Ranks = nil
+	return &gangpb.Job{
+		Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(),
+		SubmitTime: view.GetSubmitTime(), IsResumable: view.GetIsResumable(),
+		Checkpoint: checkpoint, SharedInputs: view.GetSharedInputs(), Addresses: view.GetAddresses(),
+	}
+}
+
+func (c *Core) buildBaseView(j *job) *gangpb.Job {
+	view := copyShallow(j.saved.GetJob())
+	view.Progress, view.TimeAccount, view.IsResumable = j.progress, c.buildTimeAccount(j), j.isResumable()
+	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
+		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
+	}
+	view.Reason = joinClauses("; ", view.GetReason(), j.waitReason)
+	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && checkpoint.IsDirectoryLost() {
+		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")
+	}
+	return view
+}
+
+func hideSecrets(view *gangpb.Job) {
+	view.NetworkSecret = nil
+	view.Spec = copyShallow(view.GetSpec())
+	view.Spec.Environment = nil
+}
+
+// copyShallow returns a message that shares the values of message's fields.
+func copyShallow[M proto.Message](message M) M {
+	result := message.ProtoReflect().New()
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		result.Set(field, value)
+		return true
+	})
+	return result.Interface().(M)
+}
+
+// ListHosts implements gangpb.ClusterServer.ListHosts. Hosts are in order of name.
+func (c *Core) ListHosts() []*gangpb.Host {
+	views := make([]*gangpb.Host, len(c.hosts))
+	for index, h := range c.hosts {
+		views[index] = h.buildView()
+	}
+	return views
+}
+
+// GetHost returns one entry of ListHosts.
+func (c *Core) GetHost(name string) (*gangpb.Host, error) {
+	h, err := c.findHost(name)
+	if err != nil {
+		return nil, err
+	}
+	return h.buildView(), nil
+}
+
+// buildView shows a host that has not reported in this term as down, since its description may be
+// that of an earlier agent process.
+func (h *host) buildView() *gangpb.Host {
+	view := &gangpb.Host{
+		Description:             h.record.GetDescription(),
+		Load:                    h.load,
+		ReservedCpusUsed:        uint32(h.used.CPUs),
+		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes),
+		BatchJobCount:           uint32(h.batchJobCount),
+	}
+	for _, j := range h.listJobs() {
+		if j.GetCoordinator() == h.name && j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI {
+			view.CoordinatedJobs = append(view.CoordinatedJobs, j.GetId())
+		}
+	}
+	switch {
+	case h.isDown() || !h.liveness.isConfirmed:
+		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
+	case h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS:
+		view.State = gangpb.HostState_HOST_STATE_DRAINING
+	case h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE:
+		view.State = gangpb.HostState_HOST_STATE_DRAINED
+	default:
+		view.State = gangpb.HostState_HOST_STATE_READY
+	}
+	return view
+}

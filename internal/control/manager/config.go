@@ -1,0 +1,46 @@
+package manager
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gang-cluster/gang/internal/base/pki"
+)
+
+// Config describes one manager.
+type Config struct {
+	// Name is unique among the cluster's managers.
+	Name string
+	// DataDirectory holds the embedded etcd member.
+	DataDirectory string
+	// Credentials have the manager role.
+	Credentials *pki.Credentials
+	// CredentialsDirectory holds the files of Credentials, which etcd reads by path.
+	CredentialsDirectory string
+	// Authority signs the certificates of joining hosts and of users. Without it, this manager
+	// refuses those calls.
+	Authority *pki.Authority
+	// CertificateLifetime is that of the agents' certificates. Zero means pki.DefaultNodeLifetime.
+	CertificateLifetime time.Duration
+	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	FailureTimeout time.Duration
+	// PreemptingUsers may preempt the jobs of other users, as administrators may.
+	PreemptingUsers []string
+	// Metrics, if set, receives the manager's metrics.
+	Metrics prometheus.Registerer
+	// ListenAddress receives the calls of clients and agents.
+	ListenAddress string
+	// PeerListenAddress receives the traffic of the other managers' etcd members.
+	PeerListenAddress string
+	// Peers maps each manager's name, this one's included, to its etcd peer address. It is empty
+	// for a single manager.
+	Peers map[string]string
+	// EtcdEndpoints selects an external etcd instead of the embedded one.
+	EtcdEndpoints []string
+	Version       string
+	Logger        *slog.Logger
+	// OnReady is called once, when this manager serves calls and the cluster has a leader.
+	OnReady func()
+}

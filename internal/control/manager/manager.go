@@ -1,0 +1,241 @@
+// Package manager runs one of a cluster's managers. It connects the decisions of package leader to
+// etcd, to gRPC and to the clock.
+//
+// While the manager leads, one goroutine owns the leader.Core. It applies a batch of requests, stores
+// their changes, and only then releases replies, directives and calls. A batch without changes is
+// released after a read that proves that no other manager has taken over, so every answer is
+// linearizable. Heartbeats and ticks that decide nothing do not touch etcd.
+//
+// Lock order: notifier.mu and sessionTable.mu are leaves.
+package manager
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/metrics"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/base/transport"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/control/state"
+	"github.com/gang-cluster/gang/internal/control/witness"
+)
+
+const (
+	etcdDirectoryName = "etcd"
+	witnessFileName   = "disk-revisions"
+
+	campaignRetryDelay = 100 * time.Millisecond
+	// followerReadyDelay is how long a manager that has a quorum waits to become the leader before it
+	// reports that it is ready as a follower.
+	followerReadyDelay = 200 * time.Millisecond
+	// flowControlWindowBytes is fixed because gRPC otherwise answers each heartbeat with a ping to
+	// estimate the bandwidth. See journal/manager-scale.md.
+	flowControlWindowBytes = 1 << 20
+)
+
+var errNotLeader = status.Error(codes.Unavailable, "this manager is not the leader")
+
+// manager is what outlasts a term.
+type manager struct {
+	config  Config
+	agents  *transport.Pool
+	metrics *metrics.Manager
+	witness *witness.Manager
+	// driver is nil while this manager does not lead.
+	driver atomic.Pointer[driver]
+}
+
+// Run serves until ctx ends, and then returns nil, or until the manager fails.
+func Run(ctx context.Context, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.CertificateLifetime = cmp.Or(config.CertificateLifetime, pki.DefaultNodeLifetime)
+	diskWitness, err := witness.OpenManager(filepath.Join(config.DataDirectory, etcdDirectoryName, witnessFileName), config.Name)
+	if err != nil {
+		return fmt.Errorf("start manager %s: %w", config.Name, err)
+	}
+	m := &manager{config: config, agents: transport.NewPool(config.Credentials), witness: diskWitness}
+	defer m.agents.Close()
+	m.metrics = metrics.RegisterManager(config.Metrics, m.getClusterState)
+	mux, err := transport.Listen(config.ListenAddress, config.Credentials)
+	if err != nil {
+		return fmt.Errorf("start manager %s: %w", config.Name, err)
+	}
+	defer mux.Close()
+
+	group, groupContext := errgroup.WithContext(ctx)
+	servers := map[net.Listener]*grpc.Server{
+		mux.GetListener(transport.ProtocolGRPC): m.newServer(),
+		mux.GetListener(transport.ProtocolJoin): m.newJoinServer(),
+	}
+	for listener, server := range servers {
+		context.AfterFunc(groupContext, server.Stop)
+		group.Go(func() error { return server.Serve(listener) })
+	}
+	group.Go(func() error { return m.campaign(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("manager %s: %w", config.Name, err)
+	}
+	return nil
+}
+
+func (m *manager) newServer() *grpc.Server {
+	admins := []pki.Role{pki.RoleAdmin}
+	server := transport.NewGRPCServer(m.config.Credentials, map[string][]pki.Role{
+		gangpb.Cluster_ServiceDesc.ServiceName:                {pki.RoleAdmin, pki.RoleUser},
+		gangpb.Cluster_GetJob_FullMethodName:                  {pki.RoleAdmin, pki.RoleUser, pki.RoleAgent},
+		gangpb.Cluster_DrainHost_FullMethodName:               admins,
+		gangpb.Cluster_UndrainHost_FullMethodName:             admins,
+		gangpb.Cluster_RemoveHost_FullMethodName:              admins,
+		gangpb.Cluster_ExportRecords_FullMethodName:           admins,
+		gangpb.Cluster_FinishRestore_FullMethodName:           admins,
+		gangpb.Control_ServiceDesc.ServiceName:                {pki.RoleAgent},
+		gangpb.Membership_CreateJoinToken_FullMethodName:      admins,
+		gangpb.Membership_IssueUserCertificate_FullMethodName: admins,
+		gangpb.Membership_RevokeCertificates_FullMethodName:   admins,
+		gangpb.Membership_RenewCertificate_FullMethodName:     {pki.RoleAdmin, pki.RoleAgent, pki.RoleManager},
+	}, grpc.StaticStreamWindowSize(flowControlWindowBytes), grpc.StaticConnWindowSize(flowControlWindowBytes))
+	gangpb.RegisterClusterServer(server, &clusterService{manager: m})
+	gangpb.RegisterControlServer(server, &controlService{manager: m})
+	gangpb.RegisterMembershipServer(server, &membershipService{manager: m})
+	return server
+}
+
+func (m *manager) newJoinServer() *grpc.Server {
+	server := transport.NewJoinServer()
+	gangpb.RegisterMembershipServer(server, &joinService{manager: m})
+	return server
+}
+
+// campaign leads whenever it is this manager's turn. It always returns an error.
+func (m *manager) campaign(ctx context.Context) error {
+	store, err := state.Open(ctx, state.Config{
+		Name:                 m.config.Name,
+		Directory:            filepath.Join(m.config.DataDirectory, etcdDirectoryName),
+		Credentials:          m.config.Credentials,
+		CredentialsDirectory: m.config.CredentialsDirectory,
+		PeerListenAddress:    m.config.PeerListenAddress,
+		Peers:                m.config.Peers,
+		Endpoints:            m.config.EtcdEndpoints,
+		Witness:              m.witness,
+		Logger:               m.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	reportReady := sync.OnceFunc(func() {
+		m.config.Logger.Info("manager is ready", "address", m.config.ListenAddress, "version", m.config.Version)
+		if m.config.OnReady != nil {
+			m.config.OnReady()
+		}
+	})
+	defer time.AfterFunc(followerReadyDelay, reportReady).Stop()
+	for {
+		err := m.lead(ctx, store, reportReady)
+		if ctx.Err() != nil || errors.Is(err, state.ErrStopped) || errors.Is(err, state.ErrUnreadable) {
+			return err
+		}
+		m.config.Logger.Warn("leadership ended", "error", err)
+		time.Sleep(campaignRetryDelay)
+	}
+}
+
+// lead waits for a term and serves it. It always returns an error.
+func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()) error {
+	term, err := store.Campaign(ctx)
+	if err != nil {
+		return err
+	}
+	defer term.Resign()
+	snapshot, err := m.loadRecords(term)
+	if err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
+	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, PreemptingUsers: m.config.PreemptingUsers}
+	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
+	d.onEvent, d.onRevocation = m.metrics.ObserveEvent, m.config.Credentials.Revoke
+	m.config.Credentials.Revoke(snapshot.GetRevocations()...)
+	m.driver.Store(d)
+	defer m.driver.Store(nil)
+	onLeading()
+	return d.run()
+}
+
+// request is one gRPC call, bound to the term in which it arrived.
+type request struct {
+	*driver
+	ctx    context.Context
+	caller pki.Identity
+}
+
+func (m *manager) beginRequest(ctx context.Context) (*request, error) {
+	caller, err := pki.GetPeerIdentity(ctx)
+	if err != nil {
+		return nil, status.Error(codes.Unauthenticated, err.Error())
+	}
+	d := m.driver.Load()
+	if d == nil {
+		return nil, errNotLeader
+	}
+	if err := m.checkDisk(ctx); err != nil {
+		return nil, err
+	}
+	return &request{driver: d, ctx: ctx, caller: caller}, nil
+}
+
+// checkDisk refuses calls to a single manager with an old disk, except the one that backs it up.
+// Hosts would delete the checkpoints and jobs that it does not know.
+func (m *manager) checkDisk(ctx context.Context) error {
+	if len(m.config.Peers) > 1 {
+		return nil
+	}
+	err := m.witness.CheckDisk()
+	if method, _ := grpc.Method(ctx); err == nil || method == gangpb.Cluster_ExportRecords_FullMethodName {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "%v; put its newest data directory back, or continue from these records with `gang backup` and `gang restore`", err)
+}
+
+// query answers a call with one input to the core.
+func query[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
+	var reply, none Reply
+	r, err := m.beginRequest(ctx)
+	if err != nil {
+		return none, err
+	}
+	err = r.execute(ctx, func(core *leader.Core) (err error) {
+		reply, err = apply(core, r.caller)
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
+	return reply, nil
+}
+
+// command is query for a call with an empty reply.
+func command(ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) error) (*emptypb.Empty, error) {
+	return query(ctx, m, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
+		return &emptypb.Empty{}, apply(core, caller)
+	})
+}

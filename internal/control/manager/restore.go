@@ -1,0 +1,86 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/backup"
+	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/control/state"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	// stagedBackupName is the backup that the first leader of an empty etcd imports.
+	stagedBackupName = "staged-backup"
+	exportChunkBytes = 1 << 20
+)
+
+// StageBackup makes a manager that starts in dataDirectory import contents, if it is the first to lead.
+func StageBackup(dataDirectory string, contents *statepb.Backup) error {
+	if _, err := os.Stat(filepath.Join(dataDirectory, etcdDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s already holds a manager's records; move it away, or restore into another directory", dataDirectory), err)
+	}
+	return backup.WriteFile(filepath.Join(dataDirectory, stagedBackupName), contents)
+}
+
+// loadRecords first imports the staged backup, if there is one and etcd holds no cluster.
+func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
+	snapshot, err := term.Load()
+	if err != nil || snapshot.GetClusterId() != "" {
+		return snapshot, err
+	}
+	path := filepath.Join(m.config.DataDirectory, stagedBackupName)
+	staged, err := backup.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return snapshot, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", state.ErrUnreadable, err)
+	}
+	if err := term.Commit(leader.BuildRestoreChanges(staged, time.Now())); err != nil {
+		return nil, err
+	}
+	m.config.Logger.Warn("restored the records from a backup", "backup_time", staged.GetTime().AsTime())
+	if err := os.Remove(path); err != nil {
+		return nil, err
+	}
+	return term.Load()
+}
+
+func (s *clusterService) ExportRecords(_ *emptypb.Empty, stream gangpb.Cluster_ExportRecordsServer) error {
+	snapshot, err := query(stream.Context(), s.manager, func(core *leader.Core, _ pki.Identity) (*statepb.Snapshot, error) {
+		return core.ExportRecords(), nil
+	})
+	if err != nil {
+		return err
+	}
+	encoded, err := proto.Marshal(snapshot)
+	if err != nil {
+		return err
+	}
+	for data := range slices.Chunk(encoded, exportChunkBytes) {
+		if err := stream.Send(&gangpb.Chunk{Data: data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *clusterService) FinishRestore(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return command(ctx, s.manager, func(core *leader.Core, _ pki.Identity) error {
+		core.FinishRestore()
+		return nil
+	})
+}

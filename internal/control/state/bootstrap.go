@@ -1,0 +1,130 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/gang-cluster/gang/internal/base/atomicfile"
+	"github.com/gang-cluster/gang/internal/base/retry"
+)
+
+const (
+	bootstrapRetryDelay = 25 * time.Millisecond
+	// rejoinTimeout is how long a member with data waits for the others to replace it.
+	rejoinTimeout       = 4 * time.Second
+	waitingReportPeriod = 10 * time.Second
+	// outdatedFile exists in a member's directory if its log is known to lack acknowledged entries.
+	outdatedFile = "outdated"
+)
+
+// startWithPeers brings up a member of a cluster of several managers:
+//
+//   - If the others have a quorum by themselves, it discards its data and rejoins as a learner with
+//     a new ID. One rule thus covers empty, old and corrupt disks.
+//   - Otherwise, a member with data starts from it, as after a power loss, once all other managers,
+//     or a quorum of the managers and half of the hosts, have confirmed that the disk is not old. An
+//     old disk counts as empty.
+//   - A member without data founds the cluster only if every other manager says that it has never
+//     been part of a working one. Until then it waits.
+func (e *embedded) startWithPeers(ctx context.Context) (err error) {
+	if e.peers, err = listenForPeers(e.config); err != nil {
+		return err
+	}
+	startTime, reportTime := time.Now(), time.Now()
+	for {
+		err := e.tryStart(ctx, time.Since(startTime) < rejoinTimeout)
+		if err == nil {
+			return e.peers.markReady()
+		}
+		e.stopMember()
+		if !errors.Is(err, errRetry) {
+			return err
+		}
+		if time.Since(reportTime) > waitingReportPeriod {
+			reportTime = time.Now()
+			e.config.Logger.Warn("waiting for the other managers", "peers", e.config.Peers, "error", err)
+		}
+		if err := retry.Sleep(ctx, bootstrapRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// errRetry marks a failure that depends on the other managers.
+var errRetry = errors.New("not started yet")
+
+func (e *embedded) tryStart(ctx context.Context, mayAwaitRejoin bool) error {
+	var byPhase map[phase][]string
+	var query sync.WaitGroup
+	query.Go(func() { byPhase = e.peers.queryPhases(ctx) })
+	disk, err := e.judgeDisk(ctx)
+	if query.Wait(); err != nil {
+		return err
+	}
+	hasData := disk == diskUnconfirmed || disk == diskCurrent
+	if ready := byPhase[phaseReady]; len(ready) >= e.getQuorum() || len(ready) > 0 && !hasData {
+		members, err := e.peers.requestRejoin(ctx, ready)
+		if err == nil {
+			return e.startAsLearner(ctx, members)
+		}
+		if !hasData || mayAwaitRejoin {
+			return fmt.Errorf("%w: %w", errRetry, err)
+		}
+	}
+	if isFounding := disk == diskEmpty && len(byPhase[phaseNew]) == len(e.config.Peers)-1; disk != diskCurrent && !isFounding {
+		return fmt.Errorf("%w: this manager's disk is %s", errRetry, disk)
+	}
+	err = e.start(ctx, newCluster, e.config.Peers)
+	if errors.Is(err, ErrStopped) {
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return err
+}
+
+func (e *embedded) getQuorum() int { return len(e.config.Peers)/2 + 1 }
+
+func (e *embedded) startAsLearner(ctx context.Context, members map[string]string) error {
+	e.config.Logger.Info("rejoining the other managers as a learner")
+	if err := e.peers.markFormed(); err != nil {
+		return err
+	}
+	// The rename is atomic, so that a crash never leaves part of the old member to start from.
+	member, discarded := filepath.Join(e.config.Directory, "member"), filepath.Join(e.config.Directory, "discarded")
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(member, discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := e.start(ctx, existingCluster, members); err != nil {
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return errors.Join(e.recordOwnRevision(ctx), os.RemoveAll(discarded))
+}
+
+// recordOutdatedLog is a hook of etcd's logger. Raft panics when a leader commits an entry that this
+// member has acknowledged and no longer has, which proves that its disk is old. At its next start it
+// could elect a leader that lacks committed entries, so it must remember not to use this log. Only the
+// text tells this panic from those of a failing disk, so a test provokes it in the real Raft.
+func (e *embedded) recordOutdatedLog(entry zapcore.Entry) error {
+	if entry.Level != zapcore.PanicLevel || !strings.HasPrefix(entry.Message, "tocommit(") {
+		return nil
+	}
+	return atomicfile.Write(filepath.Join(e.config.Directory, "member", outdatedFile), nil)
+}
+
+// hasMemberData reports whether directory has a log with which a member may vote.
+func hasMemberData(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, "member", outdatedFile))
+	return errors.Is(err, fs.ErrNotExist) && wal.Exist(filepath.Join(directory, "member", "wal"))
+}

@@ -1,0 +1,165 @@
+package state
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"github.com/gang-cluster/gang/internal/base/retry"
+)
+
+// ErrStopped means that the embedded member has stopped by itself, as after a disk error.
+var ErrStopped = errors.New("the embedded etcd member has stopped")
+
+const (
+	pollInterval = 10 * time.Millisecond
+
+	defragmentInterval = 10 * time.Minute
+	defragmentMinBytes = 256 << 20
+
+	// singlePeerAddress is recorded for a single manager, which neither listens on it nor dials it.
+	singlePeerAddress = "localhost:2380"
+)
+
+// embedded is this manager's member of the managers' own etcd cluster. The manager leads while its
+// member is the Raft leader, so a failover takes one election and no lease has to expire.
+type embedded struct {
+	config Config
+	// peers is nil for a single manager.
+	peers  *peerService
+	server *etcdserver.EtcdServer
+	// client calls the member directly. There is no client port.
+	client *clientv3.Client
+
+	stopMaintenance func()
+	maintenance     sync.WaitGroup
+}
+
+func openEmbedded(ctx context.Context, config Config) (backend, error) {
+	e := &embedded{config: config, stopMaintenance: func() {}}
+	var err error
+	if len(config.Peers) > 1 {
+		err = e.startWithPeers(ctx)
+	} else {
+		err = e.start(ctx, newCluster, map[string]string{config.Name: e.getPeerAddress()})
+	}
+	if err != nil {
+		e.close()
+		return nil, fmt.Errorf("start etcd member %s in %s: %w", config.Name, config.Directory, err)
+	}
+	maintenanceContext, cancel := context.WithCancel(context.Background())
+	e.stopMaintenance = cancel
+	e.maintenance.Go(func() { e.defragmentPeriodically(maintenanceContext) })
+	e.maintenance.Go(func() { e.recordRevisionsPeriodically(maintenanceContext) })
+	return e, nil
+}
+
+func (e *embedded) getPeerAddress() string {
+	return cmp.Or(e.config.Peers[e.config.Name], singlePeerAddress)
+}
+
+func formatPeerURL(address string) url.URL {
+	return url.URL{Scheme: "https", Host: address}
+}
+
+// start runs the member, and returns once it votes in a cluster that has a quorum. The arguments
+// matter only if the directory holds no member yet.
+func (e *embedded) start(ctx context.Context, state clusterState, members map[string]string) error {
+	server, err := etcdserver.NewServer(e.buildServerConfig(state, members))
+	if err != nil {
+		return err
+	}
+	server.Start()
+	e.server, e.client = server, v3client.New(server)
+	if e.peers != nil {
+		e.peers.attach(server, e.client)
+	}
+	select {
+	case <-server.ReadyNotify():
+	case <-server.StoppingNotify():
+		return ErrStopped
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// The leader refuses the promotion until the learner has caught up.
+	return pollUntil(ctx, server, func() bool {
+		if !server.IsLearner() {
+			return true
+		}
+		attempt, cancel := context.WithTimeout(ctx, peerRequestTimeout)
+		defer cancel()
+		_, _ = server.PromoteMember(attempt, uint64(server.MemberID()))
+		return false
+	})
+}
+
+// pollUntil waits for a state of the member of which etcd gives no notification.
+func pollUntil(ctx context.Context, server *etcdserver.EtcdServer, condition func() bool) error {
+	return retry.Poll(ctx, pollInterval, func() (bool, error) {
+		select {
+		case <-server.StoppingNotify():
+			return false, ErrStopped
+		default:
+			return condition(), nil
+		}
+	})
+}
+
+func (e *embedded) getClient() *clientv3.Client { return e.client }
+
+func (e *embedded) awaitLeadership(ctx context.Context, resign func()) error {
+	server := e.server
+	isLeader := func() bool { return server.Leader() == server.MemberID() }
+	if err := pollUntil(ctx, server, isLeader); err != nil {
+		return err
+	}
+	go func() {
+		_ = pollUntil(ctx, server, func() bool { return !isLeader() })
+		resign()
+	}()
+	return nil
+}
+
+// defragmentPeriodically returns disk space after a burst of writes. etcd reuses free pages, so a
+// steady load needs none. The member stalls meanwhile, for as long as it takes to copy the live data.
+func (e *embedded) defragmentPeriodically(ctx context.Context) {
+	for retry.Sleep(ctx, defragmentInterval) == nil {
+		database := e.server.Backend()
+		if freeBytes := database.Size() - database.SizeInUse(); freeBytes < max(defragmentMinBytes, 3*database.SizeInUse()) {
+			continue
+		}
+		if err := e.server.Defragment(); err != nil {
+			e.config.Logger.Warn("defragmenting etcd failed", "error", err)
+		}
+	}
+}
+
+func (e *embedded) stopMember() {
+	if e.server == nil {
+		return
+	}
+	// The peers are served until the member has handed over its leadership.
+	e.server.Stop()
+	if e.peers != nil {
+		e.peers.detach()
+	}
+	_ = e.client.Close()
+	e.server, e.client = nil, nil
+}
+
+func (e *embedded) close() {
+	e.stopMaintenance()
+	e.maintenance.Wait()
+	e.stopMember()
+	if e.peers != nil {
+		e.peers.close()
+	}
+}

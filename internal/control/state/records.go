@@ -1,0 +1,116 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// formatVersion is raised when an older release could no longer use the records.
+const formatVersion = "1"
+
+const (
+	leaderKey        = "/gang/leader"
+	lineageKey       = "/gang/lineage"
+	electionPrefix   = "/gang/election"
+	recordPrefix     = "/gang/records/"
+	clusterKey       = recordPrefix + "cluster"
+	eventPrefix      = recordPrefix + "events/"
+	hostPrefix       = recordPrefix + "hosts/"
+	jobPrefix        = recordPrefix + "jobs/"
+	restoreKey       = recordPrefix + "restore-pending"
+	revocationPrefix = recordPrefix + "revocations/"
+	tokenPrefix      = recordPrefix + "tokens/"
+	// versionKey sorts after all other records.
+	versionKey = recordPrefix + "version"
+)
+
+// ErrUnreadable means that this release cannot use the stored records.
+var ErrUnreadable = errors.New("stored records are unreadable")
+
+func formatEventKey(sequence uint64) string {
+	return fmt.Sprintf("%s%016x", eventPrefix, sequence)
+}
+
+func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
+	var writes []clientv3.Op
+	var failure error
+	put := func(key string, record proto.Message) {
+		if !record.ProtoReflect().IsValid() {
+			return
+		}
+		value, err := proto.Marshal(record)
+		if err != nil {
+			failure = fmt.Errorf("encode %s: %w", key, err)
+		}
+		writes = append(writes, clientv3.OpPut(key, string(value)))
+	}
+	remove := func(prefix, name string) {
+		if name != "" {
+			writes = append(writes, clientv3.OpDelete(prefix+name))
+		}
+	}
+	if change.GetClusterId() != "" {
+		writes = append(writes, clientv3.OpPut(versionKey, formatVersion), clientv3.OpPut(clusterKey, change.GetClusterId()))
+	}
+	if change.IsRestorePending != nil {
+		writes = append(writes, clientv3.OpPut(restoreKey, strconv.FormatBool(change.GetIsRestorePending())))
+	}
+	put(hostPrefix+change.GetHost().GetDescription().GetName(), change.GetHost())
+	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
+	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
+	put(revocationPrefix+change.GetRevocation().GetHolder().Format(), change.GetRevocation())
+	for _, event := range change.GetEvents() {
+		put(formatEventKey(event.GetSequence()), event)
+	}
+	remove(hostPrefix, change.GetRemovedHost())
+	remove(jobPrefix, change.GetRemovedJob())
+	remove(tokenPrefix, change.GetRemovedJoinToken())
+	for _, sequence := range change.GetRemovedEvents() {
+		writes = append(writes, clientv3.OpDelete(formatEventKey(sequence)))
+	}
+	return writes, failure
+}
+
+// decodeRecord adds one key's value to snapshot. It skips keys that a later release has added.
+func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
+	var record proto.Message
+	switch {
+	case key == versionKey && string(value) != formatVersion:
+		return fmt.Errorf("format version %q, expected %q: %w", value, formatVersion, ErrUnreadable)
+	case key == clusterKey:
+		snapshot.ClusterId = string(value)
+		return nil
+	case key == restoreKey:
+		snapshot.IsRestorePending = string(value) != "false"
+		return nil
+	case strings.HasPrefix(key, hostPrefix):
+		record = appendNew(&snapshot.Hosts)
+	case strings.HasPrefix(key, jobPrefix):
+		record = appendNew(&snapshot.Jobs)
+	case strings.HasPrefix(key, tokenPrefix):
+		record = appendNew(&snapshot.JoinTokens)
+	case strings.HasPrefix(key, revocationPrefix):
+		record = appendNew(&snapshot.Revocations)
+	case strings.HasPrefix(key, eventPrefix):
+		record = appendNew(&snapshot.Events)
+	default:
+		return nil
+	}
+	if err := proto.Unmarshal(value, record); err != nil {
+		return fmt.Errorf("decode %s: %w: %w", key, err, ErrUnreadable)
+	}
+	return nil
+}
+
+func appendNew[T any](list *[]*T) *T {
+	added := new(T)
+	*list = append(*list, added)
+	return added
+}

@@ -1,0 +1,164 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	// A transaction stays within etcd's default limits of 128 operations and 1.5 MiB.
+	maxTransactionOperations = 120
+	maxTransactionBytes      = 1 << 20
+	// loadPageSize is the number of keys in one read.
+	loadPageSize = 10_000
+)
+
+// Term is one period of leadership. Its methods must not be called concurrently.
+type Term struct {
+	ctx    context.Context
+	resign func()
+	client *clientv3.Client
+	// revision is that of this term's write of the leader key.
+	revision int64
+}
+
+// Done is closed when the term is known to have ended.
+func (t *Term) Done() <-chan struct{} {
+	return t.ctx.Done()
+}
+
+// Resign ends the term.
+func (t *Term) Resign() {
+	t.resign()
+}
+
+func (t *Term) begin(name string) error {
+	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
+	defer cancel()
+	takeOver := clientv3.OpPut(leaderKey, name)
+	response, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(lineageKey), "=", 0)).
+		Then(takeOver, clientv3.OpPut(lineageKey, rand.Text())).Else(takeOver).Commit()
+	if err != nil {
+		return err
+	}
+	t.revision = response.Header.Revision
+	return nil
+}
+
+// transact runs operations if the term is still the newest. It ends the term after any error, since
+// the outcome may be unknown.
+func (t *Term) transact(operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	if t.ctx.Err() != nil {
+		return nil, ErrNotLeader
+	}
+	if len(operations) == 0 {
+		// etcd consults a quorum only for a transaction that writes or has a linearizable read. Without
+		// one, a deposed leader would compare its own stale copy of the key.
+		operations = []clientv3.Op{clientv3.OpGet(leaderKey)}
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
+	defer cancel()
+	response, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leaderKey), "=", t.revision)).Then(operations...).Commit()
+	if err == nil && !response.Succeeded {
+		err = ErrNotLeader
+	}
+	if err != nil {
+		t.Resign()
+		return nil, err
+	}
+	return response, nil
+}
+
+// Load reads all records.
+func (t *Term) Load() (*statepb.Snapshot, error) {
+	snapshot := &statepb.Snapshot{}
+	// The version comes first, so that a newer format is reported as such and not as damage.
+	for _, keys := range [][2]string{{versionKey, versionKey + "\x00"}, {recordPrefix, versionKey}} {
+		for start := keys[0]; start != ""; {
+			var err error
+			if start, err = t.loadPage(snapshot, start, keys[1]); err != nil {
+				return nil, fmt.Errorf("load records: %w", err)
+			}
+		}
+	}
+	return snapshot, nil
+}
+
+// loadPage adds keys from start up to end, and returns the start of the next page or "".
+func (t *Term) loadPage(snapshot *statepb.Snapshot, start, end string) (string, error) {
+	response, err := t.transact(clientv3.OpGet(start, clientv3.WithRange(end), clientv3.WithLimit(loadPageSize)))
+	if err != nil {
+		return "", err
+	}
+	page := response.Responses[0].GetResponseRange()
+	for _, pair := range page.Kvs {
+		if err := decodeRecord(snapshot, string(pair.Key), pair.Value); err != nil {
+			return "", err
+		}
+	}
+	if !page.More {
+		return "", nil
+	}
+	return string(page.Kvs[len(page.Kvs)-1].Key) + "\x00", nil
+}
+
+// Commit stores changes in order, in as few transactions as etcd's limits permit. Without changes it
+// verifies that the term is still the newest, which takes no disk write. After an error, any prefix
+// of changes may be stored, and the term has ended.
+func (t *Term) Commit(changes []*statepb.Change) error {
+	var pending transaction
+	for _, change := range changes {
+		writes, err := encodeChange(change)
+		if err != nil {
+			t.Resign()
+			return err
+		}
+		if !pending.hasRoom(writes) {
+			if _, err := t.transact(pending.writes...); err != nil {
+				return fmt.Errorf("store records: %w", err)
+			}
+			pending = transaction{}
+		}
+		pending.add(writes)
+	}
+	if _, err := t.transact(pending.writes...); err != nil {
+		return fmt.Errorf("store records: %w", err)
+	}
+	return nil
+}
+
+// transaction collects writes. etcd refuses two writes of one key, so the later replaces the earlier.
+type transaction struct {
+	writes    []clientv3.Op
+	byteCount int
+}
+
+func countBytes(writes ...clientv3.Op) int {
+	count := 0
+	for _, write := range writes {
+		count += len(write.KeyBytes()) + len(write.ValueBytes())
+	}
+	return count
+}
+
+func (x *transaction) hasRoom(writes []clientv3.Op) bool {
+	return len(x.writes) == 0 ||
+		len(x.writes)+len(writes) <= maxTransactionOperations && x.byteCount+countBytes(writes...) <= maxTransactionBytes
+}
+
+func (x *transaction) add(writes []clientv3.Op) {
+	for _, write := range writes {
+		x.writes = slices.DeleteFunc(x.writes, func(earlier clientv3.Op) bool { return bytes.Equal(write.KeyBytes(), earlier.KeyBytes()) })
+		x.writes = append(x.writes, write)
+	}
+	x.byteCount = countBytes(x.writes...)
+}

@@ -1,0 +1,103 @@
+package straggler
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/internal/base/retry"
+)
+
+const (
+	// A restart replaces migration after this many consecutive failures.
+	maxFailedMoves = 2
+	// A move is assessed after this many windows, because the ranks fill their caches and connections first.
+	moveWindowCount = 3
+)
+
+// move is a migration or a restart, from its decision until its assessment.
+type move struct {
+	*attempt
+	benefit moveBenefit
+	// isPaidFor is the result of benefit.isPaidFor at the decision.
+	isPaidFor bool
+}
+
+// isMovingFrom reports whether a move from host awaits its outcome.
+func (m *Mitigator) isMovingFrom(host *hostState) bool {
+	return m.move != nil && m.move.action.Host == host.name && m.move.appliedTime.IsZero()
+}
+
+// ReviewMove returns ErrNoiseEnded or ErrTooCostly if the migration for action should be aborted
+// before it stops the job. Call it after each pre-copy round.
+func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasurement) error {
+	host := m.hosts[action.Host]
+	// A later episode may be far weaker than the one that the move was to end.
+	if host == nil || !m.isMovingFrom(host) || host.episode != m.move.benefit.episode && len(host.throttles) == 0 {
+		return ErrNoiseEnded
+	}
+	m.move.action.PredictedCost = measured.PredictedBlackout
+	m.costs.recordPrecopy(measured, m.countVMs(action.Ranks))
+	if m.move.benefit.estimateGain(now) < measured.PredictedBlackout {
+		return ErrTooCostly
+	}
+	return nil
+}
+
+func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, outcome Outcome) {
+	finished := m.move
+	if !m.isMovingFrom(host) || finished.action.Kind != action.Kind {
+		return
+	}
+	finished.actualCost = outcome.JobTimeLost
+	cost := min(outcome.JobTimeLost, minStallRatio*finished.action.PredictedCost) // The rest is an accident.
+	m.limits.addCost(now, cost)
+	if outcome.Err == nil {
+		if finished.isPaidFor {
+			m.limits.amortizedTime = now // An earlier move would have paid, so the next one need not wait.
+		}
+		m.costs.measuredCost = cost / time.Duration(m.countVMs(action.Ranks))
+		finished.appliedTime = now
+		host.episode, host.attempt, host.hasStraggler, host.failedMoveCount, host.noiseTime = nil, nil, false, 0, now
+		return
+	}
+	m.move, host.moveRetryTime = nil, now.Add(retryDelay)
+	e := finished.benefit.episode
+	switch {
+	case errors.Is(outcome.Err, ErrNoDestination) || status.Code(outcome.Err) == codes.ResourceExhausted:
+		e.lacksDestination, host.failedMoveCount = true, 0
+		m.reportRefusal(now, e, finished.attempt, ErrNoDestination.Error())
+	case errors.Is(outcome.Err, ErrNoiseEnded) || errors.Is(outcome.Err, ErrTooCostly):
+		m.reportAssessment(now, finished.attempt, resultSkipped, describeRefusal(action, outcome.Err.Error()))
+	default:
+		host.failedMoveCount++
+		host.moveRetryTime = now.Add(retry.ComputeBackoff(retryDelay, host.failedMoveCount, maxBackoff))
+		message := fmt.Sprintf("could not %s to take %s off %s: %v", action.Kind, formatRanks(action.Ranks), action.Host, outcome.Err)
+		m.reportAssessment(now, finished.attempt, resultFailed, message)
+	}
+}
+
+func (m *Mitigator) assessMove(now time.Time) {
+	finished := m.move
+	if finished == nil || !m.isDue(now, finished.attempt, moveWindowCount) {
+		return
+	}
+	m.move = nil
+	action := finished.action
+	destination := m.hosts[m.placement[action.Ranks[0]]]
+	if destination == nil {
+		destination = &hostState{}
+	}
+	// A throttle had restored the pace already, so there is nothing to gain.
+	isEffective := m.isEffective(destination, finished.attempt) || finished.benefit.isThrottled && !destination.hasStraggler
+	if isEffective {
+		m.limits.backoff = backoff{}
+	} else {
+		m.limits.backoff, m.limits.ineffectiveSlowdown = m.limits.backoff.extend(now, ineffectiveDelay), finished.worst.GetSlowdown()
+	}
+	m.reportEffect(now, finished.attempt, isEffective, fmt.Sprintf("moving %s from %s", formatRanks(action.Ranks), action.Host),
+		fmt.Sprintf(", and cost %.2f s (predicted: %.2f s)", finished.actualCost.Seconds(), action.PredictedCost.Seconds()))
+}

@@ -1,0 +1,192 @@
+package straggler
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/control/straggler/detection"
+)
+
+const (
+	// Ranks move only this long after they were named, so that a short burst ends by itself.
+	minEpisodeAge = 1200 * time.Millisecond
+	// Noise is expected to last as long again as it has, and at least moveHorizon. A host that had
+	// noise within that time is no destination.
+	moveHorizon = 15 * time.Second
+	// A loss that has no visible source, or that the job's pace does not confirm, counts from this age on.
+	lastingAge = time.Minute
+	// From strongStallShare on, CPU noise needs no confirmation by the pace, whose history may hold earlier noise.
+	// A smaller loss during a save may be the save's own, and counts once that has ended.
+	strongStallShare = 0.2
+	// analyticsWeight is the job time that a second of a stopped neighbor is worth.
+	analyticsWeight = 0.1
+	// minNoiseLimit is the noise that a destination may always have.
+	minNoiseLimit = 0.1
+
+	// Once moves have cost an allowance more than moveCostRate of the time, one waits until its noise has
+	// cost minStallRatio times as much as it will. The allowance is moveCostAllowance or allowedMoveCount such moves.
+	allowedMoveCount  = 2.5
+	moveCostAllowance = 500 * time.Millisecond
+	moveCostRate      = 0.005
+	minStallRatio     = 2
+	// After a move without effect, a loss must be minStallRatio times as large, at first for ineffectiveDelay.
+	ineffectiveDelay = time.Minute
+)
+
+// moveLimits bound what a job loses to moves that do not pay.
+type moveLimits struct {
+	// amortizedTime is when the cost of all moves will have been moveCostRate of the time.
+	amortizedTime time.Time
+	// ineffectiveSlowdown is that before the last move without effect. It applies while backoff is active.
+	ineffectiveSlowdown float64
+	backoff             backoff
+}
+
+func (l *moveLimits) addCost(now time.Time, cost time.Duration) {
+	l.amortizedTime = now.Add(max(0, l.amortizedTime.Sub(now)) + scaleDuration(cost, 1/moveCostRate))
+}
+
+func (l *moveLimits) isExceeded(now time.Time, moveCost time.Duration) bool {
+	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(moveCost, allowedMoveCount))
+}
+
+// moveBenefit is what a job expects from leaving a host.
+type moveBenefit struct {
+	episode *episode
+	// lossShare is the share of time that the job would regain. isThrottled: that is the neighbors' instead.
+	lossShare   float64
+	isThrottled bool
+}
+
+func (b moveBenefit) estimateGain(now time.Time) time.Duration {
+	return scaleDuration(max(moveHorizon, now.Sub(b.episode.onset)), b.lossShare)
+}
+
+// isPaidFor reports whether the noise has already cost minStallRatio times as much as action will.
+func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
+	return scaleDuration(now.Sub(b.episode.onset), b.lossShare) >= minStallRatio*action.PredictedCost
+}
+
+// estimateBenefit returns a zero lossShare unless the host's noise has lasted and is certain enough.
+func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
+	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
+		loss := m.detector.MeasureLoss(e.baseline, e.onset)
+		isStrong := e.worst.StallShare >= strongStallShare
+		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
+		switch age := now.Sub(e.onset); {
+		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated:
+			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case isDistinct && e.worst.HasVisibleSource && loss.IsSignificant:
+			return moveBenefit{episode: e, lossShare: min(loss.Share, e.worst.StallShare)}
+		case isDistinct && e.worst.Cause == detection.CauseCPU && !loss.IsKnown:
+			return moveBenefit{episode: e, lossShare: e.worst.StallShare}
+		case age >= lastingAge && e.stall.Seconds() >= detection.MinStallShare*age.Seconds():
+			return moveBenefit{episode: e, lossShare: e.stall.Seconds() / age.Seconds()}
+		}
+	}
+	for _, t := range host.throttles {
+		if now.Sub(t.episode.onset) >= 2*moveHorizon {
+			return moveBenefit{episode: t.episode, lossShare: analyticsWeight * (1 - t.share), isThrottled: true}
+		}
+	}
+	return moveBenefit{}
+}
+
+// considerMove starts a migration or a restart if leaving the host is expected to pay.
+func (m *Mitigator) considerMove(now time.Time, host *hostState, workAtRisk time.Duration) {
+	if now.Before(host.moveRetryTime) || m.move != nil && !m.isMovingFrom(host) {
+		return
+	}
+	benefit := m.estimateBenefit(now, host)
+	if benefit.lossShare == 0 {
+		return
+	}
+	e, action := benefit.episode, m.planMove(now, host, benefit, workAtRisk)
+	if m.move != nil && action.Kind != Restart {
+		return
+	}
+	if refusal := m.findRefusal(now, benefit, action); refusal != "" {
+		m.reportRefusal(now, e, &attempt{action: action, worst: e.worst, stall: e.stall}, refusal)
+		return
+	}
+	action.Reason = fmt.Sprintf("%s; that has cost %.2f s so far, and to %s is predicted to cost %.2f s",
+		e.worst, e.stall.Seconds(), action.Kind, action.PredictedCost.Seconds())
+	m.move, m.summary = &move{attempt: m.startAttempt(now, e, action), benefit: benefit, isPaidFor: benefit.isPaidFor(now, action)}, action.Reason
+	m.move.appliedTime = time.Time{}
+	if action.Kind == Restart {
+		// The restart ends this Mitigator, so the lost work is all that it learns of the actual cost.
+		m.move.actualCost = workAtRisk
+		m.reportAssessment(now, m.move.attempt, resultStarted, action.Reason)
+	}
+}
+
+// planMove returns the better of a migration and a restart, whether or not it pays.
+func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit, workAtRisk time.Duration) Action {
+	e := benefit.episode
+	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listVMRanks(m.listAffectedRanks(e)), AvoidHosts: m.listAvoidedHosts(now)}
+	vmCount := m.countVMs(action.Ranks)
+	action.PredictedCost = m.costs.predictMigration(vmCount)
+	action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.LostShare)
+	if !e.worst.IsDedicated {
+		action.MaxNoise = 1 // Hosts that share CPUs measure each other's ranks as noise.
+	}
+	if e.lacksDestination {
+		action.MaxDestinationCount = vmCount
+	}
+	// A migration in progress has cost the stall since its start, in which the job did no work either.
+	var copyStall time.Duration
+	if m.move != nil {
+		copyStall = max(0, e.stall-m.move.stall)
+	}
+	restartCost := m.costs.predictRestart(vmCount, max(0, workAtRisk-copyStall))
+	isMigrationWorse := host.failedMoveCount >= maxFailedMoves || max(action.PredictedCost, copyStall) >= minStallRatio*restartCost
+	if isMigrationWorse && m.costs.imageBytes > 0 && !benefit.isThrottled {
+		action.Kind, action.PredictedCost = Restart, restartCost
+	}
+	return action
+}
+
+// findRefusal returns why action would not help or not pay, or "".
+func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Action) string {
+	e, noisyCount := benefit.episode, m.countNoisyHosts()
+	switch {
+	case m.limits.backoff.isActive(now) && e.worst.GetSlowdown() < minStallRatio*m.limits.ineffectiveSlowdown:
+		return "the last move did not make the job faster"
+	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
+		return "most of the job's hosts are noisy"
+	case action.Kind == Restart && e.stall < action.PredictedCost,
+		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action)):
+		return ErrTooCostly.Error()
+	}
+	return ""
+}
+
+// listVMRanks returns all ranks that share a VM with one of ranks, which are in order.
+func (m *Mitigator) listVMRanks(ranks []int) (vmRanks []int) {
+	size := m.config.RanksPerVM
+	for _, rank := range ranks {
+		for member := rank / size * size; member < min((rank/size+1)*size, m.config.RankCount); member++ {
+			if len(vmRanks) == 0 || member > vmRanks[len(vmRanks)-1] {
+				vmRanks = append(vmRanks, member)
+			}
+		}
+	}
+	return vmRanks
+}
+
+func (m *Mitigator) countVMs(vmRanks []int) int {
+	return (len(vmRanks) + m.config.RanksPerVM - 1) / m.config.RanksPerVM
+}
+
+// listAvoidedHosts returns the hosts that the job's own ranks have shown to be noisy.
+func (m *Mitigator) listAvoidedHosts(now time.Time) []string {
+	var names []string
+	for name, host := range m.hosts {
+		if now.Sub(host.noiseTime) <= moveHorizon {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,144 @@
+// Package guestenv turns a job's specification into what its sandboxes see: mounts and environment.
+package guestenv
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/nodepaths"
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+)
+
+// Exit codes of a job whose program did not start, as in a shell.
+const (
+	ExitCannotExecute = 126
+	ExitNotFound      = 127
+)
+
+// BuildSandboxConfig returns the part of a sandbox's configuration that every job has: its owner,
+// its read-only mounts, and the host directory source mounted writable as its working directory.
+func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (sandbox.Config, error) {
+	hiddenPaths = slices.Concat(hiddenPaths, nodepaths.List())
+	config := sandbox.Config{
+		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
+		WorkingDirectory: job.Spec.WorkingDirectory,
+		HiddenPaths:      hiddenPaths,
+		HomeDirectory:    getVariable(job.Spec.Environment, "HOME"),
+		UserEntry:        findNameEntry("passwd", job.Owner.GetUid()), GroupEntry: findNameEntry("group", job.Owner.GetGid()),
+		AwaitsStreams:  true,
+		TemporaryBytes: job.Spec.MemoryBytesPerRank,
+		Mounts:         []sandbox.Mount{{Source: source, Target: job.Spec.WorkingDirectory, Writable: true}},
+	}
+	for _, path := range job.Spec.Mounts {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return config, fmt.Errorf("mount %s: %w", path, err)
+		}
+		if err := pathname.CheckMountable(resolved); err != nil {
+			return config, fmt.Errorf("mount %s: %w", path, err)
+		}
+		if slices.ContainsFunc(hiddenPaths, func(hidden string) bool { return pathname.IsWithin(resolved, hidden) }) {
+			return config, fmt.Errorf("mount %s: it holds the cluster's own data: %w", path, fs.ErrPermission)
+		}
+		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) {
+			// A guest has no capabilities, but root may name any path, such as one in a user's home under sudo.
+			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: config.UID != 0})
+		}
+	}
+	return config, nil
+}
+
+// MergeEnvironment returns the user's NAME=VALUE entries and the defaults that they do not replace.
+// The user cannot replace the PMI variables, and adds to LD_PRELOAD.
+func MergeEnvironment(defaults, user []string) []string {
+	merged := slices.Clone(defaults)
+	for _, entry := range user {
+		name, value, _ := strings.Cut(entry, "=")
+		index := slices.IndexFunc(merged, func(existing string) bool { return strings.HasPrefix(existing, name+"=") })
+		switch {
+		case index < 0:
+			merged = append(merged, entry)
+		case name == "LD_PRELOAD":
+			merged[index] = entry + ":" + strings.TrimPrefix(merged[index], name+"=")
+		case !strings.HasPrefix(name, "PMI_") && name != "GANG_RANK_COUNT":
+			merged[index] = name + "=" + value
+		}
+	}
+	return merged
+}
+
+// BuildCommand returns the command that runs program with the submitter's process attributes.
+func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []string, files []*os.File) sandbox.Command {
+	return sandbox.Command{
+		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: addScratchDirectory(environment, spec.WorkingDirectory), Files: files,
+		StackLimitBytes: spec.StackLimitBytes, CoreLimitBytes: spec.CoreLimitBytes, Umask: spec.Umask,
+	}
+}
+
+// addScratchDirectory sends scratch files, which have no name and are often larger than
+// memory, to the disks of the job directory. The user's own choice of a directory has precedence.
+func addScratchDirectory(environment []string, directory string) []string {
+	// The guest library reads the first variable, and Intel Fortran the second.
+	for _, name := range []string{"GANG_SCRATCH_DIRECTORY", "FORT_TMPDIR"} {
+		if getVariable(environment, name) == "" && getVariable(environment, "TMPDIR") == "" {
+			environment = append(slices.Clip(environment), name+"="+directory)
+		}
+	}
+	return environment
+}
+
+func getVariable(environment []string, name string) string {
+	for _, entry := range environment {
+		if value, found := strings.CutPrefix(entry, name+"="); found {
+			return value
+		}
+	}
+	return ""
+}
+
+// GetProgramPath returns the guest path of program's executable.
+func GetProgramPath(spec *gangpb.JobSpec, program *gangpb.Program) string {
+	if filepath.IsAbs(program.Path) {
+		return program.Path
+	}
+	return filepath.Join(spec.WorkingDirectory, program.Path)
+}
+
+// GetLaunchExitCode returns the exit code for an error that wraps sandbox.ErrCannotExecute.
+func GetLaunchExitCode(err error) int32 {
+	if errors.Is(err, fs.ErrNotExist) {
+		return ExitNotFound
+	}
+	return ExitCannotExecute
+}
+
+// FormatWarnings returns a line of standard error for each kind of thing that was discarded with the
+// sandbox of subject, such as "rank 3".
+func FormatWarnings(subject string, leftovers sandbox.Leftovers) (text string) {
+	if processes := leftovers.Processes; processes.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left background processes, which were killed: %v; end the script with `wait` to let them finish\n", subject, processes)
+	}
+	if files := leftovers.Files; files.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left temporary files, which were discarded: %v; write results to the working directory\n", subject, files)
+	}
+	if files := leftovers.SavedFiles; files.Count > 0 {
+		text += fmt.Sprintf("gang: warning: %s left files in its private home directory, which are in the output under %s: %v\n", subject, leftovers.SavedDirectory, files)
+	}
+	return text
+}
+
+// DescribeExit returns the exit code that a shell would report for status, and a predicate such as
+// "exited with code 3".
+func DescribeExit(status sandbox.ExitStatus) (code int32, description string) {
+	if status.Signal != 0 {
+		return 128 + int32(status.Signal), fmt.Sprintf("was killed by signal %d (%v)", int(status.Signal), status.Signal)
+	}
+	return int32(status.Code), fmt.Sprintf("exited with code %d", status.Code)
+}

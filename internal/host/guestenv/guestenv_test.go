@@ -1,0 +1,97 @@
+package guestenv
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+)
+
+// createTree returns a directory with "data/store", "data-set", and a link "alias" to "data/store".
+func createTree(t *testing.T) string {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	err = errors.Join(err, os.MkdirAll(root+"/data/store", 0o755), os.Mkdir(root+"/data-set", 0o755), os.Symlink("data/store", root+"/alias"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root
+}
+
+func newJob(uid uint32, workingDirectory string, mounts ...string) *gangpb.Job {
+	return &gangpb.Job{Owner: &gangpb.Owner{Uid: uid, Gid: uid}, Spec: &gangpb.JobSpec{WorkingDirectory: workingDirectory, Mounts: mounts}}
+}
+
+func TestMountsAreReadOnlyAndOpenedAsTheOwner(t *testing.T) {
+	root := createTree(t)
+	for _, uid := range []uint32{0, 1000} {
+		config, err := BuildSandboxConfig(newJob(uid, root+"/data-set", root+"/alias", root+"/data-set/"), "/source", nil)
+		expected := []sandbox.Mount{
+			{Source: "/source", Target: root + "/data-set", Writable: true},
+			{Source: root + "/data/store", Target: root + "/alias", AsGuest: uid != 0},
+		}
+		if difference := cmp.Diff(expected, config.Mounts); err != nil || difference != "" {
+			t.Errorf("UID %d: error %v; mounts differ (-expected +actual):\n%s", uid, err, difference)
+		}
+	}
+}
+
+func TestHiddenAndMissingMountsAreRefused(t *testing.T) {
+	root := createTree(t)
+	for name, expected := range map[string]error{
+		"data": fs.ErrPermission, "data/store": fs.ErrPermission, "alias": fs.ErrPermission, "data-set/../data": fs.ErrPermission,
+		"missing": fs.ErrNotExist, "data-set": nil,
+	} {
+		if _, err := BuildSandboxConfig(newJob(1000, "/run", root+"/"+name), "/source", []string{root + "/data"}); !errors.Is(err, expected) {
+			t.Errorf("mount %s: error is %v, expected %v", name, err, expected)
+		}
+	}
+}
+
+func TestMergeEnvironment(t *testing.T) {
+	const defaults = "PMI_RANK=3 OMP_NUM_THREADS=1 LD_PRELOAD=/own.so"
+	for user, expected := range map[string]string{
+		"":                      defaults,
+		"PMI_RANK=0":            defaults,
+		"OMP_NUM_THREADS=4":     "PMI_RANK=3 OMP_NUM_THREADS=4 LD_PRELOAD=/own.so",
+		"LD_PRELOAD=/user.so":   "PMI_RANK=3 OMP_NUM_THREADS=1 LD_PRELOAD=/user.so:/own.so",
+		"OMP=a=b":               defaults + " OMP=a=b",
+		"NAME=first NAME=final": defaults + " NAME=final",
+	} {
+		if actual := strings.Join(MergeEnvironment(strings.Fields(defaults), strings.Fields(user)), " "); actual != expected {
+			t.Errorf("with %q the environment is %q, expected %q", user, actual, expected)
+		}
+	}
+}
+
+func TestProgramPathIsRelativeToWorkingDirectory(t *testing.T) {
+	for path, expected := range map[string]string{"/bin/model": "/bin/model", "./model": "/run/case/model", "../model": "/run/model"} {
+		if actual := GetProgramPath(&gangpb.JobSpec{WorkingDirectory: "/run/case"}, &gangpb.Program{Path: path}); actual != expected {
+			t.Errorf("GetProgramPath(%q) = %q, expected %q", path, actual, expected)
+		}
+	}
+}
+
+func TestExitCodesAreThoseOfAShell(t *testing.T) {
+	for status, expected := range map[sandbox.ExitStatus]string{
+		{Code: 3}:                 "3 exited with code 3",
+		{Signal: syscall.SIGSEGV}: "139 was killed by signal 11 (segmentation fault)",
+	} {
+		if code, description := DescribeExit(status); fmt.Sprint(code, " ", description) != expected {
+			t.Errorf("DescribeExit(%+v) = %d, %q, expected %q", status, code, description, expected)
+		}
+	}
+	for cause, expected := range map[error]int32{syscall.ENOENT: ExitNotFound, syscall.EACCES: ExitCannotExecute} {
+		if actual := GetLaunchExitCode(errors.Join(sandbox.ErrCannotExecute, cause)); actual != expected {
+			t.Errorf("the exit code for %v is %d, expected %d", cause, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package rank
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
+	"github.com/gang-cluster/gang/internal/storage/hostfile"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+const (
+	formatVersion = 1
+	// maxUnsupportedCount attempts span about 11 s of the coordinator's back-off. They end before it
+	// restarts a held job, which would only lead to the same state.
+	maxUnsupportedCount = 12
+)
+
+// Region 0 holds a rankpb.State and a rankpb.Libraries, whose pages never change and are therefore
+// stored once. Package vm uses the other regions.
+var (
+	stateRegion   = sparse.Extent{Length: sparse.GetRegion(0).Length / 2}
+	libraryRegion = sparse.Extent{Offset: stateRegion.End(), Length: stateRegion.Length}
+)
+
+// capture is a capture in progress.
+type capture struct {
+	// snapshot is nil if only streams are captured, or once FinishCapture has returned it.
+	snapshot *snapshot
+}
+
+// snapshot implements worker.Snapshot.
+type snapshot struct {
+	state     *rankpb.State
+	libraries *rankpb.Libraries
+	// machine is nil for a rank that has exited.
+	machine *vm.Snapshot
+}
+
+// BeginCapture implements worker.Rank.
+func (r *Rank) BeginCapture(ctx context.Context, movingRanks []int, writer sparse.Writer) error {
+	r.capture = &capture{}
+	exit := r.GetExit()
+	if writer != nil {
+		r.capture.snapshot = &snapshot{state: &rankpb.State{Exit: exit}, libraries: r.libraries}
+	}
+	scope := vnet.Scope{MovingRanks: movingRanks}
+	switch {
+	case exit.GetAbnormal():
+		return errors.New(exit.Description)
+	case exit != nil:
+		return classifyError(r.endpoint.CaptureSendQueues(nil, scope))
+	case r.frozen == nil:
+		return errors.New("the VM is neither frozen nor exited")
+	default:
+		return r.classifyCaptureError(r.captureFrozen(ctx, scope, writer))
+	}
+}
+
+// classifyCaptureError makes state that is usually transient fatal once it has persisted.
+func (r *Rank) classifyCaptureError(err error) error {
+	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
+	if ok && unsupported.Transient && !unsupported.External || errors.Is(err, vnet.ErrTransientState) {
+		if r.unsupportedCount++; r.unsupportedCount >= maxUnsupportedCount {
+			return stepfailure.New(workerpb.Fatal, fmt.Errorf("%w, in %d attempts in a row", err, r.unsupportedCount))
+		}
+	}
+	return classifyError(err)
+}
+
+func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer sparse.Writer) error {
+	if err := r.checkMembers(); err != nil {
+		return err
+	}
+	files, err := r.frozen.ListExternalFiles()
+	if err != nil {
+		return err
+	}
+	sockets := make([]vnet.ExternalFile, len(files))
+	for index, file := range files {
+		sockets[index] = vnet.ExternalFile(file)
+	}
+	saved := r.capture.snapshot
+	if saved == nil {
+		return r.endpoint.CaptureSendQueues(sockets, scope)
+	}
+	var tasks errgroup.Group
+	tasks.Go(func() error { return r.endpoint.CaptureSendQueues(sockets, scope) })
+	for range r.members[1:] {
+		saved.state.OtherRanks = append(saved.state.OtherRanks, &rankpb.State{})
+	}
+	for index, state := range listMemberStates(saved.state) {
+		m := r.members[index]
+		state.ExitCode = r.getExitCode(m)
+		tasks.Go(func() error { return m.channels.capture(ctx, r.ctx, files, state) })
+	}
+	tasks.Go(func() (err error) {
+		takeSnapshot := r.frozen.SnapshotForMigration
+		if len(scope.MovingRanks) == 0 {
+			takeSnapshot = r.frozen.Snapshot
+			r.checkpointCount.Add(1)
+		}
+		if saved.machine, err = takeSnapshot(ctx, writer); err != nil {
+			return err
+		}
+		if saved.state.LockedCacheSlots, err = r.mount.GetLockedCacheSlots(); err != nil {
+			return err
+		}
+		return r.mount.Flush(ctx)
+	})
+	return tasks.Wait()
+}
+
+// FinishCapture implements worker.Rank.
+func (r *Rank) FinishCapture(ctx context.Context) (worker.Snapshot, []*vnetpb.StreamCounters, error) {
+	if r.capture == nil {
+		return nil, nil, errors.New("no capture has begun")
+	}
+	endpoint, counters, err := r.endpoint.Capture(ctx)
+	saved := r.capture.snapshot
+	if err != nil || saved == nil {
+		return nil, counters, r.classifyCaptureError(err)
+	}
+	r.unsupportedCount = 0
+	saved.state.Endpoint, r.capture.snapshot = endpoint, nil
+	return saved, counters, nil
+}
+
+// EndCapture implements worker.Rank.
+func (r *Rank) EndCapture() {
+	if r.capture != nil && r.capture.snapshot != nil {
+		r.capture.snapshot.Discard()
+	}
+	r.capture = nil
+}
+
+// ForkBase implements worker.Rank.
+func (r *Rank) ForkBase() {
+	if machine := r.getMachine(); machine != nil {
+		machine.ForkBase()
+	}
+}
+
+// Precopy implements worker.Rank.
+func (r *Rank) Precopy(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.captureRunning(ctx, writer, (*vm.VM).Precopy)
+}
+
+// Presave implements worker.Rank.
+func (r *Rank) Presave(ctx context.Context, writer sparse.Writer) (worker.Snapshot, error) {
+	return r.captureRunning(ctx, writer, (*vm.VM).Presave)
+}
+
+// CountChangedBytes implements worker.Rank.
+func (r *Rank) CountChangedBytes() uint64 {
+	if machine := r.getMachine(); machine != nil {
+		return machine.CountChangedBytes()
+	}
+	return 0
+}
+
+func (r *Rank) captureRunning(ctx context.Context, writer sparse.Writer, capture func(*vm.VM, context.Context, sparse.Writer) (*vm.Snapshot, error)) (worker.Snapshot, error) {
+	if exit := r.GetExit(); exit != nil {
+		return &snapshot{state: &rankpb.State{Exit: exit}}, nil
+	}
+	machine, err := capture(r.getMachine(), ctx, writer)
+	if err != nil {
+		return nil, fmt.Errorf("copy memory: %w", err)
+	}
+	return &snapshot{state: &rankpb.State{}, libraries: r.libraries, machine: machine}, nil
+}
+
+// GetChangedBytes implements worker.SizedSnapshot.
+func (s *snapshot) GetChangedBytes() uint64 {
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.GetChangedBytes()
+}
+
+func (s *snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
+	var err error
+	if s.machine != nil {
+		err = s.machine.WriteTo(ctx, writer)
+	} else {
+		err = writer.Clear(ctx, sparse.Everything)
+	}
+	if err != nil {
+		return err
+	}
+	if err := sparse.WriteMessage(ctx, writer, libraryRegion, formatVersion, s.libraries); err != nil {
+		return err
+	}
+	return sparse.WriteMessage(ctx, writer, stateRegion, formatVersion, s.state)
+}
+
+// GetOverlay implements worker.PartialSnapshot.
+func (s *snapshot) GetOverlay() (overlay sparse.Overlay, byteCount uint64) {
+	if s.machine == nil {
+		return nil, 0
+	}
+	return s.machine, s.machine.GetOverlayBytes()
+}
+
+// GetCopiedBytes implements worker.PartialSnapshot.
+func (s *snapshot) GetCopiedBytes() uint64 {
+	if s.machine == nil {
+		return 0
+	}
+	return s.machine.GetChangedBytes()
+}
+
+// ListHostFiles implements worker.HostFileUser.
+func (s *snapshot) ListHostFiles() []*hostfile.File {
+	if s.machine == nil {
+		return nil
+	}
+	return s.machine.ListHostFiles()
+}
+
+func (s *snapshot) Accept(sparse.Reader) {
+	if s.machine != nil {
+		s.machine.Accept()
+	}
+}
+
+func (s *snapshot) Discard() {
+	if s.machine != nil {
+		s.machine.Discard()
+	}
+}
+
+func isPermanentlyUnsupported(err error) bool {
+	unsupported, ok := errors.AsType[*vm.UnsupportedError](err)
+	return ok && !unsupported.Transient
+}

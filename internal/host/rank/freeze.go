@@ -1,0 +1,46 @@
+package rank
+
+import (
+	"context"
+	"errors"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+)
+
+// Freeze implements worker.Rank.
+func (r *Rank) Freeze(ctx context.Context) error {
+	machine := r.getMachine()
+	if r.frozen != nil || machine == nil || r.isStopping() || r.GetExit() != nil {
+		return nil
+	}
+	r.endpoint.BeginFreeze()
+	frozen, err := machine.Freeze(ctx)
+	if err == nil {
+		r.frozen = frozen
+		r.lendCPUs()
+		return nil
+	}
+	r.endpoint.EndFreeze()
+	if errors.Is(err, vm.ErrExited) {
+		return r.waitUntilExited(ctx)
+	}
+	return classifyError(err)
+}
+
+// Resume implements worker.Rank.
+func (r *Rank) Resume() error {
+	if r.frozen == nil {
+		return nil
+	}
+	for _, m := range r.members {
+		m.channels.session.Resume()
+	}
+	err := r.frozen.Resume()
+	r.frozen = nil
+	r.endpoint.EndFreeze()
+	r.reclaimCPUs()
+	if errors.Is(err, vm.ErrExited) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+package rank
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+)
+
+func (r *Rank) getFileCachePath() string { return filepath.Join(r.directory, "file-cache") }
+
+// resolveJobFiles implements vm.Config.ResolveJobFiles.
+func (r *Rank) resolveJobFiles(ctx context.Context, files []vm.JobFile) error {
+	saved := make([]jobfs.SavedFile, len(files))
+	for index, file := range files {
+		saved[index] = jobfs.SavedFile(file)
+	}
+	err := r.mount.ResolveFiles(ctx, saved)
+	for index, file := range saved {
+		files[index] = vm.JobFile(file)
+	}
+	return err
+}

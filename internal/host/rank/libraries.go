@@ -1,0 +1,43 @@
+package rank
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// A rank keeps the guest libraries that it started with. They travel in its image, so that it
+// resumes on a host whose release of gang has other ones.
+
+func (r *Rank) getLibraryDirectory() string {
+	return filepath.Join(r.directory, "lib")
+}
+
+func (r *Rank) getIdentityTablePath() string {
+	return filepath.Join(r.getLibraryDirectory(), filepath.Base(guest.IdentityTablePath))
+}
+
+func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
+	r.libraries = libraries
+	if err := (guest.Libraries{Preload: libraries.Preload, PMI: libraries.Pmi}).Install(r.getLibraryDirectory()); err != nil {
+		return err
+	}
+	return fileview.CreateTableFile(r.getIdentityTablePath())
+}
+
+func (r *Rank) installCurrentLibraries() error {
+	current := guest.GetLibraries()
+	return r.installLibraries(&rankpb.Libraries{Preload: current.Preload, Pmi: current.PMI})
+}
+
+func (r *Rank) installSavedLibraries(ctx context.Context, image sparse.Reader) error {
+	saved := &rankpb.Libraries{}
+	if err := sparse.ReadMessage(ctx, image, libraryRegion, formatVersion, saved); err != nil {
+		return err
+	}
+	return r.installLibraries(saved)
+}

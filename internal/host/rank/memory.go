@@ -1,0 +1,54 @@
+package rank
+
+import (
+	"time"
+
+	"github.com/gang-cluster/gang/internal/base/cadence"
+	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+)
+
+const (
+	// The interval at which a rank's size is read doubles while the rank does not grow.
+	minMemoryInterval = 500 * time.Millisecond
+	maxMemoryInterval = 4 * time.Second
+	// minGrowthBytes is the growth that counts as such.
+	minGrowthBytes = 16 << 20
+)
+
+// prepareForCaptures keeps work out of the pauses, until the rank has ended.
+//
+// It keeps as much staging memory resident as the host's ranks use. It collapses the rank's memory into
+// huge pages when the rank has stopped growing. It repeats that, for the pages that write protection
+// has split, whenever the number of checkpoints has doubled, which bounds the waste on short-lived memory.
+func (r *Rank) prepareForCaptures(m *member, pid int) {
+	host := r.group.host
+	var peakBytes, collapsedBytes, collapsedCount uint64
+	defer func() { host.stagingDemand.Add(-peakBytes) }()
+	for interval := minMemoryInterval; ; interval = min(2*interval, maxMemoryInterval) {
+		usedBytes, checkpointCount := proctree.CountAnonymousBytes(pid), r.checkpointCount.Load()
+		if m.localIndex == 0 {
+			usedBytes += r.getMachine().CountTemporaryBytes()
+		}
+		isGrowing := usedBytes >= peakBytes+minGrowthBytes
+		if usedBytes > peakBytes {
+			host.Staging.Populate(r.ctx, host.stagingDemand.Add(usedBytes-peakBytes))
+			peakBytes = usedBytes
+		}
+		if isGrowing {
+			interval = minMemoryInterval / 2
+		} else if peakBytes >= collapsedBytes+minGrowthBytes || collapsedBytes > 0 && checkpointCount > 2*collapsedCount {
+			collapsedBytes, collapsedCount = peakBytes, checkpointCount
+			for _, member := range proctree.ListTree(pid) {
+				_ = memory.CollapseHugePages(r.ctx, member) // Small pages only make captures slower.
+			}
+		}
+		select {
+		case <-cadence.After(interval):
+		case <-m.exited:
+			return
+		case <-r.exited:
+			return
+		}
+	}
+}

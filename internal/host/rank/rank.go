@@ -1,0 +1,268 @@
+package rank
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
+	"github.com/gang-cluster/gang/internal/host/worker"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+)
+
+const (
+	// slotTimeout is how long a rank waits for a slot that the leader's ledger has freed but whose
+	// previous VM is still being reaped.
+	slotTimeout    = 30 * time.Second
+	slotRetryDelay = 5 * time.Millisecond
+	// orphanTimeout bounds the time in which a rank without a main process delays a cut or a hold.
+	// The guest library keeps the main process while others run, so only static programs need it.
+	orphanTimeout = 10 * time.Second
+)
+
+// Rank implements worker.Rank. It is one VM, with one or more MPI ranks.
+type Rank struct {
+	group *group
+	// index is the position of the VM in Job.ranks.
+	index int
+	// ctx ends when the rank is disconnected.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	directory string
+	members   []*member
+	mount     *jobfs.Mount
+	vmConfig  vm.Config
+	// checkpointCount counts the captures for a checkpoint.
+	checkpointCount atomic.Uint64
+
+	// These fields are used only by the methods that the caller serializes.
+	endpoint    *vnet.Endpoint
+	libraries   *rankpb.Libraries
+	restoration *vm.Restoration
+	// loaded is the state of the final image, until Start.
+	loaded *rankpb.State
+	frozen *vm.Frozen
+	// capture is set from BeginCapture to EndCapture.
+	capture *capture
+	// unsupportedCount counts the captures in a row that found state that cannot be saved.
+	unsupportedCount int
+
+	// exited is closed once the VM has ended and its output is flushed, or it is disconnected.
+	exited chan struct{}
+
+	mu      sync.Mutex
+	machine *vm.VM
+	exit    *workerpb.RankExit
+	// stopping is set once the cluster kills the VM, whose exit is then not the program's.
+	stopping bool
+	// killRequested is set once a user has sent SIGKILL.
+	killRequested bool
+}
+
+// AddRank implements worker.Group.
+func (g *group) AddRank(ctx context.Context, index int, isRestored bool) (worker.Rank, error) {
+	r := &Rank{group: g, index: index, exited: make(chan struct{})}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	if err := r.acquireResources(ctx, isRestored); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Rank) getSpec() *gangpb.JobSpec {
+	return r.group.config.Job.Spec
+}
+
+func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error) {
+	job := r.group.config.Job
+	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
+		return err
+	}
+	for _, rank := range job.Spec.ListVMRanks(uint32(r.index)) {
+		if err := r.addMember(ctx, int(rank)); err != nil {
+			return err
+		}
+	}
+	mountPath := filepath.Join(r.directory, "job")
+	if err := os.Mkdir(mountPath, 0o700); err != nil {
+		return err
+	}
+	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
+	mountConfig.GuestCachePath = r.getFileCachePath()
+	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
+		return err
+	}
+	return r.buildVMConfig(mountPath, isRestored)
+}
+
+func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
+	host, jobDirectory := r.group.host, r.getSpec().WorkingDirectory
+	job := r.group.config.Job
+	var missingMounts []string
+	if isRestored {
+		job, missingMounts = removeMissingMounts(job)
+	}
+	config, err := guestenv.BuildSandboxConfig(job, mountPath, host.HiddenPaths)
+	if err != nil {
+		return stepfailure.NewForHost(workerpb.Fatal, host.Name, err)
+	}
+	config.OrphanTimeout = orphanTimeout
+	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.members[0].slot.Attach
+	config.TemporaryBytes *= uint64(len(r.members))
+	config.OnMemberExit = r.recordMemberExit
+	if isRestored {
+		config.TranslatedSyscalls = vm.ListTranslatedSyscalls()
+	}
+	config.Mounts = append(config.Mounts,
+		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
+		sandbox.Mount{Source: r.getFileCachePath(), Target: guest.FileCachePath, Writable: true})
+	volatilePaths := []string{guest.IdentityTablePath, guest.FileCachePath}
+	for _, m := range r.members {
+		target := guest.GetTimingPath(m.localIndex)
+		config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getTimingPath(m), Target: target, Writable: true})
+		volatilePaths = append(volatilePaths, target)
+	}
+	r.vmConfig = vm.Config{
+		Sandbox: config, Pool: host.Staging, HostFiles: r.group.config.HostFiles,
+		JobDirectory:      jobDirectory,
+		ResolveJobFiles:   r.resolveJobFiles,
+		MissingMounts:     missingMounts,
+		VolatilePaths:     volatilePaths,
+		HasJobLocks:       r.mount.HasLocks,
+		IdentityTablePath: r.getIdentityTablePath(),
+		BeginFreeze:       func() { r.endpoint.BeginFreeze() },
+		CountFlagChanges:  func() uint64 { return r.endpoint.CountOtherSyscalls() },
+		EndFreeze:         func() { r.endpoint.EndFreeze() },
+	}
+	if r.isShared() {
+		r.vmConfig.MemberCount, r.vmConfig.AttachMember = len(r.members), r.attachMember
+	}
+	return nil
+}
+
+// removeMissingMounts returns job without the mounts that this host lacks, and those mounts.
+func removeMissingMounts(job *gangpb.Job) (*gangpb.Job, []string) {
+	var present, missing []string
+	for _, path := range job.Spec.Mounts {
+		if _, err := os.Stat(path); os.IsNotExist(err) {
+			missing = append(missing, path)
+		} else {
+			present = append(present, path)
+		}
+	}
+	if len(missing) > 0 {
+		job = proto.CloneOf(job)
+		job.Spec.Mounts = present
+	}
+	return job, missing
+}
+
+func (r *Rank) getMachine() *vm.VM {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.machine
+}
+
+// IsRunning implements worker.Rank.
+func (r *Rank) IsRunning() bool {
+	select {
+	case <-r.exited:
+		return false
+	default:
+		return r.getMachine() != nil
+	}
+}
+
+// Signal implements worker.Rank.
+func (r *Rank) Signal(signal syscall.Signal) {
+	r.mu.Lock()
+	machine := r.machine
+	r.killRequested = r.killRequested || signal == syscall.SIGKILL
+	r.mu.Unlock()
+	if machine == nil {
+		return
+	}
+	for _, m := range r.members {
+		r.signalMember(machine, m, signal)
+	}
+}
+
+func (r *Rank) signalMember(machine *vm.VM, m *member, signal syscall.Signal) {
+	var err error
+	if r.isShared() {
+		err = machine.SignalMember(m.localIndex, signal)
+	} else {
+		err = machine.Signal(signal)
+	}
+	if err != nil {
+		r.group.logger.Debug("signal not delivered", "rank", m.rank, "signal", signal, "error", err)
+	}
+}
+
+// Disconnect implements worker.Rank.
+func (r *Rank) Disconnect() {
+	r.markStopping()
+	r.cancel()
+	if r.mount != nil {
+		r.mount.Disconnect()
+	}
+}
+
+// Close implements worker.Rank.
+func (r *Rank) Close() {
+	r.Disconnect()
+	r.EndCapture()
+	if r.endpoint != nil {
+		r.endpoint.Close()
+	}
+	if machine := r.getMachine(); machine != nil {
+		machine.Kill()
+	}
+	if r.restoration != nil {
+		r.restoration.Close()
+	}
+	for _, m := range r.members {
+		if m.channels != nil {
+			m.channels.close()
+		}
+	}
+	r.tasks.Wait()
+	for _, m := range r.members {
+		m.slot.Release()
+		if m.timing != nil {
+			m.stopObserving()
+			m.timing.Close()
+		}
+	}
+	if err := r.removeFiles(); err != nil {
+		r.group.logger.Warn("cannot remove a rank's files", "rank", r.index, "error", err)
+	}
+}
+
+func (r *Rank) removeFiles() error {
+	if r.mount != nil {
+		if err := r.mount.Unmount(); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(r.directory)
+}

@@ -1,0 +1,211 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// beginCapture takes snapshots of all ranks in a cut, and of the moving ones in a migration.
+func (j *job) beginCapture(current *operation, step *workerpb.Freeze) error {
+	for _, rank := range step.MovingRanks {
+		current.movingRanks = append(current.movingRanks, int(rank))
+	}
+	members := j.listMembers()
+	if current.isCut() {
+		current.beginCheckpointSeries(members)
+	}
+	for _, m := range members {
+		if series := current.series[m.index]; series != nil {
+			series.images.discard() // A migration's last scan only measures.
+			series.signalSequence = m.deliveredSignal
+		} else if slices.Contains(current.movingRanks, m.index) {
+			return fmt.Errorf("rank %d was not pre-copied in operation %d", m.index, current.number)
+		}
+	}
+	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) error {
+		var writer sparse.Writer
+		if series := current.series[m.index]; series != nil {
+			writer = series.images
+		}
+		return m.BeginCapture(ctx, current.movingRanks, writer)
+	})
+}
+
+// finishCapture closes unused host files only if isAlone, because a migration may be using any.
+func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.Result) error {
+	if j.shared != nil && current.isCut() {
+		current.cleanups = append(current.cleanups, j.shared.discard)
+		if err := j.shared.takeSnapshots(); err != nil {
+			return err
+		}
+	}
+	if current.isCut() {
+		if err := j.captureVolume(current); err != nil {
+			return err
+		}
+	}
+	if j.stopped {
+		return nil
+	}
+	err := forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error {
+		snapshot, counters, err := m.FinishCapture(ctx)
+		if err != nil {
+			return err
+		}
+		current.update(func() { result.Counters = append(result.Counters, counters...) })
+		if snapshot == nil {
+			return nil
+		}
+		series := current.series[m.index]
+		series.images.snapshot = snapshot
+		if current.isCut() {
+			return nil
+		}
+		return exportFinalImage(ctx, current, series, result)
+	})
+	if err == nil && !current.isCut() {
+		err = j.exportVolume(current, true, result)
+	}
+	if err == nil && current.isCut() && isAlone {
+		j.retainHostFiles(current)
+	}
+	if failure := j.getFailure(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (j *job) saveImages(current *operation, step *workerpb.Save, result *workerpb.Result) error {
+	saver := j.newSaver(current, step.Plan, step.ReplicaTimeout.AsDuration(), result)
+	for index, series := range current.series {
+		saver.start(j.formatVM(index), series.images, step.Plan.RankReplicas[index], func(image *gangpb.SavedImage) {
+			result.Images = append(result.Images, series.describeImage(image))
+		})
+	}
+	saver.startVolume()
+	if j.shared != nil {
+		replica := step.Plan.DirectoryReplica
+		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
+		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
+		if archiver := j.shared.hostFiles; !j.stopped {
+			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, addresses: step.HostAddresses}
+			saver.start("host files", archiver.images, replica, func(image *gangpb.SavedImage) { result.HostFiles = image })
+		}
+	}
+	return saver.tasks.Wait()
+}
+
+// saver stores the images of one cut here and on their replica hosts.
+type saver struct {
+	job     *job
+	current *operation
+	plan    *gangpb.CheckpointPlan
+	result  *workerpb.Result
+	tasks   *errgroup.Group
+	ctx     context.Context
+
+	replicaTimeout time.Duration
+}
+
+func (j *job) newSaver(current *operation, plan *gangpb.CheckpointPlan, replicaTimeout time.Duration, result *workerpb.Result) *saver {
+	s := &saver{job: j, current: current, plan: plan, replicaTimeout: replicaTimeout, result: result}
+	s.tasks, s.ctx = errgroup.WithContext(current.ctx)
+	return s
+}
+
+// start saves the pending snapshot of images in the background, and then calls record.
+func (s *saver) start(name string, images *imageSeries, replica string, record func(*gangpb.SavedImage)) {
+	s.startImage(name, replica, func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error) {
+		if images.snapshot == nil {
+			return nil, 0, fmt.Errorf("it was not captured in operation %d", s.current.number)
+		}
+		storedBytes, err := images.writeSnapshot(ctx, replicaAddress)
+		if err != nil {
+			return nil, 0, err
+		}
+		image, err := images.base.Reopen()
+		return image, storedBytes, err
+	}, record)
+}
+
+// writeImageFunc returns a handle of a new image, and the bytes that it added.
+type writeImageFunc func(ctx context.Context, replicaAddress string) (*store.Image, uint64, error)
+
+// startImage writes and pins an image in the background, and then calls record.
+func (s *saver) startImage(name, replica string, write writeImageFunc, record func(*gangpb.SavedImage)) {
+	s.tasks.Go(func() error {
+		address := s.plan.Addresses[replica].GetControl()
+		ctx, stopWatching := s.job.config.watchPeer(s.ctx, replica, address, s.replicaTimeout)
+		defer stopWatching()
+		image, storedBytes, err := write(ctx, address)
+		var saved *gangpb.SavedImage
+		if err == nil {
+			defer image.Close()
+			generation := store.Generation{Incarnation: s.job.incarnation, Operation: s.current.number}
+			saved, err = s.job.config.pinOnTwoHosts(ctx, image, generation, replica, address)
+		}
+		if err != nil {
+			return fmt.Errorf("save %s: %w", name, classifyStoreError(getCause(ctx, err)))
+		}
+		s.current.update(func() {
+			s.result.StoredBytes += storedBytes
+			record(saved)
+		})
+		return nil
+	})
+}
+
+// classifyStoreError restarts the job if this host has lost blocks that its next images inherit.
+func classifyStoreError(err error) error {
+	if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrWiped) {
+		failure := stepfailure.New(workerpb.Broken, err)
+		failure.Cause = &gangpb.Cause{Kind: gangpb.CauseImageLost}
+		return failure
+	}
+	return err
+}
+
+// PinOnTwoHosts returns once every block of image is synced and pinned on this host and on replica.
+// If replica is at fault, the error is a *workerpb.Failure that names it.
+func (h *Host) PinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
+	ctx, stopWatching := h.config.watchPeer(ctx, replica, replicaAddress, 0)
+	defer stopWatching()
+	saved, err := h.config.pinOnTwoHosts(ctx, image, generation, replica, replicaAddress)
+	return saved, getCause(ctx, err)
+}
+
+func (c *Config) pinOnTwoHosts(ctx context.Context, image *store.Image, generation store.Generation, replica, replicaAddress string) (*gangpb.SavedImage, error) {
+	// The ID is read first, so that a wipe after the pin cannot make the empty store a holder.
+	storeID := c.Store.GetID()
+	var replicaStoreID string
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return image.Pin(ctx, generation) })
+	tasks.Go(func() (err error) {
+		if replicaStoreID, err = image.Replicate(ctx, replicaAddress, generation); err != nil {
+			if errors.Is(err, store.ErrUnavailable) {
+				return stepfailure.NewForLink(c.Name, replica, err)
+			}
+			return stepfailure.NewForHost(workerpb.Transient, replica, err)
+		}
+		return nil
+	})
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	return &gangpb.SavedImage{
+		Reference: image.GetReference(),
+		SizeBytes: image.GetSizeBytes(),
+		Holders:   []*gangpb.Holder{{Host: c.Name, StoreId: storeID}, {Host: replica, StoreId: replicaStoreID}},
+	}, nil
+}

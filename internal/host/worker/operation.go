@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+)
+
+// operation is what one of the coordinator's operations holds on this host. Its actions run one at a time.
+type operation struct {
+	number uint64
+	// lifetime ends when the operation is over, which interrupts its running action.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// ctx is lifetime with the pacing.Demand of the running action.
+	ctx context.Context
+
+	// movingRanks is empty in a cut.
+	movingRanks []int
+	// series holds, by index, the ranks of which the operation takes images.
+	series map[int]*rankSeries
+	// probeReference names the image that a migration's source serves for Probe.
+	probeReference []byte
+	// volumeSnapshot is nil unless a cut has captured files on this host, which then had volumeRanks.
+	volumeSnapshot *jobfs.VolumeSnapshot
+	volumeRanks    []int
+	// arrivingVolume is the source's volume, if the migration brings it here.
+	arrivingVolume *loadedVolume
+	// departing are ranks that the new placement has moved away.
+	departing []*member
+
+	// mu guards the rest, and the step's result, while an action works on several ranks at once.
+	mu sync.Mutex
+	// arriving are ranks that are loaded here but not placed here yet.
+	arriving map[int]*member
+	// cleanups are called when the operation is over, before moving ranks resume or are killed.
+	cleanups []func()
+}
+
+// rankSeries is the images that one operation takes of one rank.
+type rankSeries struct {
+	index  int
+	images *imageSeries
+	// signalSequence is that of the newest signal that the rank had when it was frozen.
+	signalSequence uint64
+	// destinationAddress is, in a migration, that of the store to which the images are streamed.
+	destinationAddress string
+}
+
+// describeImage completes the description of an image of the series.
+func (s *rankSeries) describeImage(image *gangpb.SavedImage) *workerpb.RankImage {
+	image.SignalSequence = s.signalSequence
+	return &workerpb.RankImage{Rank: uint32(s.index), Image: image}
+}
+
+func newOperation(ctx context.Context, number uint64) *operation {
+	ctx, cancel := context.WithCancel(ctx)
+	return &operation{number: number, lifetime: ctx, cancel: cancel, series: map[int]*rankSeries{}, arriving: map[int]*member{}}
+}
+
+// isCut applies from BeginCapture on.
+func (o *operation) isCut() bool { return len(o.movingRanks) == 0 }
+
+// update runs change with o.mu held.
+func (o *operation) update(change func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	change()
+}
+
+// beginCheckpointSeries gives a cut the series of members, in place of those that its presave had.
+func (o *operation) beginCheckpointSeries(members []*member) {
+	o.releaseSeries()
+	for _, m := range members {
+		m.images.retain()
+		o.series[m.index] = &rankSeries{index: m.index, images: m.images}
+	}
+}
+
+func (o *operation) releaseSeries() {
+	for _, series := range o.series {
+		series.images.discard()
+		series.images.release()
+	}
+	clear(o.series)
+}
+
+// release frees what the operation holds.
+func (o *operation) release() {
+	o.cancel()
+	for _, cleanUp := range o.cleanups {
+		cleanUp()
+	}
+	o.releaseSeries()
+	o.volumeSnapshot.Discard()
+	o.arrivingVolume.close()
+	closeMembers(slices.AppendSeq(o.departing, maps.Values(o.arriving)))
+}

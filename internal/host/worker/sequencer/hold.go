@@ -1,0 +1,46 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/gang-cluster/gang/internal/protocol/guard"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// GetWorkAtRisk returns how long the host's ranks have run since the newest saved cut, and how much
+// longer they may run. They are held while remaining is not positive. The host may have no ranks.
+func (s *Sequencer) GetWorkAtRisk(now time.Time) (workAtRisk, remaining time.Duration, hasRanks bool) {
+	if s.clock == nil {
+		return 0, 0, false
+	}
+	return s.clock.GetWorkAtRisk(now), s.clock.GetRemaining(now), len(s.ranks) > 0
+}
+
+func (s *Sequencer) mayRun() bool {
+	return s.clock != nil && s.clock.GetRemaining(s.now) > 0
+}
+
+func (s *Sequencer) canHold() bool {
+	return s.clock != nil && s.freezer == nil && !s.hasHoldFailed
+}
+
+// enforceHold begins a hold, or ends one unless an operation has paused the ranks. The clock runs
+// during a pause whose freeze failed, and that operation may never be finished.
+func (s *Sequencer) enforceHold() {
+	switch {
+	case !s.canHold():
+	case s.clock.IsRunning() && !s.mayRun():
+		s.emitAction(&Action{Kind: FreezeRanks})
+	case !s.clock.IsRunning() && s.mayRun() && !s.isPaused:
+		s.emitAction(&Action{Kind: ResumeRanks})
+	}
+}
+
+// inheritWorkAtRisk makes the hold cover the arriving ranks.
+func (s *Sequencer) inheritWorkAtRisk(step *workerpb.Receive) {
+	if len(s.ranks) == 0 || s.clock == nil {
+		// A host without ranks has not taken part in the cuts that its clock would count from.
+		s.clock = guard.NewHoldClock(step.Job.Spec.CheckpointInterval.AsDuration(), step.WorkAtRisk.GetPendingOperation())
+	}
+	s.clock.RaiseWorkAtRisk(s.now, step.WorkAtRisk, s.savedOperation)
+}

@@ -1,0 +1,359 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
+	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// volume is the part of the job directory that is on this host. Only a host with ranks has objects in it.
+type volume struct {
+	*jobfs.Volume
+
+	mu sync.Mutex
+	// newestReference names the image from which the next one is expected to descend.
+	newestReference []byte
+	// committed, if not nil, is an ancestor of that image in the job's checkpoint, and pinned holds
+	// those of the cuts that may still commit, by operation.
+	committed *workerpb.VolumeCopies
+	pinned    map[uint64]*workerpb.VolumeCopies
+	// replica is the host of the second copy of the newest pinned image.
+	replica string
+}
+
+func (j *job) newVolume(description *gangpb.Job) *volume {
+	return &volume{pinned: map[uint64]*workerpb.VolumeCopies{}, Volume: jobfs.NewVolume(jobfs.VolumeConfig{
+		ScratchDirectory: filepath.Join(j.directory, "volume"),
+		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
+		OnFailure:        func(err error) { j.recordDirectoryFailure(description, err) },
+		OnFatal:          j.recordFatalFailure,
+	})}
+}
+
+// getVolume returns nil if the host has had no ranks.
+func (j *job) getVolume() *volume {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.volume
+}
+
+// assignVolumes returns the host that imports each volume of the checkpoint: one that has ranks, as few
+// other volumes as possible and, if possible, a copy. Every host computes the same result.
+func assignVolumes(description *gangpb.Job) []string {
+	volumeCounts := map[string]int{}
+	for _, placement := range description.Ranks {
+		volumeCounts[placement.Host] = 0
+	}
+	volumes := description.Checkpoint.GetDirectoryVolumes()
+	hosts, rankHosts := make([]string, len(volumes)), slices.Sorted(maps.Keys(volumeCounts))
+	assign := func(listCandidates func(holders []string) []string, maxVolumeCount int) {
+		for index, saved := range volumes {
+			var holders []string
+			for _, holder := range saved.Holders {
+				holders = append(holders, holder.Host)
+			}
+			for _, host := range listCandidates(holders) {
+				if count, hasRanks := volumeCounts[host]; hosts[index] == "" && hasRanks && count < maxVolumeCount {
+					hosts[index], volumeCounts[host] = host, count+1
+				}
+			}
+		}
+	}
+	// The first holder wrote the volume, and the ranks that use it are probably still there.
+	assign(func(holders []string) []string { return holders[:min(1, len(holders))] }, 1)
+	for maxVolumeCount := 1; len(rankHosts) > 0 && slices.Contains(hosts, ""); maxVolumeCount++ {
+		assign(func(holders []string) []string { return holders }, maxVolumeCount)
+		assign(func([]string) []string { return rankHosts }, maxVolumeCount)
+	}
+	return hosts
+}
+
+// restoreVolumes imports this host's share of the checkpoint's volumes.
+func (j *job) restoreVolumes(ctx context.Context, description *gangpb.Job) error {
+	for index, host := range assignVolumes(description) {
+		if host != j.config.Name {
+			continue
+		}
+		saved := description.Checkpoint.DirectoryVolumes[index]
+		image, err := OpenSavedImage(ctx, j.config.Store, description, saved)
+		if err != nil {
+			return DescribeRestoreError(description, gangpb.ImageDirectory, err)
+		}
+		loaded, err := loadVolume(ctx, image)
+		if err != nil {
+			return DescribeRestoreError(description, gangpb.ImageDirectory, err)
+		}
+		j.volume.mu.Lock()
+		j.volume.newestReference, j.volume.committed = saved.Reference, j.describeCopies(saved, description.Addresses)
+		j.volume.mu.Unlock()
+		j.importVolume(loaded)
+	}
+	return nil
+}
+
+// loadedVolume is the image of a volume that this host may import.
+type loadedVolume struct {
+	image *store.Image
+	// objects has its own handle of image.
+	objects *jobfs.VolumeImage
+}
+
+// loadVolume takes ownership of image.
+func loadVolume(ctx context.Context, image *store.Image) (*loadedVolume, error) {
+	loaded := &loadedVolume{image: image}
+	handle, err := image.Reopen()
+	if err == nil {
+		loaded.objects, err = jobfs.LoadVolumeImage(ctx, handle)
+	}
+	if err != nil {
+		image.Close()
+		return nil, err
+	}
+	return loaded, nil
+}
+
+func (l *loadedVolume) close() {
+	if l != nil {
+		l.image.Close()
+		l.objects.Close()
+	}
+}
+
+// importVolume takes ownership of loaded, and fetches its blocks in the background. The next save needs
+// them all, and reports it if one cannot be read.
+func (j *job) importVolume(loaded *loadedVolume) {
+	loaded.image.WaitForSources()
+	j.volume.Import(loaded.objects)
+	j.actions.Go(func() {
+		defer loaded.image.Close()
+		_ = loaded.image.Fetch(pacing.WithClass(j.ctx, pacing.Save))
+	})
+}
+
+// describeCopies lists the addresses of the holders of saved, but for this host.
+func (j *job) describeCopies(saved *gangpb.SavedImage, addresses map[string]*gangpb.HostAddress) *workerpb.VolumeCopies {
+	copies := &workerpb.VolumeCopies{Reference: saved.Reference}
+	for _, holder := range saved.Holders {
+		if address := addresses[holder.Host].GetControl(); address != "" && holder.Host != j.config.Name {
+			copies.Addresses = append(copies.Addresses, address)
+		}
+	}
+	return copies
+}
+
+// recordSavedOperation takes the newest cut that is known to have committed.
+func (v *volume) recordSavedOperation(operation uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if copies := v.pinned[operation]; copies != nil {
+		v.committed = copies
+	}
+	maps.DeleteFunc(v.pinned, func(pinnedOperation uint64, _ *workerpb.VolumeCopies) bool { return pinnedOperation <= operation })
+}
+
+// recordImage records that image, which descends from base, is the volume's newest.
+func (v *volume) recordImage(image, base *store.Image) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if base == nil || !bytes.Equal(base.GetReference(), v.newestReference) {
+		v.committed = nil
+		clear(v.pinned)
+	}
+	v.newestReference = image.GetReference()
+}
+
+// WriteVolume stores snapshot in blocks and ends it. It returns a handle of the image, and the bytes that
+// it added.
+func WriteVolume(ctx context.Context, blocks *store.Store, jobID string, snapshot *jobfs.VolumeSnapshot) (*store.Image, uint64, error) {
+	return writeVolume(ctx, &imageSeries{store: blocks, jobID: jobID}, snapshot, func(_, _ *store.Image) {})
+}
+
+// writeVolume calls record with the new image and its base before a later snapshot is written.
+func writeVolume(ctx context.Context, images *imageSeries, snapshot *jobfs.VolumeSnapshot, record func(image, base *store.Image)) (written *store.Image, storedBytes uint64, err error) {
+	err = snapshot.Write(ctx, func(baseImage jobfs.Image, fill func(sparse.Writer) error) (jobfs.Image, error) {
+		base, _ := baseImage.(*store.Image)
+		writer, err := images.store.NewWriter(ctx, images.jobID, base, store.WriterOptions{StreamTo: images.streamTo})
+		if err != nil {
+			return nil, err
+		}
+		defer writer.Abort()
+		if err := fill(writer); err != nil {
+			return nil, err
+		}
+		if written, err = writer.Finish(ctx); err != nil {
+			return nil, err
+		}
+		handle, err := written.Reopen()
+		if err != nil {
+			written.Close()
+			return nil, err
+		}
+		record(written, base)
+		storedBytes = writer.GetStoredBytes()
+		return handle, nil
+	})
+	return written, storedBytes, err
+}
+
+// captureVolume takes the snapshot of a cut. All ranks are frozen or have exited.
+func (j *job) captureVolume(current *operation) (err error) {
+	if j.volume != nil {
+		current.volumeSnapshot, err = j.volume.Snapshot()
+		for _, m := range j.listMembers() {
+			current.volumeRanks = append(current.volumeRanks, m.index)
+		}
+	}
+	return err
+}
+
+// selectReplica returns the replica of one of ranks: the volume's previous one if possible, which has
+// most of its blocks.
+func (v *volume) selectReplica(plan *gangpb.CheckpointPlan, ranks []int) string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !slices.ContainsFunc(ranks, func(rank int) bool { return plan.RankReplicas[rank] == v.replica }) {
+		v.replica = plan.RankReplicas[slices.Min(ranks)]
+	}
+	return v.replica
+}
+
+// startVolume saves the cut's snapshot of the volume in the background. It streams nothing while it
+// writes, because the final snapshot of a migration would wait for that paced stream.
+func (s *saver) startVolume() {
+	snapshot, j := s.current.volumeSnapshot, s.job
+	if snapshot == nil {
+		return
+	}
+	if len(s.current.volumeRanks) == 0 {
+		s.tasks.Go(func() error { return fmt.Errorf("host %s has files of the job directory but no rank", j.config.Name) })
+		return
+	}
+	replica := j.volume.selectReplica(s.plan, s.current.volumeRanks)
+	write := func(ctx context.Context, _ string) (*store.Image, uint64, error) {
+		return writeVolume(ctx, j.newImageSeries(), snapshot, j.volume.recordImage)
+	}
+	s.startImage("files of host "+j.config.Name, replica, write, func(saved *gangpb.SavedImage) {
+		s.result.DirectoryVolume = saved
+		j.volume.mu.Lock()
+		defer j.volume.mu.Unlock()
+		j.volume.pinned[s.current.number] = j.describeCopies(saved, s.plan.Addresses)
+	})
+}
+
+// exportVolume adds the volume to the image of one moving rank, if no rank stays on this host.
+func (j *job) exportVolume(current *operation, isFinal bool, result *workerpb.Result) error {
+	if len(current.series) == 0 || len(current.series) < len(j.listMembers()) {
+		return nil
+	}
+	snapshot, err := j.volume.Snapshot()
+	if snapshot == nil {
+		return err
+	}
+	carrier, images := current.series[slices.Min(slices.Collect(maps.Keys(current.series)))], j.newImageSeries()
+	if isFinal {
+		images.streamTo = carrier.destinationAddress
+	}
+	image, storedBytes, err := writeVolume(current.ctx, images, snapshot, j.volume.recordImage)
+	if err != nil {
+		return classifyStoreError(err)
+	}
+	current.update(func() { current.cleanups = append(current.cleanups, image.Close) })
+	index := slices.IndexFunc(result.Images, func(exported *workerpb.RankImage) bool { return int(exported.Rank) == carrier.index })
+	if index < 0 {
+		return fmt.Errorf("operation %d has no image of %s to carry the host's files", current.number, j.formatVM(carrier.index))
+	}
+	j.volume.mu.Lock()
+	defer j.volume.mu.Unlock()
+	result.StoredBytes += storedBytes
+	result.Images[index].Volume = &workerpb.MovingVolume{Reference: image.GetReference(), Committed: j.volume.committed}
+	return nil
+}
+
+// receiveVolume copies the blocks of a moving volume that only the source has. The others stay with
+// the holders of the job's checkpoint until the move is over.
+func (j *job) receiveVolume(ctx context.Context, current *operation, rankImages []*workerpb.RankImage, sourceAddress string) error {
+	previous := current.arrivingVolume
+	current.arrivingVolume = nil
+	defer previous.close()
+	index := slices.IndexFunc(rankImages, func(image *workerpb.RankImage) bool { return image.Volume != nil })
+	if index < 0 {
+		return nil
+	}
+	moving := rankImages[index].Volume
+	sources := append([]string{sourceAddress}, moving.Committed.GetAddresses()...)
+	image, err := j.config.Store.OpenImage(ctx, j.id, moving.Reference, sources)
+	if err != nil {
+		return err
+	}
+	if current.arrivingVolume, err = loadVolume(ctx, image); err != nil {
+		return err
+	}
+	if len(moving.Committed.GetAddresses()) == 0 {
+		return image.Fetch(ctx)
+	}
+	if previous != nil {
+		return fetchChanges(ctx, image, previous.image)
+	}
+	committed, err := j.config.Store.OpenImage(ctx, j.id, moving.Committed.Reference, sources)
+	if err != nil {
+		return err
+	}
+	defer committed.Close()
+	return fetchChanges(ctx, image, committed)
+}
+
+// fetchChanges reads what image does not share with older, so that the local store has it.
+func fetchChanges(ctx context.Context, image, older *store.Image) error {
+	changes, err := image.ListChanges(ctx, older)
+	if err != nil {
+		return err
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(sparse.ParallelReadCount)
+	for _, changed := range changes {
+		for offset := changed.Offset; offset < changed.End() && ctx.Err() == nil; offset += sparse.MaxOverlayBytes {
+			readers.Go(func() error {
+				return image.ReadAt(ctx, make([]byte, min(sparse.MaxOverlayBytes, changed.End()-offset)), offset)
+			})
+		}
+	}
+	return readers.Wait()
+}
+
+// placeVolume completes the move of a volume, on its source and on its destination.
+func (j *job) placeVolume(current *operation) {
+	if current.arrivingVolume != nil {
+		j.importVolume(current.arrivingVolume)
+		current.arrivingVolume = nil
+	}
+	if len(j.listMembers()) == 0 {
+		j.volume.Clear()
+	}
+}
+
+func (j *job) recordDirectoryFailure(description *gangpb.Job, err error) {
+	if errors.Is(err, store.ErrLost) {
+		err = DescribeRestoreError(description, gangpb.ImageDirectory, err)
+	}
+	j.recordFailure(err)
+}
+
+func (j *job) recordFatalFailure(err error) {
+	j.recordFailure(stepfailure.New(workerpb.Fatal, err))
+}

@@ -1,0 +1,235 @@
+package vm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+)
+
+const guestInitPID = 1
+
+// freezer stops a process tree that forks, executes and exits meanwhile.
+//
+// It walks the tree again and again until a walk finds every thread already stopped. A walk visits
+// children only once their parent has stopped, because a parent in vfork cannot stop before its
+// child has called execve.
+type freezer struct {
+	vm      *VM
+	tracer  *ptrace.Tracer
+	threads map[int]*ptrace.Thread // by host TID
+	vdsos   map[int]ptrace.VDSO    // by host TID
+	waits   map[int]ptrace.Wait    // by host TID
+
+	// The results of the current walk.
+	processes  []*process
+	seized     []*ptrace.Thread
+	isUnstable bool
+}
+
+// Freeze stops every thread of the VM. After an error the VM runs on, unless the error is ErrExited.
+func (vm *VM) Freeze(ctx context.Context) (*Frozen, error) {
+	vm.freezeMu.Lock()
+	defer vm.freezeMu.Unlock()
+	return vm.freezeLocked(ctx)
+}
+
+func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
+	tracer, err := vm.startTracer()
+	if err != nil {
+		return nil, err
+	}
+	f := &freezer{vm: vm, tracer: tracer, threads: map[int]*ptrace.Thread{}, vdsos: map[int]ptrace.VDSO{}, waits: map[int]ptrace.Wait{}}
+	err = tracer.Do(func() error {
+		if err := f.stopTree(ctx); err != nil {
+			return errors.Join(err, f.abort())
+		}
+		vm.waits = f.waits
+		return nil
+	})
+	if err != nil {
+		vm.closeTracer()
+		if errors.Is(err, ptrace.ErrClosed) {
+			err = ErrExited
+		}
+		return nil, fmt.Errorf("freeze: %w", err)
+	}
+	return &Frozen{vm: vm, tracer: tracer, processes: f.processes}, nil
+}
+
+func (vm *VM) startTracer() (*ptrace.Tracer, error) {
+	vm.mu.Lock()
+	defer vm.mu.Unlock()
+	switch {
+	case vm.hasExited():
+		return nil, ErrExited
+	case vm.tracer != nil:
+		return nil, errors.New("freeze: the VM is already frozen")
+	}
+	vm.tracer = ptrace.NewTracer()
+	return vm.tracer, nil
+}
+
+func (f *freezer) stopTree(ctx context.Context) error {
+	for {
+		f.processes, f.seized, f.isUnstable = nil, nil, false
+		walkError := f.walkTree()
+		if err := errors.Join(walkError, f.tracer.WaitForStops(ctx, f.seized), f.normalizeSeized()); err != nil {
+			return err
+		}
+		if len(f.seized) == 0 && !f.isUnstable {
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *freezer) walkTree() error {
+	pids, err := procfs.ListChildren(f.vm.sandbox.GetInitPID())
+	if err != nil && !procfs.IsProcessGone(err) {
+		return err
+	}
+	// The list can miss a child while others exit, so the main process is looked up directly.
+	if status, err := procfs.ReadStatus(f.vm.pid); procfs.IsProcessGone(err) || status.GuestTID != sandbox.MainPID && err == nil ||
+		status.IsZombie && status.ThreadCount <= 1 {
+		return ErrExited
+	}
+	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == f.vm.pid })
+	return f.visitProcesses(append([]int{f.vm.pid}, pids...), guestInitPID)
+}
+
+func (f *freezer) visitProcesses(pids []int, parentPID int32) error {
+	for _, pid := range pids {
+		if err := f.visitProcess(pid, parentPID); procfs.IsProcessGone(err) {
+			f.isUnstable = true
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isKilled reports whether SIGKILL or another thread's exit_group has ended the stop of a thread.
+// The kernel wakes the other threads before the main thread becomes a zombie.
+func isKilled(thread *ptrace.Thread) bool {
+	stat, _ := proctree.ReadStat(thread.TID)
+	return stat.State != 't'
+}
+
+func (f *freezer) visitProcess(pid int, parentPID int32) error {
+	tids, err := procfs.ListThreads(pid)
+	if err != nil {
+		return err
+	}
+	seizedCount := len(f.seized)
+	p := &process{pid: pid, parentPID: parentPID}
+	for _, tid := range tids {
+		if thread := f.threads[tid]; thread == nil || !thread.IsStopped() {
+			if err := f.seizeThread(tid); err != nil {
+				return err
+			}
+		} else if tid == pid {
+			p.threads = slices.Insert(p.threads, 0, thread)
+		} else {
+			p.threads = append(p.threads, thread)
+		}
+	}
+	if len(f.seized) > seizedCount {
+		return nil
+	}
+	if p.status, err = procfs.ReadStatus(pid); err != nil {
+		return err
+	}
+	switch isZombie := p.status.IsZombie; {
+	case isZombie && len(p.threads) > 0 && len(p.threads) == p.status.ThreadCount-1 && !slices.ContainsFunc(p.threads, isKilled):
+		return newUnsupportedError("process %d, whose main thread has exited before its other threads", p.status.GuestTID)
+	case isZombie && p.status.ThreadCount == 1 && p.status.TracerTID == 0 && parentPID != guestInitPID:
+		f.processes = append(f.processes, p)
+		return nil
+	case isZombie || len(p.threads) == 0 || len(p.threads) != p.status.ThreadCount:
+		f.isUnstable = true
+		return nil
+	}
+	p.vdso = f.vdsos[pid]
+	f.processes = append(f.processes, p)
+	children, err := procfs.ListChildren(pid)
+	if err != nil {
+		return err
+	}
+	return f.visitProcesses(children, p.getGuestPID())
+}
+
+// seizeThread attaches to a thread unless it is exiting.
+func (f *freezer) seizeThread(tid int) error {
+	delete(f.threads, tid)
+	err := f.vm.view.GuardAttach(tid, func() error { return f.attachThread(tid) })
+	if errors.Is(err, fileview.ErrThreadBusy) {
+		f.isUnstable = true
+		return nil
+	}
+	return err
+}
+
+func (f *freezer) attachThread(tid int) error {
+	thread, seizeError := f.tracer.Seize(tid)
+	if seizeError == nil {
+		f.threads[tid], f.seized = thread, append(f.seized, thread)
+		return nil
+	}
+	status, err := procfs.ReadStatus(tid)
+	switch {
+	case err != nil:
+		return err
+	case status.IsZombie || status.TracerTID == unix.Gettid():
+		return nil
+	case status.TracerTID != 0:
+		return newExternalError("thread %d, which a debugger traces", status.GuestTID)
+	}
+	// execve gives the leader's ID to another thread, so the failure may concern a thread that is gone.
+	if thread, err = f.tracer.Seize(tid); err == nil {
+		f.threads[tid], f.seized = thread, append(f.seized, thread)
+	}
+	return err
+}
+
+func (f *freezer) normalizeSeized() error {
+	for _, thread := range f.seized {
+		if !thread.IsStopped() {
+			continue
+		}
+		vdso, err := ptrace.FindVDSO(thread.TID)
+		if err == nil {
+			f.vdsos[thread.TID] = vdso
+			f.waits[thread.TID], err = thread.Normalize(vdso, f.vm.waits[thread.TID])
+		}
+		if err != nil && thread.IsStopped() {
+			return err
+		}
+	}
+	return nil
+}
+
+// abort resumes the threads that have stopped. The end of the tracer releases the others.
+func (f *freezer) abort() error {
+	var errs []error
+	for tid, thread := range f.threads {
+		errs = append(errs, thread.Resume(f.vdsos[tid]))
+	}
+	for tid, wait := range f.vm.waits {
+		if _, found := f.waits[tid]; !found {
+			f.waits[tid] = wait
+		}
+	}
+	f.vm.waits = f.waits
+	return errors.Join(errs...)
+}

@@ -1,0 +1,99 @@
+package vm
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
+)
+
+// jobPipe is an open named pipe of the job directory. Its name belongs to the job directory, and its
+// buffer to this VM's kernel. Only the guest opens it, because an open makes requests to the file system.
+type jobPipe struct {
+	path   string
+	file   *vmpb.File
+	buffer *vmpb.Inode
+	// byteCount is the length of the buffer, which only a descriptor that is open for reading can copy.
+	byteCount int
+}
+
+// describeJobPipe returns the same File for all descriptors of a pipe. One that was unlinked becomes
+// an anonymous pipe, because the job directory is not told that a pipe is open, and has freed its inode.
+func (c *fileCapture) describeJobPipe(reference fileReference) *vmpb.File {
+	if pipe := c.jobPipes[reference.key]; pipe != nil {
+		return pipe.file
+	}
+	state := c.snapshot.state
+	pipe := &jobPipe{path: reference.path, buffer: &vmpb.Inode{Mode: unix.S_IFIFO | 0o600}}
+	if strings.HasSuffix(reference.path, deletedSuffix) {
+		pipe.file = &vmpb.File{Kind: vmpb.File_KIND_SAVED, Inode: uint64(len(state.Inodes))}
+		state.Inodes = append(state.Inodes, pipe.buffer)
+	} else {
+		pipe.file = &vmpb.File{Kind: vmpb.File_KIND_JOB, Path: []byte(reference.path), Inode: reference.key.inode}
+		state.JobPipes = append(state.JobPipes, &vmpb.JobPipe{File: pipe.file, Buffer: pipe.buffer})
+	}
+	c.jobPipes[reference.key] = pipe
+	return pipe.file
+}
+
+// capture saves what descriptor number of process pid, which has the status flags flags, shows of the buffer.
+func (p *jobPipe) capture(pid, number int, flags uint32) error {
+	file, err := fetchDescriptor(pid, number)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	capacity, capacityError := unix.FcntlInt(uintptr(file), unix.F_GETPIPE_SZ, 0)
+	byteCount, lengthError := unix.IoctlGetInt(int(file), unix.TIOCINQ)
+	if err := errors.Join(capacityError, lengthError); err != nil {
+		return fmt.Errorf("get the capacity and the length of the named pipe %s: %w", p.path, err)
+	}
+	p.buffer.PipeCapacity, p.byteCount = uint32(capacity), byteCount
+	switch {
+	case flags&unix.O_DIRECT != 0 && byteCount > 0:
+		return newTransientError("unread packets in %s, which has O_DIRECT", p.path)
+	case flags&unix.O_ACCMODE == unix.O_WRONLY || len(p.buffer.PipeContents) == byteCount:
+		return nil
+	}
+	return copyPipeBuffer(file, p.path, p.buffer)
+}
+
+// checkJobPipes verifies that every buffer was copied.
+func (c *fileCapture) checkJobPipes() error {
+	for _, pipe := range c.jobPipes {
+		if len(pipe.buffer.PipeContents) != pipe.byteCount {
+			return newTransientError("the named pipe %s, which holds %d bytes and has no reader", pipe.path, pipe.byteCount)
+		}
+	}
+	return nil
+}
+
+// loadJobPipes fills each pipe, and keeps both of its ends open so that the guest's opens do not block.
+func (r *Restoration) loadJobPipes() error {
+	for _, pipe := range r.state.JobPipes {
+		if pipe.GetBuffer().GetPipeCapacity() == 0 {
+			continue // It is open only with O_PATH.
+		}
+		path, opener := r.files.jobPaths[newJobFileKey(pipe.File, unix.O_RDWR)], r.listLiveRestorers()[0]
+		var opening, closing ptrace.Batch
+		opened := opening.Add("open "+path, unix.SYS_OPENAT, currentDirectory, opening.PutBytes([]byte(path)), unix.O_RDWR|unix.O_NONBLOCK)
+		if err := opener.run(&opening); err != nil {
+			return err
+		}
+		file, err := fetchDescriptor(opener.pid, int(opened.Result))
+		if err != nil {
+			return err
+		}
+		r.files.pipes = append(r.files.pipes, file)
+		closing.Add("close "+path, unix.SYS_CLOSE, opened.Result)
+		if err := errors.Join(fillPipe(file, pipe.Buffer), opener.run(&closing)); err != nil {
+			return &os.PathError{Op: "restore named pipe", Path: path, Err: err}
+		}
+	}
+	return nil
+}

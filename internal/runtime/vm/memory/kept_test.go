@@ -1,0 +1,44 @@
+package memory
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+func TestKeptPagesHoldUnchangedChunksWithinThePool(t *testing.T) {
+	const chunkCount, poolChunkCount = 6, 4
+	for changedCount, expectedCount := range map[uint64]int{0: poolChunkCount, 3: 3, chunkCount: 0} {
+		f := newFixture(t, withTracking, poolChunkCount*chunkSize)
+		// The mapping starts and ends within a chunk.
+		mapping := Mapping{Start: arenaStart + 3*pageSize, End: arenaStart + chunkCount*chunkSize - pageSize}
+		f.mapAnonymous(mapping.Start, mapping.End-mapping.Start)
+		f.fill(mapping.Start, mapping.End-mapping.Start, 1)
+		saved, imageOffset := f.readMemory(mapping), sparse.GetRegion(testRegion).Offset+mapping.Start
+		if changedBytes := min(changedCount*chunkSize, mapping.End-arenaStart); changedBytes > 0 {
+			f.fill(mapping.Start, arenaStart+changedBytes-mapping.Start, 2)
+		}
+
+		kept := NewKeptPages(f.pool)
+		kept.Add(t.Context(), f.process.Pid, testRegion, []sparse.Extent{mapping.getExtent()}, false, func(_ context.Context, page []byte, offset uint64) bool {
+			return bytes.HasPrefix(saved[offset-imageOffset:], page)
+		})
+		keptCount := 0
+		for chunk := range (pageSet{mapping.getExtent()}).split(chunkSize) {
+			// A read may start anywhere in a chunk.
+			buffer, position := make([]byte, chunk.Length-pageSize), chunk.Offset+pageSize-mapping.Start
+			if !kept.CopyTo(buffer, imageOffset+position) {
+				continue
+			}
+			if keptCount++; !bytes.HasPrefix(saved[position:], buffer) {
+				t.Errorf("with %d changed chunks, the one at %#x is kept and differs from the image", changedCount, chunk.Offset)
+			}
+		}
+		kept.Release()
+		if keptCount != expectedCount || len(f.pool.free) != poolChunkCount {
+			t.Errorf("with %d changed chunks, %d were kept and %d blocks are free, expected %d and %d", changedCount, keptCount, len(f.pool.free), expectedCount, poolChunkCount)
+		}
+	}
+}

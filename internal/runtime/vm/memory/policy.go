@@ -1,0 +1,196 @@
+package memory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// journal/memory-capture.md has the measurements behind these values.
+const (
+	// chunkSize is the unit of decisions. It is a huge page, which protection never divides.
+	chunkSize = 2 << 20
+	// minTrackedBytes is the size below which a mapping is always copied.
+	minTrackedBytes = 256 << 10
+	// hotShareDivisor: once more than 1/hotShareDivisor of a chunk's pages are written between two
+	// captures, their write faults cost more than a copy of the chunk.
+	hotShareDivisor = 3
+	// sampleCount pages of an unprotected chunk are compared between captures.
+	sampleCount = 16
+	// A chunk becomes tracked if at most this many samples changed. A huge page is cheaper to copy,
+	// and splitting it slows the process.
+	maxChangedSampleCount     = 4
+	maxChangedHugeSampleCount = 1
+	// A chunk that proved hot under protection stays unprotected for 2^failureCount captures. Samples
+	// alone would protect it again at once if it is rewritten with equal values.
+	maxFailureCount = 6
+	// In a migration, an unprotected page costs a transfer, which takes about three times as long as a
+	// fault. So a live capture protects every chunk unless more than this many sixteenths of it changed.
+	maxLiveChangedSampleCount = 11
+	// A chunk that changed more than that counts as rewritten for minRewrittenTime. A shorter interval
+	// between two captures would fall within one sweep of a model over its arrays.
+	minRewrittenTime = 2 * time.Second
+)
+
+type chunkMode uint8
+
+const (
+	chunkIsNew     chunkMode = iota // Not seen before.
+	chunkIsSampled                  // Unprotected, with the hashes of its samples.
+	chunkIsTracked                  // Protected at every capture.
+	chunkIsHot                      // Unprotected until its backoff ends.
+)
+
+type chunk struct {
+	mode         chunkMode
+	failureCount uint8
+	// isStable is set while a chunk that was tracked at a checkpoint remains so.
+	isStable     bool
+	backoffCount uint8
+	sampleHashes [sampleCount]uint32
+	// rewriteTime is when a capture last found that most of the chunk had changed.
+	rewriteTime time.Time
+}
+
+// pageReader reads a batch of pages.
+type pageReader interface {
+	readPages(pages pageSet, buffer []byte) error
+}
+
+// policy decides for each chunk between write protection and a plain copy. A chunk is protected
+// only after samples have shown that it changes little, because a write to a protected huge page
+// splits it, and a process that rewrites all its memory would lose more to faults than to copies.
+type policy struct {
+	chunks map[uint64]chunk // By address.
+}
+
+// decision lists whole chunks.
+type decision struct {
+	protect, unprotect pageSet
+}
+
+// decide advances every chunk that has populated pages, and forgets the others. For a live capture
+// it also protects chunks that were never seen, because pre-copy gains nothing without protection.
+func (p *policy) decide(pages pageStates, reader pageReader, isLive bool) decision {
+	var result decision
+	now := time.Now()
+	chunks := make(map[uint64]chunk, len(p.chunks))
+	sampler := sampler{reader: reader, populated: pages.populated}
+	for piece := range pages.populated.split(chunkSize) {
+		extent := sparse.Extent{Offset: piece.Offset - piece.Offset%chunkSize, Length: chunkSize}
+		if _, isDecided := chunks[extent.Offset]; isDecided {
+			continue
+		}
+		state := p.chunks[extent.Offset]
+		populatedBytes := pages.populated.countBytesWithin(extent)
+		writtenBytes := populatedBytes - min(populatedBytes, pages.protected.countBytesWithin(extent))
+		switch {
+		case isLive && state.isRewritten(now):
+		case isLive && state.mode == chunkIsTracked && writtenBytes*sampleCount > populatedBytes*maxLiveChangedSampleCount:
+			state.mode, state.sampleHashes, state.rewriteTime = chunkIsSampled, sampler.hashSamples(extent.Offset), now
+			result.unprotect.add(extent)
+		case !isLive && state.mode == chunkIsTracked && writtenBytes > populatedBytes/hotShareDivisor:
+			state.markHot()
+			result.unprotect.add(extent) // This also lets khugepaged restore a huge page.
+		case !isLive && state.mode == chunkIsHot && state.backoffCount > 0:
+			state.backoffCount--
+		case state.mode == chunkIsNew && isLive:
+			state.mode = chunkIsTracked
+		case state.mode != chunkIsTracked:
+			state.recordSamples(sampler.hashSamples(extent.Offset), getSampleLimit(isLive, pages.huge.overlaps(extent)), now)
+		}
+		if state.mode == chunkIsTracked && writtenBytes > 0 {
+			result.protect.add(extent)
+		}
+		state.isStable = state.mode == chunkIsTracked && (state.isStable || !isLive)
+		chunks[extent.Offset] = state
+	}
+	p.chunks = chunks
+	return result
+}
+
+// listChunks returns the chunks for which isSelected is true.
+func (p *policy) listChunks(isSelected func(chunk) bool) (selected pageSet) {
+	for _, address := range slices.Sorted(maps.Keys(p.chunks)) {
+		if isSelected(p.chunks[address]) {
+			selected.add(sparse.Extent{Offset: address, Length: chunkSize})
+		}
+	}
+	return selected
+}
+
+// markStable starts with the chunks of pages as tracked.
+func (p *policy) markStable(pages pageSet) {
+	p.chunks = map[uint64]chunk{}
+	for piece := range pages.split(chunkSize) {
+		p.chunks[piece.Offset-piece.Offset%chunkSize] = chunk{mode: chunkIsTracked, isStable: true}
+	}
+}
+
+func (c *chunk) markHot() {
+	c.mode, c.failureCount = chunkIsHot, min(c.failureCount+1, maxFailureCount)
+	c.backoffCount = 1<<c.failureCount - 2 // Sampling takes two more captures.
+}
+
+func (c *chunk) isRewritten(now time.Time) bool {
+	return c.mode != chunkIsTracked && now.Sub(c.rewriteTime) < minRewrittenTime
+}
+
+// getSampleLimit returns how many samples of a chunk may change if it is to be protected.
+func getSampleLimit(isLive, isHuge bool) int {
+	switch {
+	case isLive:
+		return maxLiveChangedSampleCount
+	case isHuge:
+		return maxChangedHugeSampleCount
+	default:
+		return maxChangedSampleCount
+	}
+}
+
+func (c *chunk) recordSamples(hashes [sampleCount]uint32, limit int, now time.Time) {
+	changedCount := 0
+	for index, hash := range hashes {
+		if hash != c.sampleHashes[index] {
+			changedCount++
+		}
+	}
+	if c.mode == chunkIsSampled && changedCount > maxLiveChangedSampleCount {
+		c.rewriteTime = now
+	}
+	if c.mode == chunkIsSampled && changedCount <= limit {
+		c.mode = chunkIsTracked
+	} else {
+		c.mode, c.sampleHashes = chunkIsSampled, hashes
+	}
+}
+
+// sampler hashes the same pseudorandom pages of a chunk at every capture.
+type sampler struct {
+	reader    pageReader
+	populated pageSet
+	buffer    [sampleCount * pageSize]byte
+}
+
+// hashSamples returns zero for a page that is unpopulated or cannot be read.
+func (s *sampler) hashSamples(chunkAddress uint64) (hashes [sampleCount]uint32) {
+	const stride = chunkSize / sampleCount
+	var pages pageSet
+	for start := chunkAddress; start < chunkAddress+chunkSize; start += stride {
+		// Fibonacci hashing keeps the samples out of phase with the strides of arrays.
+		pageIndex := (start / stride * 0x9e3779b97f4a7c15 >> 32) * (stride / pageSize) >> 32
+		if page := (sparse.Extent{Offset: start + pageIndex*pageSize, Length: pageSize}); s.populated.overlaps(page) {
+			pages = append(pages, page)
+		}
+	}
+	if s.reader.readPages(pages, s.buffer[:]) == nil {
+		for page, data := range pages.layOut(s.buffer[:]) {
+			hashes[(page.Offset-chunkAddress)/stride] = uint32(xxh3.Hash(data))
+		}
+	}
+	return hashes
+}

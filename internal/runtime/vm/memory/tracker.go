@@ -1,0 +1,285 @@
+// Package memory saves and restores the page contents of a process's private mappings.
+//
+// A capture copies every populated page that is not known to equal the base image. That knowledge
+// comes from asynchronous userfaultfd write protection, which costs the process a page fault for
+// each page that it writes, so only chunks that change little are protected.
+//
+// Invariants:
+//   - A page in base.clean that is registered and write-protected equals that base's image. The
+//     process can only remove protection. The tracker removes a page from the clean pages of every base
+//     and outstanding snapshot before it registers or protects it, and only Accept and SetBase add
+//     pages, so a discarded or failed capture loses no change.
+//   - The choice of chunks to protect affects speed only.
+//   - A page is protected before it is copied.
+//   - A capture leaves copy-on-write pages shared.
+//
+// Lock order: Tracker.mu, then Pool.mu.
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+const pageSize = sparse.PageSize
+
+// Mapping is the mapping of the addresses [Start, End).
+type Mapping struct {
+	Start, End uint64
+	// FileBacked selects only the pages that differ from the file.
+	FileBacked bool
+	// IsShared selects no pages, only the guard regions.
+	IsShared           bool
+	Readable, Writable bool
+}
+
+func (m Mapping) getExtent() sparse.Extent { return newExtent(m.Start, m.End) }
+
+// Options control one capture.
+type Options struct {
+	Series Series
+	// Pool holds the pages until Snapshot.WriteTo. It may be nil.
+	Pool *Pool
+	// Overflow is the writer that Snapshot.WriteTo will get. Pages for which Pool has no room go
+	// straight to it. If it is nil, such a capture fails.
+	Overflow sparse.Writer
+	// OmitsPages is for a migration. A Live capture then leaves out the memory that would change again
+	// before the process is frozen, and a capture of a frozen process all changed pages of large
+	// anonymous mappings, which Snapshot.ReadOverlay supplies.
+	OmitsPages bool
+	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
+	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
+	Live bool
+	// Quiesce returns once every system call that the process had begun has ended or been
+	// interrupted, as after a freeze and a resume. A Live capture calls it between protecting and
+	// copying, because direct I/O that has pinned a page writes it without a fault. If it is nil, a
+	// Live capture protects nothing, and the next capture copies the same pages again.
+	Quiesce func(context.Context) error
+	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
+	Sharing *Sharing
+	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
+	// proc_mem.force_override=ptrace, no other thread can read pages that the process cannot.
+	RunOnTracer func(func() error) error
+}
+
+// Tracker captures one process repeatedly. It is safe for concurrent use.
+type Tracker struct {
+	pid    int
+	region sparse.Extent
+
+	mu          sync.Mutex
+	features    scanFeatures
+	userfaultfd *userfaultfd // nil: no dirty tracking.
+	policy      policy
+	registered  pageSet // Registered with userfaultfd, unless the process has replaced the mapping since.
+	bases       [seriesCount]base
+}
+
+// NewTracker returns a tracker that stores the page at address A at offset A of the given region.
+//
+// It takes ownership of file, a userfaultfd that the process created with UserfaultfdFlags and on
+// which no handshake was made. If file is nil, the kernel is older than Linux 6.7 or the process
+// calls execve later, captures are still correct but copy every populated page.
+func NewTracker(pid int, file *os.File, region int) (*Tracker, error) {
+	tracker := &Tracker{pid: pid, region: sparse.GetRegion(region), features: probeScanFeatures()}
+	for index := range tracker.bases {
+		tracker.bases[index].saved = pageSet{{Length: sparse.RegionSize}}
+	}
+	if file == nil {
+		return tracker, nil
+	}
+	var err error
+	if tracker.userfaultfd, err = enableWriteTracking(file); err != nil {
+		file.Close()
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return nil, fmt.Errorf("track memory of PID %d: %w", pid, err)
+		}
+	}
+	return tracker, nil
+}
+
+// Close ends dirty tracking. An outstanding snapshot stays usable.
+func (t *Tracker) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.userfaultfd != nil {
+		t.userfaultfd.close()
+		t.userfaultfd = nil
+	}
+}
+
+// SetBase spares a restored process two full captures. The process is stopped, and its anonymous
+// mappings equal the base of the first snapshot, except for the omitted pages. stable is the result of
+// Snapshot.ListStablePages for that base. All arguments are sorted and disjoint.
+func (t *Tracker) SetBase(anonymous []Mapping, stable, omitted []sparse.Extent) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.userfaultfd == nil || !t.features.hasScan || len(stable) == 0 {
+		return nil
+	}
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer space.close()
+	t.registerMappingsLocked(anonymous, pageStates{populated: stable})
+	protected, err := space.protectWrittenPages(t.registered.intersect(stable))
+	t.policy.markStable(protected)
+	t.bases[CheckpointSeries].clean = protected.subtract(omitted)
+	return err
+}
+
+// Capture copies the pages of mappings that differ from the last accepted snapshot. mappings are
+// sorted, disjoint and page-aligned. The previous snapshot of the series must be accepted or discarded.
+func (t *Tracker) Capture(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	snapshot, err := t.captureLocked(ctx, mappings, options)
+	if err != nil {
+		return nil, fmt.Errorf("capture memory of PID %d: %w", t.pid, err)
+	}
+	t.bases[options.Series].outstanding = snapshot
+	return snapshot, nil
+}
+
+func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options Options) (*Snapshot, error) {
+	if t.bases[options.Series].outstanding != nil {
+		return nil, errors.New("the previous snapshot is neither accepted nor discarded")
+	}
+	if err := validateMappings(mappings); err != nil {
+		return nil, err
+	}
+	// The files are opened each time, because they refer to an address space, which execve replaces.
+	space, err := openAddressSpace(t.pid, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	// A running process may fork at any time.
+	space.access = readAccess{mayShare: options.Live || options.Sharing != nil, shared: options.Sharing.listPages(), runOnTracer: options.RunOnTracer}
+	pages, err := t.selectPagesLocked(ctx, space, mappings, options)
+	if err != nil {
+		space.close()
+		return nil, err
+	}
+	snapshot := t.planSnapshotLocked(space, pages, options)
+	if options.Live {
+		snapshot.liveSpace = space
+		return snapshot, nil
+	}
+	defer space.close()
+	if err := snapshot.stagePages(ctx, space.readPages, options.Overflow); err != nil {
+		snapshot.releaseBlocks()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// planSnapshotLocked returns a snapshot whose batches are not read yet.
+func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, options Options) *Snapshot {
+	previous := &t.bases[options.Series]
+	snapshot := &Snapshot{
+		tracker: t, series: options.Series, stagedPages: stagedPages{pool: options.Pool, imageOffset: t.region.Offset},
+		access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
+		removed: previous.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
+	}
+	changed := pages.populated.subtract(previous.clean)
+	if options.OmitsPages {
+		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
+	}
+	if options.OmitsPages && options.Live {
+		now := time.Now()
+		tracked := t.policy.listChunks(func(c chunk) bool { return c.mode == chunkIsTracked })
+		rewritten := t.policy.listChunks(func(c chunk) bool { return c.isRewritten(now) })
+		snapshot.omittable, snapshot.omitted = snapshot.omitted.intersect(tracked), snapshot.omitted.subtract(tracked)
+		// Their older contents would only occupy the link.
+		snapshot.removed = snapshot.removed.union(snapshot.omitted.intersect(rewritten))
+	}
+	copied := changed.subtract(snapshot.omitted)
+	snapshot.clean, snapshot.changedBytes = pages.populated, copied.countBytes()
+	for _, batchPages := range copied.splitIntoBatches(blockSize) {
+		snapshot.batches = append(snapshot.batches, batch{pages: batchPages})
+	}
+	return snapshot
+}
+
+func validateMappings(mappings []Mapping) error {
+	var previousEnd uint64
+	for _, mapping := range mappings {
+		if mapping.Start < previousEnd || mapping.End <= mapping.Start || mapping.End > sparse.RegionSize || (mapping.Start|mapping.End)%pageSize != 0 {
+			return fmt.Errorf("mapping %#x-%#x is empty, unaligned, outside the region or starts before %#x", mapping.Start, mapping.End, previousEnd)
+		}
+		previousEnd = mapping.End
+	}
+	return nil
+}
+
+// selectPagesLocked reduces the clean pages to those that need no copy, and renews write protection.
+func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, mappings []Mapping, options Options) (pageStates, error) {
+	pages, err := space.scanMappings(mappings, t.features)
+	if err != nil {
+		return pageStates{}, err
+	}
+	var borrowed pageSet
+	if options.Sharing != nil {
+		borrowed = options.Sharing.borrowed
+		pages.populated = pages.populated.subtract(borrowed)
+	}
+	if t.userfaultfd == nil || !t.features.hasScan {
+		t.markAllChangedLocked()
+		return pages, nil
+	}
+	unwritten := pages.protected.intersect(t.registered)
+	t.reduceCleanLocked(func(clean pageSet) pageSet { return clean.intersect(unwritten) })
+	isLastCapture := options.OmitsPages && !options.Live
+	if isLastCapture || options.Live && options.Quiesce == nil {
+		return pages, nil
+	}
+	written, err := t.renewProtectionLocked(space, mappings, pages, options.Live)
+	if err != nil || !options.Live {
+		return pages, err
+	}
+	pages.populated = pages.populated.union(written.subtract(borrowed))
+	return pages, options.Quiesce(ctx)
+}
+
+// renewProtectionLocked returns the pages that it protected.
+func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping, pages pageStates, isLive bool) (pageSet, error) {
+	t.registerMappingsLocked(mappings, pages)
+	pages.populated = pages.populated.intersect(t.registered)
+	decision := t.policy.decide(pages, space, isLive)
+	for _, extent := range decision.unprotect.intersect(t.registered) {
+		_ = t.userfaultfd.unprotect(extent) // Protection that remains only costs faults.
+	}
+	written, err := space.protectWrittenPages(decision.protect.intersect(t.registered))
+	if err != nil {
+		t.markAllChangedLocked() // It is unknown which pages were protected.
+		return nil, err
+	}
+	t.markChangedLocked(written)
+	return written, nil
+}
+
+// registerMappingsLocked registers the anonymous mappings that are new, moved or replaced. A private
+// file mapping is never tracked: after MADV_DONTNEED, its pages would look unchanged.
+func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
+	unregistered := pages.populated.subtract(pages.registered.intersect(t.registered))
+	var kept, added pageSet
+	for _, mapping := range mappings {
+		extent := mapping.getExtent()
+		switch {
+		case mapping.FileBacked || mapping.IsShared:
+		case !unregistered.overlaps(extent):
+			kept.add(extent)
+		case extent.Length >= minTrackedBytes && t.userfaultfd.register(extent) == nil:
+			added.add(extent)
+		}
+	}
+	t.registered = t.registered.intersect(kept).union(added)
+	t.markChangedLocked(added) // Before Linux 6.13, a moved page keeps its protection bit.
+}

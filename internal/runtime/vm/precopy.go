@@ -1,0 +1,173 @@
+package vm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+
+	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// ForkBase begins a migration. From now on Precopy and SnapshotForMigration have a series of their own,
+// which starts at the last accepted Snapshot. Each series may have one snapshot outstanding.
+func (vm *VM) ForkBase() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.migrationSeries = memory.MigrationSeries
+	for _, tracked := range vm.trackers {
+		tracked.tracker.ForkBase()
+	}
+}
+
+// Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
+// of its work before the VM is frozen. The image cannot be resumed. It omits the memory that keeps
+// changing. WriteTo reads the other pages from the running VM, and must get the same writer.
+// The VM stops for a moment, without any copying.
+func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	return vm.captureRunning(ctx, writer, vm.migrationSeries)
+}
+
+// Presave is Precopy in the series of Snapshot, which then has less to copy while the VM is frozen.
+func (vm *VM) Presave(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	return vm.captureRunning(ctx, writer, memory.CheckpointSeries)
+}
+
+// CountChangedBytes estimates the memory that Snapshot would copy now.
+func (vm *VM) CountChangedBytes() uint64 {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	total := proctree.CountAnonymousBytes(vm.sandbox.GetInitPID())
+	for _, tracked := range vm.trackers {
+		total -= min(total, tracked.tracker.CountUnchangedBytes())
+	}
+	return total
+}
+
+func (vm *VM) captureRunning(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
+	snapshot, err := vm.capturePrecopy(ctx, writer, series)
+	if err != nil {
+		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie || vm.isExiting() {
+			err = ErrExited
+		}
+		return nil, fmt.Errorf("precopy: %w", err)
+	}
+	return snapshot, nil
+}
+
+// isExiting reports whether the main process has given up its address space, which is the first
+// thing that an exit releases. It becomes a zombie only later.
+func (vm *VM) isExiting() bool {
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", vm.pid))
+	return errors.Is(err, os.ErrNotExist)
+}
+
+func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
+	if vm.hasExited() {
+		return nil, ErrExited
+	}
+	c, err := vm.startCapture(writer, true)
+	if err != nil {
+		return nil, err
+	}
+	defer c.files.root.close()
+	if err := c.addRunningProcess(ctx, vm.pid, guestInitPID, sandbox.MainPID); err != nil {
+		c.snapshot.Discard()
+		return nil, err
+	}
+	c.addRunningMembers(ctx)
+	c.closeUnusedTrackers()
+	if err := c.findSharing(ctx); err != nil {
+		return nil, err
+	}
+	options := memory.Options{Series: series, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
+	for _, p := range c.processes {
+		options.Sharing = p.sharing
+		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
+		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
+			// The process has exited or called execve. Only a new tracker replaces its whole region.
+			vm.closeTrackers(func(pid int32) bool { return pid == p.saved.Pid })
+			p.saved.Mappings = nil
+			continue
+		}
+		if err != nil {
+			c.snapshot.Discard()
+			return nil, fmt.Errorf("capture the pages of process %d: %w", p.saved.Pid, err)
+		}
+		c.addPages(p, pages)
+	}
+	maps.Copy(vm.hostFiles, c.snapshot.hostFiles)
+	return c.snapshot, nil
+}
+
+// addRunningMembers adds the children of the init that lead a session.
+func (c *capture) addRunningMembers(ctx context.Context) {
+	pids, _ := procfs.ListChildren(c.vm.sandbox.GetInitPID())
+	for _, pid := range pids {
+		if pid != c.vm.pid {
+			_ = c.addRunningProcess(ctx, pid, guestInitPID, -1)
+		}
+	}
+}
+
+// addRunningProcess adds a process and its descendants. It may omit any process but the main one,
+// since the final snapshot has them all.
+func (c *capture) addRunningProcess(ctx context.Context, pid int, parentPID, parentSessionID int32) error {
+	status, err := procfs.ReadStatus(pid)
+	if err != nil {
+		return err
+	}
+	sessionID := int32(status.GuestSessionID)
+	if status.IsZombie || sessionID != parentSessionID && sessionID != int32(status.GuestTID) {
+		return fmt.Errorf("process %d is exiting or outside its parent's session", status.GuestTID)
+	}
+	if err := c.addProcess(&process{pid: pid, parentPID: parentPID, status: status}); err != nil {
+		return err
+	}
+	p := c.processes[len(c.processes)-1]
+	tracked, err := c.vm.findOrCreateTracker(p.process)
+	if err == nil {
+		p.tracker, p.saved.Region = tracked.tracker, tracked.region
+		err = errors.Join(c.captureAddressSpace(ctx, p), p.addMappingFlags(p.mappings))
+	}
+	if err != nil {
+		state := c.snapshot.state
+		c.processes, state.Processes = c.processes[:len(c.processes)-1], state.Processes[:len(state.Processes)-1]
+		return err
+	}
+	children, _ := procfs.ListChildren(pid)
+	for _, child := range children {
+		_ = c.addRunningProcess(ctx, child, p.saved.Pid, sessionID)
+	}
+	return nil
+}
+
+// interruptSystemCalls returns once every system call that the guest had begun has ended or been interrupted.
+func (vm *VM) interruptSystemCalls(ctx context.Context) error {
+	vm.freezeMu.Lock()
+	defer vm.freezeMu.Unlock()
+	vm.mu.Lock()
+	isFrozen := vm.tracer != nil
+	vm.mu.Unlock()
+	if isFrozen {
+		return nil
+	}
+	if vm.config.BeginFreeze != nil {
+		vm.config.BeginFreeze()
+		defer vm.config.EndFreeze()
+	}
+	frozen, err := vm.freezeLocked(ctx)
+	if err != nil {
+		return err
+	}
+	return frozen.resumeLocked()
+}

@@ -1,0 +1,99 @@
+package sandbox
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+)
+
+const (
+	// failurePath is where the guest library explains why it has killed the guest.
+	failurePath      = "/dev/shm/.gang-failure"
+	maxFailureLength = 1024
+	maxSampleCount   = 3
+)
+
+// Leftovers is what the end of a sandbox discards.
+type Leftovers struct {
+	// Processes were killed, and Files were in temporary directories, after the main process succeeded.
+	Processes, Files Sample
+	// SavedFiles were in the home directory, and have been copied below SavedDirectory in the working directory.
+	SavedFiles     Sample
+	SavedDirectory string
+	// Failure, unless it is empty, is a predicate that says why the guest failed, whatever its status.
+	Failure string
+}
+
+// Sample counts items, and names the first few.
+type Sample struct {
+	Count int
+	Names []string
+}
+
+func (s *Sample) add(name string) {
+	if s.Count++; s.Count <= maxSampleCount {
+		s.Names = append(s.Names, strconv.Quote(name))
+	}
+}
+
+func (s Sample) String() string {
+	if s.Count > len(s.Names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(s.Names, ", "), s.Count-len(s.Names))
+	}
+	return strings.Join(s.Names, ", ")
+}
+
+func readFailure() string {
+	file, err := os.OpenFile(failurePath, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	text, _ := io.ReadAll(io.LimitReader(file, maxFailureLength))
+	return strings.ToValidUTF8(string(text), "")
+}
+
+// listBackgroundDirectories returns the /proc directories of all processes but the init and the main one.
+func listBackgroundDirectories() (directories []string) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid > MainPID {
+			directories = append(directories, "/proc/"+entry.Name())
+		}
+	}
+	return directories
+}
+
+func listBackgroundProcesses() (processes Sample) {
+	for _, directory := range listBackgroundDirectories() {
+		if name, err := os.ReadFile(directory + "/comm"); err == nil {
+			processes.add(strings.TrimSpace(string(name)))
+		}
+	}
+	return processes
+}
+
+// hasWriterBelow reports whether a background process has a file below directory open for writing.
+func hasWriterBelow(directory string) bool {
+	for _, process := range listBackgroundDirectories() {
+		links, _ := filepath.Glob(process + "/fd/*")
+		for _, link := range links {
+			// The mode of the link shows the access mode of the descriptor.
+			info, err := os.Lstat(link)
+			if target, _ := os.Readlink(link); err == nil && info.Mode()&0o200 != 0 && pathname.IsWithin(target, directory) {
+				return true
+			}
+		}
+	}
+	return false
+}

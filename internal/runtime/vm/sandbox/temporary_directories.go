@@ -1,0 +1,112 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+)
+
+// savedHomeDirectory, in the working directory, receives the files of each sandbox's home directory.
+const savedHomeDirectory = "gang-home"
+
+var (
+	standardTemporaryDirectories = []string{"/tmp", "/dev/shm", "/var/tmp"}
+	// runtimeFiles matches the names that MPI, OpenMP and language runtimes leave in temporary directories.
+	runtimeFiles = regexp.MustCompile(`^(ompi\.|openmpi-sessions|pmix|prte\.|vader_segment|sm_segment|mpich_sh|Intel_MPI_|ucx_|psm|sem\.|__KMP_|__pycache__$|hsperfdata_)`)
+	cacheFiles   = regexp.MustCompile(`^(\.cache|__pycache__)$`)
+)
+
+// ListTemporaryDirectories returns the guest paths that get a private tmpfs, with the home directory last.
+func (c *Config) ListTemporaryDirectories() []string {
+	if home := c.getPrivateHome(); home != "" {
+		return append(slices.Clip(standardTemporaryDirectories), home)
+	}
+	return standardTemporaryDirectories
+}
+
+// getPrivateHome returns "" if another mount provides the home directory, or would be hidden by it.
+func (c *Config) getPrivateHome() string {
+	home := filepath.Clean(c.HomeDirectory)
+	containsHome := func(directory string) bool { return pathname.IsWithin(home, filepath.Clean(directory)) }
+	if !filepath.IsAbs(home) ||
+		slices.ContainsFunc(standardTemporaryDirectories, func(directory string) bool { return pathname.IsWithin(directory, home) }) ||
+		slices.ContainsFunc(slices.Concat(systemDirectories, []string{"/proc", "/sys", "/dev", generatedDirectory}), containsHome) ||
+		slices.ContainsFunc(c.Mounts, func(mount Mount) bool { return containsHome(mount.Target) }) {
+		return ""
+	}
+	return home
+}
+
+// collectFiles saves the files of the home directory that may be results, and lists all other temporary files.
+func (l *Leftovers) collectFiles(config *Config) (err error) {
+	home := config.getPrivateHome()
+	l.SavedDirectory = filepath.Join(savedHomeDirectory, cmp.Or(config.Hostname, "host"))
+	for _, root := range config.ListTemporaryDirectories() {
+		for _, path := range listTemporaryFiles(root, root == home) {
+			if relative := strings.TrimPrefix(path, root+"/"); root != home || strings.HasPrefix(relative, ".") {
+				l.Files.add(path)
+			} else if err == nil {
+				if err = copyFile(path, filepath.Join(config.WorkingDirectory, l.SavedDirectory, relative)); err == nil {
+					l.SavedFiles.add(path)
+				}
+			}
+		}
+	}
+	return err
+}
+
+// listTemporaryFiles returns the files in the temporary directory root that may matter, without entering mounts.
+func listTemporaryFiles(root string, isHome bool) (paths []string) {
+	omittedFiles := runtimeFiles
+	if isHome {
+		omittedFiles = cacheFiles
+	}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(root, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC || fileSystem.Flags&unix.ST_RDONLY != 0 {
+		return nil
+	}
+	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		var status unix.Statx_t
+		if err == nil {
+			err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+		}
+		isOmitted := err != nil || path != root && (status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || omittedFiles.MatchString(entry.Name()))
+		switch {
+		case isOmitted && entry != nil && entry.IsDir():
+			return fs.SkipDir
+		case !isOmitted && entry.Type().IsRegular() && (status.Size > 0 || isHome):
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+// copyFile does not block if a remaining process replaces either path by a named pipe.
+func copyFile(sourcePath, targetPath string) error {
+	source, err := os.OpenFile(sourcePath, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(targetPath), 0o755)); err != nil {
+		return err
+	}
+	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_NOFOLLOW|unix.O_NONBLOCK, info.Mode().Perm()|0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(target, source, info.Size())
+	return errors.Join(err, target.Close())
+}

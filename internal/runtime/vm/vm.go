@@ -1,0 +1,236 @@
+// Package vm runs an unmodified process tree in a sandbox, and checkpoints, restores and migrates
+// it from outside with ptrace.
+//
+// A VM's image holds a vmpb.State in region 1, the private pages of each process in a region of its
+// own, and the contents of the files that exist only inside the VM (image.go). It names read-only
+// files by their digests (host_files.go), and package hostfile keeps their contents.
+//
+// Invariants:
+//   - State that cannot be saved fails the snapshot with an UnsupportedError.
+//   - The calling process never opens, closes or looks up a file of the job directory, whose FUSE
+//     server it may be. The guest does that, by injected system calls.
+//   - A Frozen that was not resumed never runs again: if its tracer ends, the kernel kills it.
+//
+// Lock order: VM.captureMu, VM.freezeMu, the tracer's thread (Tracer.Do), then VM.mu.
+package vm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/storage/hostfile"
+)
+
+var (
+	// ErrExited reports that the main process has exited or was killed.
+	ErrExited = errors.New("the VM has exited")
+	// ErrIncompatibleHost reports that an image needs another CPU or mapped file than this host has.
+	ErrIncompatibleHost = errors.New("incompatible host")
+)
+
+// UnsupportedError reports guest state that cannot be saved.
+type UnsupportedError struct {
+	Feature string
+	// Transient says that such state usually lasts only briefly, so a later attempt may succeed.
+	Transient bool
+	// External says that the cause is usually outside the program, so a restart would remove it.
+	External bool
+}
+
+func (e *UnsupportedError) Error() string { return "cannot checkpoint " + e.Feature }
+
+func newUnsupportedError(format string, arguments ...any) error {
+	return &UnsupportedError{Feature: fmt.Sprintf(format, arguments...)}
+}
+
+func newTransientError(format string, arguments ...any) error {
+	return &UnsupportedError{Feature: fmt.Sprintf(format, arguments...), Transient: true}
+}
+
+func newExternalError(format string, arguments ...any) error {
+	return &UnsupportedError{Feature: fmt.Sprintf(format, arguments...), Transient: true, External: true}
+}
+
+// Config describes a VM.
+type Config struct {
+	Sandbox sandbox.Config
+	// Pool provides the staging memory of snapshots.
+	Pool *memory.Pool
+	// HostFiles holds the read-only files that the guest has mapped or open. The VMs of a job share it.
+	HostFiles *hostfile.Set
+	// JobDirectory is the guest path of a mount whose inode numbers are the same on every host.
+	// Its contents are not part of the VM's image.
+	JobDirectory string
+	// ResolveJobFiles, if set, is called before a restore opens files of JobDirectory. It replaces each
+	// path that no longer opens its inode, and sets IsResized.
+	ResolveJobFiles func(ctx context.Context, files []JobFile) error
+	// VolatilePaths are guest paths of files that are reopened and remapped by path. Their contents
+	// are neither saved nor compared.
+	VolatilePaths []string
+	// HasJobLocks, if set, reports whether the guest may hold locks that the server of JobDirectory keeps.
+	HasJobLocks func() bool
+	// IdentityTablePath, if set, is the host path of a file from fileview.CreateTableFile, which a
+	// restore fills for the guest library.
+	IdentityTablePath string
+	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
+	// accepts those of whose files it has copies.
+	MissingMounts []string
+	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
+	// owner of the seccomp listener release the threads that wait for it.
+	BeginFreeze, EndFreeze func()
+	// CountFlagChanges, if set, makes snapshots faster. It returns how many calls the seccomp listener
+	// has received because of Sandbox.NotifiesFlagChanges, and counts each before it runs.
+	CountFlagChanges func() uint64
+	// MemberCount is 0 unless the VM was started with LaunchMembers. AttachMember is called with the host
+	// PID of each member before it runs, also in a restore, and its descendants inherit what it sets.
+	MemberCount  int
+	AttachMember func(index, pid int) error
+}
+
+// VM is a running guest. One goroutine at a time may freeze it and use the Frozen; all other
+// methods are safe for concurrent use.
+type VM struct {
+	config  Config
+	sandbox *sandbox.Sandbox
+	pid     int
+	paths   pathClassifier
+	// seccompFilterCount is the number of filters that the guest did not install itself.
+	seccompFilterCount int
+	exited             chan struct{}
+	earlierCPUTimes    []CPUTime       // set by the restore, under mu
+	restoredSessions   map[int32]int32 // likewise; by guest TID
+
+	// Only the thread of the current tracer accesses these.
+	waits       map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID
+	externalIDs map[FileID]bool     // the files that are known to be external
+
+	diagnostics socketDiagnostics
+	view        fileview.View
+
+	captureMu sync.Mutex                // held by Snapshot and Precopy
+	trackers  map[int32]*trackedProcess // by guest PID
+	slots     map[inodeKey]uint32       // of the files in the last snapshot
+	hostFiles hostFileTable             // those of the last snapshot and of later precopies
+	// migrationSeries is that of checkpoints until ForkBase.
+	migrationSeries memory.Series
+
+	identities identityState
+
+	freezeMu sync.Mutex // held while the VM changes between running and frozen
+
+	mu     sync.Mutex
+	tracer *ptrace.Tracer // set while the VM is frozen
+}
+
+// Launch starts command in a new sandbox. onListener, which may be nil, receives the seccomp
+// listener before any guest code runs. The pipes and sockets of command.Files are external files.
+func Launch(ctx context.Context, config Config, command sandbox.Command, onListener func(*os.File)) (*VM, error) {
+	return launch(ctx, config, onListener, func(vm *VM) error { return vm.run(ctx, command) })
+}
+
+func launch(ctx context.Context, config Config, onListener func(*os.File), run func(*VM) error) (*VM, error) {
+	config.Sandbox.IsRestorable = true
+	box, err := sandbox.Start(ctx, config.Sandbox)
+	if err != nil {
+		return nil, err
+	}
+	if onListener != nil {
+		onListener(box.GetListener())
+	}
+	vm := newVM(config, box)
+	if err = vm.countSeccompFilters(); err == nil {
+		err = run(vm)
+	}
+	if err != nil {
+		box.Kill()
+		return nil, err
+	}
+	go vm.releaseAfterExit()
+	return vm, nil
+}
+
+func newVM(config Config, box *sandbox.Sandbox) *VM {
+	return &VM{
+		config: config, sandbox: box, paths: newPathClassifier(config), exited: make(chan struct{}),
+		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
+		identities: identityState{hostPaths: map[string]bool{}},
+	}
+}
+
+func (vm *VM) run(ctx context.Context, command sandbox.Command) (err error) {
+	if err := vm.registerExternalFiles(command.Files); err != nil {
+		return err
+	}
+	vm.pid, err = vm.sandbox.Run(ctx, command)
+	return err
+}
+
+func (vm *VM) registerExternalFiles(files []*os.File) error {
+	for _, file := range files {
+		if file != nil {
+			if err := vm.registerExternalFile(file); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// countSeccompFilters reads the count from the init's main thread, from which guests are forked.
+func (vm *VM) countSeccompFilters() error {
+	status, err := procfs.ReadStatus(vm.sandbox.GetInitPID())
+	vm.seccompFilterCount = status.SeccompFilterCount
+	return err
+}
+
+func (vm *VM) releaseAfterExit() {
+	vm.sandbox.Wait()
+	close(vm.exited)
+	vm.closeTracer()
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.closeTrackers(func(int32) bool { return true })
+	vm.diagnostics.close()
+}
+
+func (vm *VM) hasExited() bool {
+	select {
+	case <-vm.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (vm *VM) closeTracer() {
+	vm.mu.Lock()
+	defer vm.mu.Unlock()
+	if vm.tracer != nil {
+		vm.tracer.Close()
+		vm.tracer = nil
+	}
+}
+
+// GetPID returns the host PID of the main process.
+func (vm *VM) GetPID() int { return vm.pid }
+
+// Wait returns the status of the main process once every process of the VM is gone.
+func (vm *VM) Wait() sandbox.ExitStatus { return vm.sandbox.Wait() }
+
+// Signal sends signal to the process group of the main process. A frozen guest handles it when it resumes.
+func (vm *VM) Signal(signal syscall.Signal) error { return vm.sandbox.Signal(signal) }
+
+// Kill kills the VM, frozen or not, and returns once every process is gone.
+func (vm *VM) Kill() {
+	vm.closeTracer()
+	vm.sandbox.Kill()
+}

@@ -1,0 +1,83 @@
+package vnet
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
+)
+
+var (
+	rankNetwork     = netip.MustParsePrefix("198.18.0.0/16")
+	loopbackAddress = netip.MustParseAddr("127.0.0.1")
+)
+
+// GetRankAddress returns the virtual address of rank, which must be below 65534.
+func GetRankAddress(rank int) netip.Addr {
+	address := rankNetwork.Addr().As4()
+	binary.BigEndian.PutUint16(address[2:], uint16(rank+1))
+	return netip.AddrFrom4(address)
+}
+
+// GetRankHostname returns the host name that rank sees.
+func GetRankHostname(rank int) string {
+	return "rank-" + strconv.Itoa(rank)
+}
+
+// getAddressRank returns -1 for an address outside the virtual network.
+func getAddressRank(address netip.Addr) int {
+	if !rankNetwork.Contains(address) {
+		return -1
+	}
+	return int(binary.BigEndian.Uint16(address.AsSlice()[2:])) - 1
+}
+
+// parseSockaddr decodes a struct sockaddr_in.
+func parseSockaddr(data []byte) (netip.AddrPort, error) {
+	if len(data) < unix.SizeofSockaddrInet4 {
+		return netip.AddrPort{}, unix.EINVAL
+	}
+	if binary.NativeEndian.Uint16(data) != unix.AF_INET {
+		return netip.AddrPort{}, unix.EAFNOSUPPORT
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[4:])), binary.BigEndian.Uint16(data[2:])), nil
+}
+
+// formatSockaddr encodes a struct sockaddr_in.
+func formatSockaddr(address netip.AddrPort) []byte {
+	data := make([]byte, unix.SizeofSockaddrInet4)
+	binary.NativeEndian.PutUint16(data, unix.AF_INET)
+	binary.BigEndian.PutUint16(data[2:], address.Port())
+	copy(data[4:], address.Addr().AsSlice())
+	return data
+}
+
+func convertToSockaddr(address netip.AddrPort) unix.Sockaddr {
+	if address.Addr().Is4() {
+		return &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
+}
+
+// convertFromSockaddr returns the zero value for a family other than AF_INET and AF_INET6.
+func convertFromSockaddr(address unix.Sockaddr) netip.AddrPort {
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
+	}
+	return netip.AddrPort{}
+}
+
+func encodeAddress(address netip.AddrPort) *vnetpb.Address {
+	return &vnetpb.Address{Ip: address.Addr().AsSlice(), Port: uint32(address.Port())}
+}
+
+func decodeAddress(address *vnetpb.Address) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(address.GetIp())
+	return netip.AddrPortFrom(ip, uint16(address.GetPort()))
+}

@@ -1,0 +1,76 @@
+package jobfs
+
+import (
+	"math"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// namespaceInode stands for the names and permissions of all directories. Every host that creates a file
+// ends the leases on its directory, but only a directory's removal, renaming or chmod ends this one.
+const namespaceInode = math.MaxUint64
+
+// nameCache holds names that are valid without a lease on their directory. A name needs the lease on
+// namespaceInode. Unless it is a directory's, it also needs the lease on its file, which a removal
+// or renaming recalls.
+type nameCache struct {
+	// isLeased says that the client has the lease on namespaceInode.
+	isLeased bool
+	// entries has the attributes at the time of the lookup.
+	entries map[entryKey]*jobfspb.Attributes
+	// fileKeys has the key of each file in entries.
+	fileKeys map[uint64]entryKey
+}
+
+func newNameCache() nameCache {
+	return nameCache{entries: map[entryKey]*jobfspb.Attributes{}, fileKeys: map[uint64]entryKey{}}
+}
+
+func (n *nameCache) dropLease(inode uint64) {
+	if inode == namespaceInode {
+		*n = newNameCache()
+	} else if key, isCached := n.fileKeys[inode]; isCached {
+		delete(n.entries, key)
+		delete(n.fileKeys, inode)
+	}
+}
+
+// storeResponse caches the name of a lookup or creation. isLeased says that the client holds a lease on its inode.
+func (n *nameCache) storeResponse(request *jobfspb.Request, response *jobfspb.Response, isLeased bool) {
+	name, attributes := request.GetLookup(), response.Inode.GetAttributes()
+	if name == nil {
+		name = request.GetCreate().GetName()
+	}
+	if !response.HasNamespaceLease || attributes == nil || !isLeased && !dirformat.IsDirectory(attributes.Mode) {
+		return
+	}
+	n.isLeased = true
+	n.storeEntry(entryKey{request.Inode, string(name)}, attributes)
+}
+
+func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
+	if len(n.entries) >= maxLeaseCacheSize {
+		clear(n.entries)
+		clear(n.fileKeys)
+	}
+	if !dirformat.IsDirectory(attributes.Mode) {
+		n.dropLease(attributes.Inode)
+		n.fileKeys[attributes.Inode] = key
+	}
+	n.entries[key] = attributes
+}
+
+// lookUpNameLocked returns nil if the name is not cached. A directory's attributes may be outdated. The
+// kernel does not use them, because they have expired.
+func (c *connection) lookUpNameLocked(directory uint64, name []byte) *jobfspb.Attributes {
+	attributes := c.leases.names.entries[entryKey{directory, string(name)}]
+	c.collectWritesLocked(attributes.GetInode())
+	if leased := c.leases.inodes[attributes.GetInode()]; leased != nil {
+		return leased.attributes
+	}
+	if dirformat.IsDirectory(attributes.GetMode()) {
+		return attributes
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package jobfs
+
+import (
+	"context"
+	"iter"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// prefetchCount is the number of reads that a filePrefetcher has in flight. They span several files,
+// and so several hosts.
+const prefetchCount = 32
+
+// runAhead yields the results of tasks in order, and runs up to prefetchCount of them at once. It
+// returns only after every task that it has started.
+func runAhead[Result any](tasks iter.Seq[func() Result]) iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		var running []chan Result
+		defer func() {
+			for _, result := range running {
+				<-result
+			}
+		}()
+		yieldOldest := func() bool {
+			oldest := running[0]
+			running = running[1:]
+			return yield(<-oldest)
+		}
+		for task := range tasks {
+			result := make(chan Result, 1)
+			go func() { result <- task() }()
+			if running = append(running, result); len(running) == prefetchCount && !yieldOldest() {
+				return
+			}
+		}
+		for len(running) > 0 && yieldOldest() { //nolint:revive // The condition does the work.
+		}
+	}
+}
+
+// savedFile is a regular file of a directory's image.
+type savedFile struct {
+	image sparse.Reader
+	node  *inode
+}
+
+// filePart is data of a file, or an error, or else the end of the file.
+type filePart struct {
+	data   *wire.Buffer
+	offset uint64
+	err    error
+}
+
+// filePrefetcher reads files in order, without their holes.
+type filePrefetcher struct {
+	next func() (filePart, bool)
+	// close must be called.
+	close func()
+}
+
+func newFilePrefetcher(ctx context.Context, files []savedFile) *filePrefetcher {
+	ctx, cancel := context.WithCancel(ctx)
+	listings := func(yield func(func() []func() filePart) bool) {
+		for _, file := range files {
+			if !yield(func() []func() filePart { return file.listReads(ctx) }) {
+				return
+			}
+		}
+	}
+	next, stop := iter.Pull(runAhead(func(yield func(func() filePart) bool) {
+		for reads := range runAhead(listings) {
+			for _, read := range reads {
+				if !yield(read) {
+					return
+				}
+			}
+		}
+	}))
+	return &filePrefetcher{next: next, close: func() {
+		cancel()
+		stop()
+	}}
+}
+
+// listReads returns a task for each part of the file, and one for its end.
+func (f savedFile) listReads(ctx context.Context) (reads []func() filePart) {
+	slot := getSlotExtent(f.node.slot)
+	extents, err := f.image.ListExtents(ctx, slot)
+	for _, listed := range extents {
+		end := min(listed.End(), slot.Offset+f.node.size)
+		for offset := listed.Offset; offset < end; offset += wire.MaxPayloadSize {
+			reads = append(reads, func() filePart {
+				data := wire.NewBuffer(int(min(wire.MaxPayloadSize, end-offset)))
+				return filePart{data, offset - slot.Offset, f.image.ReadAt(ctx, data.Bytes(), offset)}
+			})
+		}
+	}
+	return append(reads, func() filePart { return filePart{err: err} })
+}
+
+// readNextFile passes the parts of the next file to handler.
+func (p *filePrefetcher) readNextFile(handler transfer.DataHandler) error {
+	for {
+		part, _ := p.next()
+		if part.err != nil || part.data == nil {
+			return part.err
+		}
+		if err := handler(part.data.Bytes(), part.offset); err != nil {
+			return err
+		}
+		part.data.Release()
+	}
+}

@@ -1,0 +1,105 @@
+package jobfs
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// ImportInput builds a job directory's first image from the stream of PackInput. The base of w is empty.
+func ImportInput(ctx context.Context, r io.Reader, w sparse.Writer, sharedInputCount int) error {
+	if err := importInput(ctx, transfer.NewStreamReader(ctx, r), w, sharedInputCount); err != nil {
+		return fmt.Errorf("import input directory: %w", err)
+	}
+	return nil
+}
+
+func importInput(ctx context.Context, stream *transfer.StreamReader, w sparse.Writer, sharedInputCount int) error {
+	input, err := stream.ReadListing(dirformat.MaxInputEntryCount + 1)
+	if err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	imported, nodes, err := buildInputTree(input.Entries, now)
+	if err != nil {
+		return err
+	}
+	digests := map[string][]byte{}
+	for _, entry := range input.Entries {
+		switch node := nodes[string(entry.Path)]; {
+		case entry.SharedInput != 0:
+			err = imported.importSharedInput(entry, node, sharedInputCount)
+		case transfer.HasContents(entry):
+			err = importContents(ctx, stream, entry, w, getSlotExtent(node.slot).Offset)
+		default:
+			entry.ContentDigest = digests[string(entry.HardLinkTarget)]
+		}
+		if err != nil {
+			return err
+		}
+		digests[string(entry.Path)] = entry.ContentDigest
+	}
+	if input.Stdin != nil {
+		if err := importStdin(ctx, stream, input.Stdin, w); err != nil {
+			return err
+		}
+	}
+	if err := stream.ReadEnd(); err != nil {
+		return err
+	}
+	manifest := &jobfspb.InputManifest{Id: rand.Text(), Entries: input.Entries, ImportTime: now}
+	if err := sparse.WriteMessage(ctx, w, manifestExtent, dirformat.Version, manifest); err != nil {
+		return err
+	}
+	return writeTree(ctx, w, imported.encode())
+}
+
+// importContents stores the stream's next file at start.
+func importContents(ctx context.Context, stream *transfer.StreamReader, entry *jobfspb.Entry, w sparse.Writer, start uint64) error {
+	err := stream.ReadContents(entry, func(data []byte, offset uint64) error {
+		return w.WriteAt(ctx, sparse.PadToPage(data), start+offset)
+	})
+	if err != nil {
+		return fmt.Errorf("store %q: %w", entry.Path, err)
+	}
+	return nil
+}
+
+// buildInputTree returns the tree of checked entries, and its inodes by path.
+func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*inode, error) {
+	t := newTree(entries[0].Mode&^unix.S_IFMT, now)
+	nodes := map[string]*inode{".": t.inodes[rootInode]}
+	var totalBytes uint64
+	for _, entry := range entries[1:] {
+		node := nodes[string(entry.HardLinkTarget)]
+		if node == nil {
+			node = t.createInode(entry.Mode, entry.SymlinkTarget, now)
+		}
+		if transfer.HasContents(entry) {
+			node.size = entry.Size
+			totalBytes += entry.Size
+		}
+		if totalBytes > dirformat.MaxInputBytes || !t.hasCapacity() {
+			return nil, nil, fmt.Errorf("%w: %q is past the limit of %d bytes of data or %d bytes of metadata",
+				transfer.ErrInputTooLarge, entry.Path, dirformat.MaxInputBytes, dirformat.MaxMetadataBytes)
+		}
+		name := string(entry.Path)
+		t.addLink(nodes[path.Dir(name)], path.Base(name), node, now).isInput = true
+		nodes[name] = node
+	}
+	// Adding an entry changes its directory's time, so the times are set last.
+	for _, entry := range entries {
+		nodes[string(entry.Path)].modificationTime = entry.ModificationTime
+	}
+	return t, nodes, nil
+}

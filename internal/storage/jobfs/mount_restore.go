@@ -1,0 +1,148 @@
+package jobfs
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// SavedFile is a file that a VM had open or mapped.
+type SavedFile struct {
+	// Path is relative to the mount.
+	Path  string
+	Inode uint64
+	// RequiredAccess has the R_OK and W_OK bits of the open mode.
+	RequiredAccess uint32
+	// IsResized is set by ResolveFiles if an earlier call saw another size, which the kernel may still have.
+	IsResized bool
+}
+
+type entryKey struct {
+	directory uint64
+	name      string
+}
+
+// restoreView is the metadata from which a restoring mount, which has no leases, answers the reopening of
+// its files. The files cannot be deleted meanwhile, because the rank's previous mount has them open.
+type restoreView struct {
+	entries    map[entryKey]*jobfspb.Attributes
+	attributes map[uint64]*jobfspb.Attributes
+}
+
+// ResolveFiles prepares a restoring mount to open files without a round trip for each. It replaces a
+// path by the reopen path if any rank has renamed, replaced, unlinked or write-protected the file.
+func (m *Mount) ResolveFiles(ctx context.Context, files []SavedFile) error {
+	view := &restoreView{entries: map[entryKey]*jobfspb.Attributes{}, attributes: map[uint64]*jobfspb.Attributes{}}
+	foundInodes, err := m.walkPaths(ctx, view, files)
+	if err != nil {
+		return fmt.Errorf("look up the open files of rank %d: %w", m.config.Rank, err)
+	}
+	var requests []*jobfspb.Request
+	for _, file := range files {
+		if view.attributes[file.Inode] == nil {
+			requests = append(requests, &jobfspb.Request{Mount: m.id, Inode: file.Inode, Operation: &jobfspb.Request_GetAttributes{GetAttributes: true}})
+		}
+	}
+	if err := m.fillView(ctx, view, requests); err != nil {
+		return fmt.Errorf("look up the unlinked files of rank %d: %w", m.config.Rank, err)
+	}
+	previous := m.restoreView.Swap(view)
+	for index := range files {
+		file := &files[index]
+		attributes := view.attributes[file.Inode]
+		if foundInodes[index] != file.Inode || !isPermitted(attributes.GetMode(), file.RequiredAccess, m.isSuperuser()) {
+			file.Path = GetReopenPath(file.Inode)
+		}
+		earlier := previous.getAttributes(file.Inode)
+		file.IsResized = earlier != nil && earlier.Size != attributes.GetSize()
+	}
+	return nil
+}
+
+// walkPaths returns the inode at each path, or 0. It takes one round trip for each level of directories.
+func (m *Mount) walkPaths(ctx context.Context, view *restoreView, files []SavedFile) ([]uint64, error) {
+	inodes, remainders := make([]uint64, len(files)), make([]string, len(files))
+	for index, file := range files {
+		inodes[index], remainders[index] = rootInode, file.Path
+	}
+	for {
+		keys := map[int]entryKey{}
+		var requests []*jobfspb.Request
+		for index, remainder := range remainders {
+			if remainder == "" || inodes[index] == 0 {
+				continue
+			}
+			key := entryKey{directory: inodes[index]}
+			key.name, remainders[index], _ = strings.Cut(remainder, "/")
+			if _, isRequested := view.entries[key]; !isRequested {
+				view.entries[key] = nil
+				requests = append(requests, &jobfspb.Request{Mount: m.id, Inode: key.directory, Operation: &jobfspb.Request_Lookup{Lookup: []byte(key.name)}})
+			}
+			keys[index] = key
+		}
+		if err := m.fillView(ctx, view, requests); err != nil || len(keys) == 0 {
+			return inodes, err
+		}
+		for index, key := range keys {
+			inodes[index] = view.entries[key].GetInode()
+		}
+	}
+}
+
+// fillView sends all requests at once. After an error, responses may still change view.
+func (m *Mount) fillView(ctx context.Context, view *restoreView, requests []*jobfspb.Request) error {
+	ctx, cancel := m.joinContext(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	answered := make(chan struct{}, len(requests))
+	for _, request := range requests {
+		m.connection.send(request, nil, func(response *jobfspb.Response, _ []byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			if attributes := response.Inode.GetAttributes(); attributes != nil {
+				view.attributes[attributes.Inode] = attributes
+				if name := request.GetLookup(); name != nil {
+					view.entries[entryKey{request.Inode, string(name)}] = attributes
+				}
+			}
+			answered <- struct{}{}
+		})
+	}
+	for range requests {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// getAttributes returns nil if the view does not have inode. v may be nil.
+func (v *restoreView) getAttributes(inode uint64) *jobfspb.Attributes {
+	if v == nil {
+		return nil
+	}
+	return v.attributes[inode]
+}
+
+// getEntry returns nil if the view does not have the name. v may be nil.
+func (v *restoreView) getEntry(directory uint64, name []byte) *jobfspb.Attributes {
+	if v == nil {
+		return nil
+	}
+	return v.entries[entryKey{directory, string(name)}]
+}
+
+// openRestored sends an open request one-way if the restore view shows that it succeeds.
+func (m *Mount) openRestored(request *jobfspb.Request) bool {
+	attributes, open := m.restoreView.Load().getAttributes(request.Inode), request.GetOpen()
+	if attributes == nil || open.Truncate || !isPermitted(attributes.Mode, open.RequiredAccess, m.isSuperuser()) {
+		return false
+	}
+	m.connection.send(request, nil, nil)
+	return true
+}

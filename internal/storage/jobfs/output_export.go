@@ -1,0 +1,141 @@
+package jobfs
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// ExportChanges writes the differences between image and the job's input to w, for ApplyChanges.
+// Sockets are left out. The inputs at restoredInputs are included even if they are unchanged.
+func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restoredInputs ...[]byte) error {
+	current, _, err := readTree(ctx, image)
+	if err != nil {
+		return err
+	}
+	manifest := &jobfspb.InputManifest{}
+	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
+		return fmt.Errorf("export job directory: %w", err)
+	}
+	finder := findChanges(current, manifest, restoredInputs...)
+	var files []savedFile
+	for _, entry := range finder.changes.ListFiles() {
+		files = append(files, savedFile{image, finder.files[entry]})
+	}
+	prefetcher := newFilePrefetcher(ctx, files)
+	defer prefetcher.close()
+	err = transfer.WriteStream(ctx, w, &finder.changes, func(_ *jobfspb.Entry, handler transfer.DataHandler) error { return prefetcher.readNextFile(handler) })
+	if err != nil {
+		return fmt.Errorf("export job directory: %w", err)
+	}
+	return nil
+}
+
+// changeFinder compares a tree with the input that it began as.
+type changeFinder struct {
+	importTime int64
+	changes    transfer.Listing
+	files      map[*jobfspb.Entry]*inode
+	// firstPaths holds the first listed path of each regular file.
+	firstPaths map[*inode]string
+	// removedInputs starts as all inputs, and loses each path that still exists with the same type.
+	removedInputs map[string]*jobfspb.Entry
+	isRestored    map[string]bool
+}
+
+func findChanges(current *tree, manifest *jobfspb.InputManifest, restoredInputs ...[]byte) *changeFinder {
+	f := &changeFinder{
+		importTime: manifest.ImportTime,
+		changes:    transfer.Listing{InputID: manifest.Id},
+		files:      map[*jobfspb.Entry]*inode{}, firstPaths: map[*inode]string{}, removedInputs: map[string]*jobfspb.Entry{},
+		isRestored: map[string]bool{},
+	}
+	for _, name := range restoredInputs {
+		f.isRestored[string(name)] = true
+	}
+	for _, input := range manifest.Entries {
+		f.removedInputs[string(input.Path)] = input
+	}
+	f.visitPath(".", current.inodes[rootInode], true)
+	for _, input := range slices.Backward(manifest.Entries) {
+		if f.removedInputs[string(input.Path)] != nil {
+			f.changes.Removals = append(f.changes.Removals, input)
+		}
+	}
+	return f
+}
+
+// visitPath lists the changes at and below name. isInput means that the path has never been renamed,
+// removed or replaced. A path that was is listed even if it is back, because an earlier transfer may
+// have removed it from the output directory.
+func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
+	input := f.removedInputs[name]
+	isInput = isInput && input != nil
+	if isInput || input != nil && isReplacedInPlace(input, node) {
+		delete(f.removedInputs, name)
+	}
+	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
+	entry.IsRestoredInput = isInput && f.isRestored[name] && (node.children != nil || node.version == 0)
+	if node.children == nil {
+		entry.ReplacedInput = input
+	}
+	switch {
+	case len(name) > dirformat.MaxPathLength:
+		f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, dirformat.MaxPathLength))
+	case node.children != nil:
+		if isInput {
+			entry.SourceSymlinkTarget = input.SourceSymlinkTarget
+		}
+		f.visitDirectory(entry, node, isInput)
+		if input != nil && dirformat.IsDirectory(input.Mode) && (!isInput || node.version > 0) {
+			f.addUpdate(input, node)
+		}
+	case isInput && node.version == 0 && !entry.IsRestoredInput:
+		if dirformat.IsRegular(node.mode) && node.changeTime != f.importTime {
+			f.addUpdate(input, node)
+		}
+	case dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode):
+		f.changes.Entries = append(f.changes.Entries, entry)
+	case dirformat.IsRegular(node.mode):
+		f.addFile(entry, node)
+	}
+}
+
+// isReplacedInPlace reports whether writing node also disposes of the input at the same path.
+func isReplacedInPlace(input *jobfspb.Entry, node *inode) bool {
+	if node.children != nil {
+		return dirformat.IsDirectory(input.Mode) && len(input.SourceSymlinkTarget) == 0
+	}
+	return !dirformat.IsDirectory(input.Mode) && (dirformat.IsRegular(node.mode) || dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode))
+}
+
+// visitDirectory lists an input directory only if an entry below it needs it.
+func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput bool) {
+	index := len(f.changes.Entries)
+	f.changes.Entries = append(f.changes.Entries, entry)
+	for child := range node.children.iterateAfter(0) {
+		f.visitPath(path.Join(string(entry.Path), child.name), child.child, isInput && child.isInput)
+	}
+	if isInput && !entry.IsRestoredInput && index > 0 && len(f.changes.Entries) == index+1 {
+		f.changes.Entries = f.changes.Entries[:index]
+	}
+}
+
+func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
+	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
+	if transfer.HasContents(entry) {
+		f.firstPaths[node], f.files[entry] = string(entry.Path), node
+	}
+	f.changes.Entries = append(f.changes.Entries, entry)
+}
+
+func (f *changeFinder) addUpdate(input *jobfspb.Entry, node *inode) {
+	f.changes.Updates = append(f.changes.Updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, ModificationTime: node.modificationTime})
+}

@@ -1,0 +1,152 @@
+package jobfs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+)
+
+// overwriteKeepingTime gives a file other contents, but keeps its inode and modification time.
+func overwriteKeepingTime(path, contents string) {
+	modificationTime := must(os.Stat(path)).ModTime()
+	check(os.WriteFile(path, []byte(contents), 0o644))
+	check(os.Chtimes(path, time.Time{}, modificationTime))
+}
+
+func exportChanges(job *testJob) []byte {
+	var stream bytes.Buffer
+	check(ExportChanges(context.Background(), job.mergeImages(), &stream))
+	return stream.Bytes()
+}
+
+func TestOutputKeepsEveryVersionThatTheJobDidNotStartFrom(t *testing.T) {
+	longName := strings.Repeat("n", dirformat.MaxNameLength)
+	directory := createFiles(t.TempDir(), map[string]string{
+		"unchanged": "input", "disguised": "input", "removed": "input", "moved": "input", "moved.replaced": "backup",
+	})
+	job := startJob(t, directory)
+	job.runScript(t, job.mount(0, 0), "rm removed; printf job | tee unchanged disguised moved future equal link >"+longName)
+	overwriteKeepingTime(filepath.Join(directory, "disguised"), "other")
+	overwriteKeepingTime(filepath.Join(directory, "removed"), "other")
+	createFiles(directory, map[string]string{"older": "older", "future": "future", "equal": "job", "link": "-> unchanged", longName: "long"})
+	check(os.Chtimes(filepath.Join(directory, "older"), time.Time{}, time.Unix(1, 0)))
+	check(os.Chtimes(filepath.Join(directory, "future"), time.Time{}, time.Now().Add(time.Hour)))
+	check(os.Rename(filepath.Join(directory, "older"), filepath.Join(directory, "moved")))
+	for _, expectedWarningCount := range []int{6, 1} {
+		expectEqual(t, "warning count", len(exportAndApply(job.mergeImages(), directory).Warnings), expectedWarningCount)
+		expectTree(t, directory, map[string]string{
+			"unchanged": `644 "job"`, "equal": `644 "job"`, "removed": `644 "other"`,
+			"disguised": `644 "job"`, "disguised.replaced": `644 "other"`,
+			"moved": `644 "job"`, "moved.replaced": `644 "backup"`, "moved.replaced-2": `644 "older"`,
+			"future": `644 "job"`, "future.replaced": `644 "future"`,
+			"link": `644 "job"`, "link.replaced": "-> unchanged",
+			longName: `644 "job"`, longName[len(transfer.BackupSuffix):] + transfer.BackupSuffix: `644 "long"`,
+		})
+	}
+}
+
+func TestConcurrentTransfersKeepEachJobsVersion(t *testing.T) {
+	const jobCount, fileCount = 3, 50
+	directory := t.TempDir()
+	for index := 0; index < fileCount; index += 2 {
+		createFiles(directory, map[string]string{fmt.Sprint(index): "input"})
+	}
+	var streams [][]byte
+	for index := range jobCount {
+		job := startJob(t, directory)
+		job.runScript(t, job.mount(0, 0), fmt.Sprintf("for name in $(seq 0 %d); do printf $name-%d >$name; done", fileCount-1, index))
+		streams = append(streams, exportChanges(job))
+	}
+	var transfers sync.WaitGroup
+	for _, stream := range streams {
+		transfers.Go(func() {
+			summary, err := transfer.ApplyChanges(context.Background(), bytes.NewReader(stream), directory)
+			if err != nil || summary.IsPartial {
+				t.Errorf("summary %+v and error %v, expected a complete transfer", summary, err)
+			}
+		})
+	}
+	transfers.Wait()
+	versions := map[string]bool{}
+	for _, description := range describeTree(directory) {
+		versions[description] = true
+	}
+	expectEqual(t, "number of versions", len(versions), jobCount*fileCount)
+}
+
+func TestOutputOfAnEarlierCheckpointKeepsAReplacedInput(t *testing.T) {
+	directory := createFiles(t.TempDir(), map[string]string{"restart": "input", "scratch": "input"})
+	job := startJob(t, directory)
+	mount := job.mount(0, 0)
+	job.runScript(t, mount, "rm scratch")
+	resumedStream := exportChanges(job)
+	job.runScript(t, mount, "printf stopped | tee restart scratch >core")
+	exportAndApply(job.mergeImages(), directory)
+	summary := must(transfer.ApplyChanges(context.Background(), bytes.NewReader(resumedStream), directory))
+	expectEqual(t, "warning count", len(summary.Warnings), 1)
+	expectTree(t, directory, map[string]string{"restart": `644 "stopped"`})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestTransferRemovesOnlyOrphanedTemporaryFiles(t *testing.T) {
+	directory := t.TempDir()
+	job := startJob(t, directory)
+	job.runScript(t, job.mount(0, 0), "mkdir results; yes | head -c 100000 >results/history")
+	stream := exportChanges(job)
+	listTemporaryFiles := func() []string {
+		return must(filepath.Glob(filepath.Join(directory, "results", transfer.TemporaryPrefix+"*")))
+	}
+	var temporaryPaths []string
+	runConcurrentTransfer := readerFunc(func([]byte) (int, error) {
+		exportAndApply(job.mergeImages(), directory)
+		temporaryPaths = listTemporaryFiles()
+		return 0, io.EOF
+	})
+	middle := len(stream) / 2
+	reader := io.MultiReader(iotest.HalfReader(bytes.NewReader(stream[:middle])), runConcurrentTransfer, bytes.NewReader(stream[middle:]))
+	must(transfer.ApplyChanges(context.Background(), reader, directory))
+	if len(temporaryPaths) != 1 {
+		t.Fatalf("temporary files %q during the first transfer, expected one", temporaryPaths)
+	}
+
+	check(os.WriteFile(temporaryPaths[0], []byte("left by a killed client"), 0o600))
+	var input bytes.Buffer
+	check(transfer.PackInput(context.Background(), directory, &input, transfer.PackOptions{}))
+	expectEqual(t, "the next input has the temporary file", strings.Contains(input.String(), transfer.TemporaryPrefix), false)
+	exportAndApply(job.mergeImages(), directory)
+	expectEqual(t, "temporary file count", len(listTemporaryFiles()), 0)
+}
+
+func TestStdinIsStoredWithTheInput(t *testing.T) {
+	for _, expected := range []string{"", "&namelist /\n", strings.Repeat("0123456789\x00", 300_000)} {
+		image := packAndImport(t.TempDir(), transfer.PackOptions{Stdin: io.NewSectionReader(strings.NewReader("skipped"+expected), 7, int64(len(expected)))})
+		var actual []byte
+		endCount := 0
+		check(ReadStdin(context.Background(), image, func(data []byte, offset uint64, isLast bool) error {
+			if actual = append(actual[:offset], data...); isLast {
+				endCount++
+			}
+			return nil
+		}))
+		expectEqual(t, "standard input is unchanged", string(actual) == expected, true)
+		expectEqual(t, "end count", endCount, 1)
+	}
+	check(ReadStdin(context.Background(), packAndImport(t.TempDir(), transfer.PackOptions{}), func([]byte, uint64, bool) error {
+		t.Error("an input without standard input has one")
+		return nil
+	}))
+}

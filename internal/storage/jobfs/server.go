@@ -1,0 +1,141 @@
+package jobfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+var (
+	// ErrMappingConflict reports that a rank wrote a file through a shared mapping while another
+	// rank had the file mapped or changed it. Page writeback cannot merge their changes.
+	ErrMappingConflict = errors.New("conflicting use of a shared file mapping by two ranks")
+	// ErrClosed reports the use of a closed server or client, or of an disconnected mount.
+	ErrClosed = errors.New("job directory is closed")
+)
+
+// ServerConfig configures a Server. The callbacks are optional and run on their own goroutine.
+// At most one of them is called, once; the server then serves nothing and takes no snapshot.
+type ServerConfig struct {
+	// Image is the result of ImportInput or of a snapshot.
+	Image sparse.Reader
+	// SharedInputs are the images of the job's shared inputs, in order.
+	SharedInputs []sparse.Reader
+	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
+	ScratchDirectory string
+	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
+	AdmitWrite diskspace.AdmitFunc
+	Logger     *slog.Logger
+	// OnFailure reports a storage error or a lost client. The job must restart.
+	OnFailure func(error)
+	// OnFatal reports an error of the program, such as ErrMappingConflict, that a restart would repeat.
+	OnFatal func(error)
+}
+
+// Server owns the names, locks and extent maps of a job directory for one incarnation of a job.
+type Server struct {
+	config ServerConfig
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	storage *serverStorage
+
+	mu   sync.Mutex
+	tree *tree
+	// namespace holds the leases on namespaceInode.
+	namespace         inode
+	sessions          map[*session]struct{}
+	lastSessionNumber uint64
+	// failure is the reason why the server has stopped, or nil.
+	failure  error
+	snapshot *Snapshot
+
+	lockedInodes map[*inode]struct{}
+	lockCount    int
+	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
+	inheritedOpens map[uint32][]*inode
+	replacedInodes []replacedInode
+}
+
+// NewServer loads the directory in config.Image. ctx bounds only the loading.
+func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	loaded, saved, err := readTree(ctx, config.Image)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		namespace:      inode{number: namespaceInode},
+		config:         config,
+		tree:           loaded,
+		sessions:       map[*session]struct{}{},
+		lockedInodes:   map[*inode]struct{}{},
+		inheritedOpens: map[uint32][]*inode{},
+	}
+	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
+	if err := s.restoreLocks(saved.Locks); err != nil {
+		return nil, err
+	}
+	for _, record := range saved.Inodes {
+		for _, rank := range record.OpenRanks {
+			s.addInheritedOpen(loaded.inodes[record.Attributes.Inode], rank)
+		}
+	}
+	scratch, err := blockmap.NewScratch(config.ScratchDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("start job directory server: %w", err)
+	}
+	scratch.AdmitWrite = config.AdmitWrite
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, config.SharedInputs, s.fail)
+	return s, nil
+}
+
+// Close closes all connections and deletes the scratch file. Afterwards the image is no longer used.
+func (s *Server) Close() {
+	s.cancel()
+	s.mu.Lock()
+	s.failure = cmp.Or(s.failure, ErrClosed)
+	s.closeSessionsLocked()
+	s.mu.Unlock()
+	s.storage.close()
+}
+
+func (s *Server) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failLocked(err)
+}
+
+func (s *Server) closeSessionsLocked() {
+	for session := range s.sessions {
+		session.cancel()
+	}
+}
+
+// failLocked stops the server. Only a lost client closes the other connections. After an error of the
+// program or of the storage, their reports would compete with the real cause.
+func (s *Server) failLocked(err error) {
+	if s.failure != nil || s.ctx.Err() != nil {
+		return
+	}
+	s.failure = fmt.Errorf("job directory: %w", err)
+	s.config.Logger.Warn("job directory server stopped", "error", err)
+	callback := s.config.OnFatal
+	if !errors.Is(err, ErrMappingConflict) && !errors.Is(err, blockmap.ErrTooManyChunks) {
+		callback = s.config.OnFailure
+	}
+	if errors.Is(err, ErrDisconnected) {
+		s.closeSessionsLocked()
+	}
+	if callback != nil {
+		go callback(s.failure)
+	}
+}

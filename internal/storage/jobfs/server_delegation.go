@@ -1,0 +1,71 @@
+package jobfs
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+const (
+	// delegatedInodeCount is the number of files that a client may create after each delegation.
+	delegatedInodeCount = 1024
+	// maxDelegatedEntryCount and maxDelegatedListingBytes bound the directories that are delegated.
+	maxDelegatedEntryCount   = maxLeaseCacheSize / 2
+	maxDelegatedListingBytes = 512 << 10
+	// listedEntriesPerCreation is how many entries of a listing each earlier creation pays for.
+	listedEntriesPerCreation = 64
+)
+
+// countCreation counts the files that one session has created in a row.
+func (sharing *sharingState) countCreation(creator *session) {
+	if sharing.creator != creator {
+		sharing.creator, sharing.creationCount = creator, 0
+	}
+	sharing.creationCount++
+}
+
+// delegateDirectory lets the client that alone creates files in the directory of c create the next ones
+// itself. The caller has called prepareChange. Half of the metadata budget is kept for such files.
+func (s *Server) delegateDirectory(c *call) {
+	sharing, children := c.node.getSharing(), c.node.children
+	sharing.countCreation(c.session)
+	entryCount := len(children.byName)
+	if sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount ||
+		s.tree.metadataBytes > dirformat.MaxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
+		return
+	}
+	sharing.creationCount = 0
+	var entries []*jobfspb.DirectoryEntry
+	var byteCount int
+	for name, entry := range children.byName {
+		if byteCount += fusedev.GetDirentSize(len(name)); byteCount > maxDelegatedListingBytes {
+			return
+		}
+		entries = append(entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: entry.child.number})
+	}
+	if state := s.grantLease(c, c.node, jobfspb.Lease_LEASE_EXCLUSIVE); state.Lease == jobfspb.Lease_LEASE_EXCLUSIVE {
+		c.response.Directory, c.response.Entries, c.response.FirstDelegatedInode = state, entries, s.tree.lastInode+1
+		s.tree.lastInode += delegatedInodeCount
+	}
+}
+
+// applyDelegatedCreation adds a file that the client has already created and opened.
+func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
+	parent := c.node
+	if parent == nil || parent.children == nil || parent.getSharing().leases[c.session].kind != jobfspb.Lease_LEASE_EXCLUSIVE ||
+		!dirformat.IsValidName(create.Name) || parent.children.byName[string(create.Name)] != nil || create.Mode&unix.S_IFMT != unix.S_IFREG ||
+		create.Inode <= rootInode || create.Inode > s.tree.lastInode || s.tree.inodes[create.Inode] != nil {
+		return fmt.Errorf("rank %d created %q as inode %d without a delegation that permits it", c.mount.rank, create.Name, create.Inode)
+	}
+	parent.sharing.countCreation(c.session)
+	node := s.tree.createNumberedInode(create.Inode, create.Mode, nil, create.Time)
+	s.tree.addLink(parent, string(create.Name), node, create.Time)
+	markContentsChanged(c, node, create.Time)
+	s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	return s.openInode(c, node, create.Open)
+}

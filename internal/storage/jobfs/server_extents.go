@@ -1,0 +1,203 @@
+package jobfs
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+const (
+	// maxFileExtentCount keeps the answer to any read within one frame. Writes to a file that has more
+	// extents go to the server, which needs none for its own data.
+	maxFileExtentCount = 1 << 18
+	// maxLeasedRangeCount is the number of leased ranges of one file above which all are recalled.
+	maxLeasedRangeCount = 1 << 18
+	// maxPredictedCount bounds the ranges that one request leases.
+	maxPredictedCount = 1024
+)
+
+// objectUse is what the server knows about an object that a file refers to.
+type objectUse struct {
+	extentCount int
+	// holder is nil after a restart, until a client announces the object.
+	holder *session
+}
+
+// assignExtents applies changes to the extent map of node. It leaves the objects that lose their last
+// extent in node.objects, and returns their IDs.
+func (t *tree) assignExtents(node *inode, changes extentMap) (unusedIDs []uint64) {
+	first, last, replacement := node.extents.overlay(changes)
+	for _, added := range replacement {
+		if node.objects == nil {
+			node.objects = map[uint64]*objectUse{}
+		}
+		if node.objects[added.owner] == nil {
+			node.objects[added.owner] = &objectUse{}
+		}
+		node.objects[added.owner].extentCount++
+	}
+	for _, removed := range node.extents[first:last] {
+		use := node.objects[removed.owner]
+		if use.extentCount--; use.extentCount == 0 {
+			unusedIDs = append(unusedIDs, removed.owner)
+		}
+	}
+	t.metadataBytes += (len(replacement) - (last - first)) * extentCostBytes
+	node.extents = slices.Replace(node.extents, first, last, replacement...)
+	return unusedIDs
+}
+
+// assignExtents applies changes, whose objects are in the volume of writer, and releases the objects
+// that they displace.
+func (s *Server) assignExtents(node *inode, changes extentMap, writer *session) {
+	for _, id := range s.tree.assignExtents(node, changes) {
+		if holder := node.objects[id].holder; holder != nil {
+			s.reportUnusedObject(holder, objectKey{node.number, id})
+		}
+		delete(node.objects, id)
+	}
+	for _, change := range changes {
+		if change.owner != 0 {
+			node.objects[change.owner].holder = writer
+		}
+	}
+}
+
+// reportUnusedObject lets holder delete an object, unless it has written to it again meanwhile. The report
+// waits for the end of a snapshot, which may refer to the object before the holder has taken its own.
+func (s *Server) reportUnusedObject(holder *session, key objectKey) {
+	if s.snapshot != nil {
+		s.snapshot.unusedObjects[key] = holder
+		return
+	}
+	holder.queue.Push(&jobfspb.Response{UnusedObject: key.encode(), LastReceivedId: holder.lastReceivedID}, nil)
+}
+
+func (s *Server) hasExtentCapacity(node *inode) bool {
+	return len(node.extents) < maxFileExtentCount && s.tree.hasCapacity()
+}
+
+func (s *Server) recordAnnouncement(holder *session, announcement *jobfspb.Announcement) {
+	holder.volumeAddress = announcement.Address
+	for _, key := range announcement.Objects {
+		if node := s.tree.inodes[key.Inode]; node != nil && node.objects[key.Id] != nil {
+			node.objects[key.Id].holder = holder
+		} else {
+			s.reportUnusedObject(holder, objectKey{key.Inode, key.Id})
+		}
+	}
+}
+
+// recordWrites applies writes that a client has stored in its volume under a lease.
+func (s *Server) recordWrites(c *call, record *jobfspb.WriteRecord) error {
+	written, err := decodeExtents(record.Extents, dirformat.MaxFileSize)
+	if err != nil || len(written) == 0 {
+		return err
+	}
+	node := c.node
+	if node == nil {
+		for _, id := range record.Extents.Objects {
+			s.reportUnusedObject(c.session, objectKey{c.request.Inode, id})
+		}
+		return nil
+	}
+	if !dirformat.IsRegular(node.mode) {
+		return fmt.Errorf("a client wrote to inode %d, which has mode %#o", node.number, node.mode)
+	}
+	if c.mount == nil {
+		c.mount = &attachment{} // The last writer's mount was closed during its write.
+	}
+	markContentsChanged(c, node, record.Time)
+	node.size = max(node.size, written[len(written)-1].end)
+	s.assignExtents(node, written, c.session)
+	if !s.hasExtentCapacity(node) {
+		c.session.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)
+	}
+	return nil
+}
+
+// leaseRanges lets a client write the requested range to its volume: under an exclusive lease if it
+// alone uses the file, and otherwise under a lease on that range and on the predicted ones that are
+// free. A response without extents means that the write must go to the server.
+func (s *Server) leaseRanges(c *call, request *jobfspb.RangeRequest) error {
+	node, sharing := c.node, c.node.getSharing()
+	if !dirformat.IsRegular(node.mode) || request.Length > dirformat.MaxFileSize || request.Offset > dirformat.MaxFileSize-request.Length {
+		return guestError(unix.EINVAL)
+	}
+	if hasMapping, _ := sharing.findMappings(); hasMapping || c.mount.isRestoring || !s.hasExtentCapacity(node) {
+		return nil
+	}
+	required := extent{request.Offset, request.Offset + request.Length, c.session.number}
+	// A grant during a recall could keep the calls that wait for it from ever running.
+	if sharing.recallCount > 0 || recallRange(c.session, node, required) {
+		sharing.leaseWaiters = append(sharing.leaseWaiters, c)
+		return errDeferred
+	}
+	lease, isHolder := sharing.leases[c.session]
+	granted := extentMap{required}
+	if isAlone := len(sharing.leases) == 0 || isHolder && len(sharing.leases) == 1; isAlone && !time.Now().Before(sharing.contendedUntil) {
+		c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	} else {
+		granted = sharing.listFreeRanges(request, c.session)
+		granted.assign(required)
+		sharing.leasedRanges.assign(granted...)
+		lease.hasRanges = true
+		sharing.leases[c.session], c.session.leasedInodes[node] = lease, struct{}{}
+	}
+	c.response.Extents = granted.encode()
+	return nil
+}
+
+// recallRange recalls the leases that keep requester from writing required, and reports whether there are any.
+func recallRange(requester *session, node *inode, required extent) (mustWait bool) {
+	leasedRanges := node.sharing.leasedRanges
+	overlapping := leasedRanges.clip(required.start, required.end).groupByOwner()
+	return recallLeases(node, func(holder *session, lease heldLease) bool {
+		return len(leasedRanges) > maxLeasedRangeCount ||
+			holder != requester && (lease.kind != jobfspb.Lease_LEASE_NONE || overlapping[holder.number] != nil)
+	})
+}
+
+// listFreeRanges assigns to requester each predicted write, up to the first byte that another session has leased.
+func (sharing *sharingState) listFreeRanges(request *jobfspb.RangeRequest, requester *session) (free extentMap) {
+	start, length := request.Offset, min(request.PredictedLength, dirformat.MaxFileSize)
+	for range min(request.PredictedCount, maxPredictedCount) {
+		end := min(start+length, dirformat.MaxFileSize)
+		first, last := sharing.leasedRanges.findOverlap(start, end)
+		for _, leased := range sharing.leasedRanges[first:last] {
+			if leased.owner != requester.number {
+				end = leased.start
+				break
+			}
+		}
+		free = free.add(extent{start, end, requester.number})
+		if request.Stride < length || request.Stride >= dirformat.MaxFileSize-start {
+			break
+		}
+		start += request.Stride
+	}
+	return free
+}
+
+// findSoleObject returns the object that holds the whole file if it is in the volume of holder, or else 0.
+func (n *inode) findSoleObject(holder *session) uint64 {
+	if id := n.extents.findOwner(0, n.size); id != 0 && n.objects[id].holder == holder {
+		return id
+	}
+	return 0
+}
+
+func (n *inode) listVolumeAddresses(ids []uint64) map[uint64]string {
+	addresses := map[uint64]string{}
+	for _, id := range ids {
+		if holder := n.objects[id].holder; holder != nil {
+			addresses[id] = holder.volumeAddress
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,176 @@
+package jobfs
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
+)
+
+// serveRead answers a read on its own goroutine, because the image may be on another host.
+func (s *Server) serveRead(c *call, request *jobfspb.Range) {
+	session := c.session
+	if session.readSlots.Acquire(session.ctx, 1) != nil {
+		return
+	}
+	defer session.readSlots.Release(1)
+	if session.queue.WaitForCapacity(session.ctx) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return
+	}
+	var data *wire.Buffer
+	storedExtents, err := s.locateRead(c, request)
+	if len(storedExtents) > 0 {
+		sharedExtents := slices.DeleteFunc(c.node.extents.clip(storedExtents.getBounds()), func(part extent) bool { return !isSharedInput(part.owner) })
+		finishRead := s.storage.beginRead(c.node.slot, storedExtents, sharedExtents)
+		s.mu.Unlock()
+		data, err = finishRead()
+		s.mu.Lock()
+	}
+	s.completeLocked(c, err, data)
+}
+
+// locateRead tells the client which parts of a read are in volumes, and returns the other parts.
+func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) {
+	node := c.node
+	switch {
+	case s.tree.inodes[node.number] == nil:
+		return nil, guestError(unix.ESTALE)
+	case !dirformat.IsRegular(node.mode) || request.Length > wire.MaxPayloadSize:
+		return nil, guestError(unix.EINVAL)
+	}
+	if err := prepareRead(c, node); err != nil {
+		return nil, err
+	}
+	if err := collectMappedChanges(c, request); err != nil {
+		return nil, err
+	}
+	// The response carries no lease, because a recall could overtake it while the image is read.
+	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
+	start, end := clipRead(request.Offset, uint64(request.Length), node.size)
+	inVolumes := slices.DeleteFunc(node.extents.clip(start, end), func(part extent) bool { return isSharedInput(part.owner) })
+	if len(inVolumes) > 0 {
+		c.response.Extents = inVolumes.encode()
+		c.response.VolumeAddresses = node.listVolumeAddresses(c.response.Extents.Objects)
+	}
+	return inVolumes.listGaps(start, end), nil
+}
+
+// clipRead returns the part of a read that lies within a file of the given size.
+func clipRead(offset, length, size uint64) (start, end uint64) {
+	return offset, offset + min(length, size-min(size, offset))
+}
+
+// getWriteOffset returns where a write of length bytes begins in a file of the given size.
+func getWriteOffset(requestedOffset uint64, isAppend bool, length int, size uint64) (offset uint64, isWithinLimit bool) {
+	offset = requestedOffset
+	if isAppend {
+		offset = size
+	}
+	return offset, offset <= dirformat.MaxFileSize-uint64(length)
+}
+
+// writeFile stores a write that no lease could cover.
+func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
+	node, data := c.node, c.payload.Bytes()
+	if !dirformat.IsRegular(node.mode) {
+		return guestError(unix.EINVAL)
+	}
+	if err := prepareChange(c, node); err != nil {
+		return err
+	}
+	offset, isWithinLimit := getWriteOffset(write.Offset, write.Append, len(data), node.size)
+	if !isWithinLimit {
+		return guestError(unix.EFBIG)
+	}
+	if write.IsWriteback {
+		if err := checkWriteback(c.mount, node); err != nil {
+			return err
+		}
+	}
+	markContentsChanged(c, node, write.Time)
+	end := offset + uint64(len(data))
+	node.size = max(node.size, end)
+	s.assignExtents(node, extentMap{{start: offset, end: end}}, nil)
+	s.storage.writeAt(node.slot, c.payload, offset)
+	c.payload = nil
+	c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	return nil
+}
+
+// markContentsChanged does the accounting for a change of node's contents by c.
+func markContentsChanged(c *call, node *inode, now int64) {
+	node.version++
+	node.markModified(now)
+	invalidateChangedMappings(c, node)
+}
+
+func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
+	switch {
+	case !dirformat.IsRegular(node.mode):
+		return guestError(unix.EINVAL)
+	case size > dirformat.MaxFileSize:
+		return guestError(unix.EFBIG)
+	}
+	markContentsChanged(c, node, time.Now().UnixNano())
+	s.setFileSize(node, size)
+	return nil
+}
+
+func (s *Server) setFileSize(node *inode, size uint64) {
+	if size < node.size {
+		s.assignExtents(node, extentMap{{start: size, end: node.size}}, nil)
+		s.storage.truncate(node.slot, size)
+	}
+	node.size = size
+}
+
+func (s *Server) allocateFile(c *call, size uint64) error {
+	if err := prepareChange(c, c.node); err != nil || size <= c.node.size {
+		return err
+	}
+	return s.resizeFile(c, c.node, size)
+}
+
+func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
+	node := c.node
+	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
+		return guestError(unix.EACCES)
+	}
+	if !c.request.OneWay { // Otherwise the client has an exclusive lease, and has updated its own cache.
+		if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {
+			return err
+		}
+	}
+	if change.Size != nil {
+		if err := s.resizeFile(c, node, *change.Size); err != nil {
+			return err
+		}
+	}
+	if change.Mode != nil {
+		node.mode = node.mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
+		if node.children != nil {
+			node.version++
+		}
+	}
+	if change.AccessTime != nil {
+		node.accessTime = *change.AccessTime
+	}
+	if change.ModificationTime != nil {
+		node.modificationTime = *change.ModificationTime
+	}
+	if c.request.OneWay {
+		node.markChanged(node.modificationTime)
+		return nil
+	}
+	node.markChanged(time.Now().UnixNano())
+	return s.describeInode(c, node)
+}

@@ -1,0 +1,248 @@
+package jobfs
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// Above these limits a lock request fails with ENOLCK.
+const (
+	maxLockCount       = 1 << 16
+	maxLockWaiterCount = 1 << 14 // for one inode
+)
+
+// heldLock is a lock on the inclusive byte range [start, end].
+//
+// Within one mount the kernel's owner value identifies the holder. That value does not survive a
+// restore, so the restored VM names the earlier owners (package lockowner). If the image of either
+// lacks them, an inherited lock belongs to the process with the same guest PID, whose next request inherits it.
+type heldLock struct {
+	kind       jobfspb.Lock_Type
+	start, end uint64
+	isFlock    bool
+
+	rank, guestPID uint32
+	mount          *attachment // nil for a lock from the image
+	owner, handle  uint64
+}
+
+func newHeldLock(lock *jobfspb.Lock, rank uint32) heldLock {
+	return heldLock{
+		kind: lock.GetType(), start: lock.GetStart(), end: lock.GetEnd(), isFlock: lock.GetIsFlock(),
+		rank: rank, guestPID: lock.GetGuestPid(),
+	}
+}
+
+func newRequestedLock(mount *attachment, request *jobfspb.LockRequest) heldLock {
+	lock := newHeldLock(request.Lock, mount.rank)
+	lock.mount, lock.owner, lock.handle = mount, request.Owner, request.Handle
+	return lock
+}
+
+func (l heldLock) encode() *jobfspb.Lock {
+	return &jobfspb.Lock{Type: l.kind, Start: l.start, End: l.end, IsFlock: l.isFlock, GuestPid: l.guestPID}
+}
+
+func (l heldLock) hasSameOwner(requested heldLock) bool {
+	switch {
+	case l.isFlock != requested.isFlock || l.rank != requested.rank:
+		return false
+	case l.mount == requested.mount:
+		return l.owner == requested.owner
+	case l.owner != 0 && requested.mount.hasNamedOwners:
+		return false
+	}
+	// Processes share flock locks through inherited descriptors, so any of them may unlock one.
+	return l.guestPID == requested.guestPID || l.isFlock && requested.kind == jobfspb.Lock_TYPE_UNLOCKED
+}
+
+func findConflict(locks []heldLock, requested heldLock) (heldLock, bool) {
+	if requested.kind == jobfspb.Lock_TYPE_UNLOCKED {
+		return heldLock{}, false
+	}
+	for _, lock := range locks {
+		if lock.isFlock == requested.isFlock && lock.start <= requested.end && requested.start <= lock.end &&
+			max(lock.kind, requested.kind) == jobfspb.Lock_TYPE_EXCLUSIVE && !lock.hasSameOwner(requested) {
+			return lock, true
+		}
+	}
+	return heldLock{}, false
+}
+
+// applyLock returns locks with the owner's range replaced by requested, split and merged as in POSIX.
+func applyLock(locks []heldLock, requested heldLock) []heldLock {
+	result := make([]heldLock, 0, len(locks)+2)
+	merged := requested
+	for _, lock := range locks {
+		if !lock.hasSameOwner(requested) {
+			result = append(result, lock)
+			continue
+		}
+		if lock.kind == requested.kind && lock.start <= requested.end+1 && requested.start <= lock.end+1 {
+			merged.start, merged.end = min(merged.start, lock.start), max(merged.end, lock.end)
+			continue
+		}
+		if lock.mount != requested.mount {
+			lock.mount, lock.owner, lock.handle = requested.mount, requested.owner, requested.handle
+		}
+		if before := lock; lock.start < requested.start {
+			before.end = min(lock.end, requested.start-1)
+			result = append(result, before)
+		}
+		if after := lock; lock.end > requested.end {
+			after.start = max(lock.start, requested.end+1)
+			result = append(result, after)
+		}
+	}
+	if requested.kind != jobfspb.Lock_TYPE_UNLOCKED {
+		result = append(result, merged)
+	}
+	return result
+}
+
+// storeLocks replaces the locks of node, and retries the requests that wait for them.
+func (s *Server) storeLocks(node *inode, locks []heldLock) {
+	sharing := node.getSharing()
+	s.lockCount += len(locks) - len(sharing.locks)
+	sharing.locks = locks
+	s.lockedInodes[node] = struct{}{}
+	if len(locks) == 0 {
+		delete(s.lockedInodes, node)
+	}
+	s.resumeCalls(&sharing.lockWaiters)
+}
+
+func (s *Server) removeLocks(node *inode, isRemoved func(heldLock) bool) {
+	if locks := node.getSharing().locks; slices.ContainsFunc(locks, isRemoved) {
+		s.storeLocks(node, slices.DeleteFunc(slices.Clone(locks), isRemoved))
+	}
+}
+
+func (s *Server) setLock(c *call, request *jobfspb.LockRequest) error {
+	requested, sharing := newRequestedLock(c.mount, request), c.node.getSharing()
+	conflict, hasConflict := findConflict(sharing.locks, requested)
+	if !hasConflict {
+		locks := applyLock(sharing.locks, requested)
+		if len(locks) > len(sharing.locks) && s.lockCount >= maxLockCount {
+			return guestError(unix.ENOLCK)
+		}
+		s.storeLocks(c.node, locks)
+		return nil
+	}
+	if requested.isFlock {
+		// As in Linux, a conversion first drops the old lock, so that two conversions cannot deadlock.
+		if isOwn := func(lock heldLock) bool { return lock.hasSameOwner(requested) }; slices.ContainsFunc(sharing.locks, isOwn) {
+			s.removeLocks(c.node, isOwn)
+			return s.setLock(c, request)
+		}
+	}
+	switch {
+	case !request.Wait:
+		return probeHolder(c, conflict.rank)
+	case len(sharing.lockWaiters) >= maxLockWaiterCount:
+		return guestError(unix.ENOLCK)
+	}
+	sharing.lockWaiters = append(sharing.lockWaiters, c)
+	return errDeferred
+}
+
+// probeHolder refuses a non-blocking lock request only after the holder's host has forwarded its
+// queued closes. close returns before the kernel delivers the RELEASE request that ends an flock
+// lock, so the holder may already have told the requester that the file is free.
+// An inherited lock names no live mount, so the holder is found by its rank.
+func probeHolder(c *call, holderRank uint32) error {
+	if c.hasProbed || holderRank == c.mount.rank {
+		return guestError(unix.EAGAIN)
+	}
+	for holder := range c.node.sharing.opens {
+		if holder.rank == holderRank && !holder.isRestoring {
+			c.hasProbed = true
+			holder.probeWaiters = append(holder.probeWaiters, c)
+			holder.session.queue.Push(&jobfspb.Response{ProbeMount: holder.id}, nil)
+			return errDeferred
+		}
+	}
+	return guestError(unix.EAGAIN)
+}
+
+func (s *Server) finishProbe(mount *attachment) {
+	if len(mount.probeWaiters) > 0 {
+		c := mount.probeWaiters[0]
+		mount.probeWaiters = mount.probeWaiters[1:]
+		s.executeLocked(c)
+	}
+}
+
+func (s *Server) getLock(c *call, request *jobfspb.LockRequest) {
+	if request.InheritedOwner != 0 {
+		transferLocks(c, request)
+	} else if conflict, ok := findConflict(c.node.getSharing().locks, newRequestedLock(c.mount, request)); ok {
+		c.response.ConflictingLock = conflict.encode()
+	}
+}
+
+// transferLocks transfers the locks of request.InheritedOwner on an earlier mount to request.Owner.
+func transferLocks(c *call, request *jobfspb.LockRequest) {
+	c.mount.hasNamedOwners = true
+	locks := c.node.getSharing().locks
+	for index, lock := range locks {
+		if lock.rank == c.mount.rank && lock.mount != c.mount && lock.owner == request.InheritedOwner {
+			locks[index].mount, locks[index].owner, locks[index].handle = c.mount, request.Owner, request.Handle
+		}
+	}
+}
+
+func (s *Server) releaseProcessLocks(c *call, request *jobfspb.LockRequest) {
+	if requested := newRequestedLock(c.mount, request); !c.mount.isRestoring {
+		s.removeLocks(c.node, func(lock heldLock) bool { return lock.hasSameOwner(requested) })
+	}
+}
+
+// cancelLockWait does nothing if the lock has been granted, because that response is on its way.
+func (s *Server) cancelLockWait(c *call, requestID uint64) {
+	sharing := c.node.getSharing()
+	index := slices.IndexFunc(sharing.lockWaiters, func(waiter *call) bool {
+		return waiter.session == c.session && waiter.request.Id == requestID
+	})
+	if index >= 0 {
+		s.completeLocked(sharing.lockWaiters[index], guestError(unix.EINTR), nil)
+		sharing.lockWaiters = slices.Delete(sharing.lockWaiters, index, index+1)
+	}
+}
+
+func (s *Server) listLockedInodes(rank uint32) []uint64 {
+	var numbers []uint64
+	for node := range s.lockedInodes {
+		if slices.ContainsFunc(node.sharing.locks, func(lock heldLock) bool { return lock.rank == rank }) {
+			numbers = append(numbers, node.number)
+		}
+	}
+	return numbers
+}
+
+func (s *Server) encodeLocks() []*jobfspb.HeldLock {
+	var saved []*jobfspb.HeldLock
+	for node := range s.lockedInodes {
+		for _, lock := range node.sharing.locks {
+			saved = append(saved, &jobfspb.HeldLock{Inode: node.number, Rank: lock.rank, Lock: lock.encode(), Owner: lock.owner})
+		}
+	}
+	return saved
+}
+
+func (s *Server) restoreLocks(saved []*jobfspb.HeldLock) error {
+	for _, held := range saved {
+		node := s.tree.inodes[held.Inode]
+		if node == nil {
+			return fmt.Errorf("load job directory: %w: rank %d has a lock on missing inode %d", ErrInvalidImage, held.Rank, held.Inode)
+		}
+		lock := newHeldLock(held.Lock, held.Rank)
+		lock.owner = held.Owner
+		s.storeLocks(node, append(node.getSharing().locks, lock))
+	}
+	return nil
+}

@@ -1,0 +1,280 @@
+package jobfs
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// maxLinkCount bounds the hard links of one file, as in ext4.
+const maxLinkCount = 65000
+
+// findEntry returns the entry called name in parent, or nil, after it checks requiredAccess to parent.
+func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*link, error) {
+	switch {
+	case parent == nil || parent.isUnlinked():
+		return nil, guestError(unix.ENOENT)
+	case parent.children == nil:
+		return nil, guestError(unix.ENOTDIR)
+	case !isPermitted(parent.mode, requiredAccess, c.mount.isSuperuser):
+		return nil, guestError(unix.EACCES)
+	case len(name) > dirformat.MaxNameLength:
+		return nil, guestError(unix.ENAMETOOLONG)
+	case !dirformat.IsValidName(name):
+		return nil, guestError(unix.EINVAL)
+	}
+	if err := prepareRead(c, parent); err != nil {
+		return nil, err
+	}
+	return parent.children.byName[string(name)], nil
+}
+
+// checkNewEntry checks that an entry called name may be added to parent.
+func (s *Server) checkNewEntry(c *call, parent *inode, name []byte) error {
+	_, isReserved := parseReopenPath(string(name))
+	switch {
+	case !isPermitted(parent.mode, unix.W_OK, c.mount.isSuperuser):
+		return guestError(unix.EACCES)
+	case isReserved && parent.number == rootInode:
+		return guestError(unix.EPERM)
+	case !s.tree.hasCapacity():
+		return guestError(unix.ENOSPC)
+	}
+	return nil
+}
+
+// grantNamespaceLease lets the client cache the name that c has searched for.
+func (s *Server) grantNamespaceLease(c *call) {
+	isSearchable := isPermitted(c.node.mode, unix.X_OK, false) // By every mount of the client.
+	c.response.HasNamespaceLease = isSearchable && s.grantLease(c, &s.namespace, jobfspb.Lease_LEASE_SHARED).Lease != jobfspb.Lease_LEASE_NONE
+}
+
+// getNamespaceOf returns what a change of node's name or mode must recall besides node, or nil. node may be nil.
+func (s *Server) getNamespaceOf(node *inode) *inode {
+	if node == nil || node.children == nil {
+		return nil
+	}
+	return &s.namespace
+}
+
+func (s *Server) lookUpName(c *call, name []byte) error {
+	entry, err := findEntry(c, c.node, name, unix.X_OK)
+	if err != nil {
+		return err
+	}
+	if entry == nil {
+		err = guestError(unix.ENOENT)
+	} else if err := s.describeInode(c, entry.child); err != nil {
+		return err
+	}
+	s.grantNamespaceLease(c)
+	c.response.Directory = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
+	return err
+}
+
+func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
+	if c.request.OneWay {
+		return s.applyDelegatedCreation(c, create)
+	}
+	existing, err := findEntry(c, c.node, create.Name, unix.X_OK)
+	if err != nil {
+		return err
+	}
+	s.grantNamespaceLease(c)
+	if existing != nil {
+		return s.openExistingEntry(c, existing.child, create)
+	}
+	switch create.Mode & unix.S_IFMT {
+	case unix.S_IFREG, unix.S_IFDIR, unix.S_IFLNK, unix.S_IFIFO, unix.S_IFSOCK:
+	default:
+		return guestError(unix.EPERM)
+	}
+	if len(create.SymlinkTarget) > dirformat.MaxPathLength {
+		return guestError(unix.ENAMETOOLONG)
+	}
+	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
+		return err
+	}
+	if err := prepareChange(c, c.node); err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
+	s.tree.addLink(c.node, string(create.Name), node, now)
+	if dirformat.IsRegular(node.mode) {
+		markContentsChanged(c, node, now)
+		if create.Open != nil {
+			s.delegateDirectory(c)
+			return s.openInode(c, node, &jobfspb.Open{Truncate: true})
+		}
+	}
+	return s.describeInode(c, node)
+}
+
+// openExistingEntry handles a name that another rank created after this rank's lookup.
+func (s *Server) openExistingEntry(c *call, node *inode, create *jobfspb.Create) error {
+	switch {
+	case !create.AllowExisting || create.Open == nil:
+		return guestError(unix.EEXIST)
+	case !dirformat.IsRegular(node.mode):
+		return guestError(unix.ESTALE) // The kernel resolves the path again.
+	}
+	return s.openInode(c, node, create.Open)
+}
+
+func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
+	existing, err := findEntry(c, c.node, create.Name, unix.X_OK)
+	target := s.tree.inodes[create.Target]
+	switch {
+	case err != nil:
+		return err
+	case existing != nil:
+		return guestError(unix.EEXIST)
+	case target == nil || target.isUnlinked():
+		return guestError(unix.ENOENT)
+	case target.children != nil:
+		return guestError(unix.EPERM)
+	case len(target.links) >= maxLinkCount:
+		return guestError(unix.EMLINK)
+	}
+	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
+		return err
+	}
+	if err := prepareChange(c, c.node, target); err != nil {
+		return err
+	}
+	s.tree.addLink(c.node, string(create.Name), target, time.Now().UnixNano())
+	return s.describeInode(c, target)
+}
+
+// checkRemoval checks that node may be removed by an operation on a directory or on another type.
+func checkRemoval(node *inode, expectsDirectory bool) error {
+	switch {
+	case expectsDirectory && node.children == nil:
+		return guestError(unix.ENOTDIR)
+	case !expectsDirectory && node.children != nil:
+		return guestError(unix.EISDIR)
+	case expectsDirectory && len(node.children.byName) > 0:
+		return guestError(unix.ENOTEMPTY)
+	}
+	return nil
+}
+
+func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
+	entry, err := findEntry(c, c.node, remove.Name, unix.W_OK|unix.X_OK)
+	if err != nil {
+		return err
+	}
+	if entry == nil {
+		return guestError(unix.ENOENT)
+	}
+	node := entry.child
+	if err := checkRemoval(node, remove.IsDirectory); err != nil {
+		return err
+	}
+	if err := prepareChange(c, c.node, node, s.getNamespaceOf(node)); err != nil {
+		return err
+	}
+	s.tree.removeLink(entry, time.Now().UnixNano())
+	s.deleteIfUnused(node)
+	return nil
+}
+
+func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
+	source, err := findEntry(c, c.node, rename.Name, unix.W_OK|unix.X_OK)
+	if err != nil {
+		return err
+	}
+	newParent := s.tree.inodes[rename.NewDirectory]
+	target, err := findEntry(c, newParent, rename.NewName, unix.W_OK|unix.X_OK)
+	if err != nil {
+		return err
+	}
+	if source == nil || target == nil && rename.Exchange {
+		return guestError(unix.ENOENT)
+	}
+	moved := source.child
+	var replaced *inode
+	if target != nil {
+		replaced = target.child
+	}
+	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
+		return err
+	}
+	if err := prepareChange(c, c.node, newParent, moved, replaced, s.getNamespaceOf(moved), s.getNamespaceOf(replaced)); err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	s.tree.removeLink(source, now)
+	if target != nil {
+		s.tree.removeLink(target, now)
+	}
+	s.tree.addLink(newParent, string(rename.NewName), moved, now)
+	if rename.Exchange {
+		s.tree.addLink(c.node, string(rename.Name), replaced, now)
+	} else if replaced != nil {
+		s.retainReplacedInode(replaced)
+	}
+	return nil
+}
+
+func (s *Server) checkRename(c *call, rename *jobfspb.Rename, moved, newParent, replaced *inode) error {
+	switch {
+	case replaced != nil && rename.NoReplace:
+		return guestError(unix.EEXIST)
+	case moved.contains(newParent) || rename.Exchange && replaced.contains(c.node):
+		return guestError(unix.EINVAL)
+	case replaced == nil:
+		return s.checkNewEntry(c, newParent, rename.NewName)
+	case rename.Exchange || moved == replaced:
+		return nil
+	}
+	return checkRemoval(replaced, moved.children != nil)
+}
+
+func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
+	if c.node.children == nil {
+		return guestError(unix.ENOTDIR)
+	}
+	if err := prepareRead(c, c.node); err != nil {
+		return err
+	}
+	remainingBytes := min(int(request.Length), 128<<10)
+	addEntry := func(name string, node *inode, cookie uint64) bool {
+		remainingBytes -= fusedev.GetDirentSize(len(name))
+		if remainingBytes >= 0 {
+			c.response.Entries = append(c.response.Entries, &jobfspb.DirectoryEntry{Name: []byte(name), Inode: node.number, Mode: node.mode, Cookie: cookie})
+		}
+		return remainingBytes >= 0
+	}
+	if request.Offset < parentCookie-1 {
+		addEntry(".", c.node, parentCookie-1)
+	}
+	if request.Offset < parentCookie {
+		addEntry("..", c.node.getParent(), parentCookie)
+	}
+	for entry := range c.node.children.iterateAfter(request.Offset) {
+		if !addEntry(entry.name, entry.child, entry.cookie) {
+			break
+		}
+	}
+	return nil
+}
+
+// serveUsage answers on its own goroutine, because it asks the file system.
+func (s *Server) serveUsage(c *call) {
+	totalBytes, freeBytes, err := s.storage.scratch.GetCapacity()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.response.Usage = &jobfspb.Usage{
+		TotalBytes:  totalBytes,
+		FreeBytes:   freeBytes,
+		TotalInodes: dirformat.MaxMetadataBytes / (inodeCostBytes + dirformat.LinkCostBytes),
+		FreeInodes:  uint64(max(0, dirformat.MaxMetadataBytes-s.tree.metadataBytes)) / (inodeCostBytes + dirformat.LinkCostBytes),
+	}
+	s.completeLocked(c, err, nil)
+}

@@ -1,0 +1,200 @@
+package jobfs
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// replacedInodeLifetime is how long a file outlives the rename that replaced it. A rank that has
+// looked up the name can then still open it, so the name never appears to be missing.
+const replacedInodeLifetime = time.Second
+
+// attachment is the server's state of one Mount.
+type attachment struct {
+	session     *session
+	id          uint64
+	rank        uint32
+	isSuperuser bool
+	isRestoring bool
+	// hasNamedOwners is set once the restored VM has named an owner of inherited locks.
+	hasNamedOwners bool
+	openInodes     map[*inode]struct{}
+	// probeWaiters has one call for each outstanding probe, in order.
+	probeWaiters  []*call
+	invalidations []invalidation
+}
+
+// openState is one mount's use of an inode.
+type openState struct {
+	handleCount int
+	// isMapped is set once the mount's page cache has been filled from the inode.
+	isMapped, isMappedWritable bool
+	// isOutdated is set if the contents changed while the mount was restoring.
+	isOutdated bool
+	// changedBy is a mount of another rank that has changed the contents since then.
+	changedBy *attachment
+}
+
+type replacedInode struct {
+	node   *inode
+	expiry time.Time
+}
+
+func (s *Server) attachMount(c *call, attach *jobfspb.Attach) error {
+	if attach.ProtocolVersion != protocolVersion || c.mount != nil {
+		c.response.Failure = fmt.Sprintf("mount %d with protocol version %d refused: expected a new mount with version %d",
+			c.request.Mount, attach.ProtocolVersion, protocolVersion)
+		return nil
+	}
+	c.session.mounts[c.request.Mount] = &attachment{
+		session: c.session, id: c.request.Mount, rank: attach.Rank,
+		isSuperuser: attach.IsSuperuser, isRestoring: attach.IsRestoring, openInodes: map[*inode]struct{}{},
+	}
+	c.response.LockedInodes = s.listLockedInodes(attach.Rank)
+	return nil
+}
+
+func (s *Server) detachMount(session *session, id uint64, keepState bool) {
+	mount := session.mounts[id]
+	delete(session.mounts, id)
+	for node := range mount.openInodes {
+		if keepState {
+			s.addInheritedOpen(node, mount.rank)
+		}
+		s.removeLocks(node, func(lock heldLock) bool { return !keepState && lock.mount == mount })
+		s.resumeCalls(&node.sharing.lockWaiters) // Ends the mount's own waits.
+		s.closeInode(mount, node)
+	}
+	s.resumeCalls(&mount.probeWaiters)
+	s.cancelInvalidations(mount)
+}
+
+func (s *Server) addInheritedOpen(node *inode, rank uint32) {
+	if sharing := node.getSharing(); !slices.Contains(sharing.inheritedRanks, rank) {
+		sharing.inheritedRanks = append(sharing.inheritedRanks, rank)
+		s.inheritedOpens[rank] = append(s.inheritedOpens[rank], node)
+	}
+}
+
+// dropUnclaimedState drops the locks and unlinked files that mount inherited and has not reopened.
+func (s *Server) dropUnclaimedState(mount *attachment) {
+	for _, node := range slices.Collect(maps.Keys(s.lockedInodes)) {
+		if node.sharing.opens[mount] == nil {
+			s.removeLocks(node, func(lock heldLock) bool { return lock.rank == mount.rank })
+		}
+	}
+	nodes := s.inheritedOpens[mount.rank]
+	delete(s.inheritedOpens, mount.rank)
+	for _, node := range nodes {
+		node.sharing.inheritedRanks = slices.DeleteFunc(node.sharing.inheritedRanks, func(rank uint32) bool { return rank == mount.rank })
+		s.deleteIfUnused(node)
+	}
+}
+
+func (sharing *sharingState) listOpenRanks() []uint32 {
+	ranks := slices.Clone(sharing.inheritedRanks)
+	for mount := range sharing.opens {
+		ranks = append(ranks, mount.rank)
+	}
+	slices.Sort(ranks)
+	return slices.Compact(ranks)
+}
+
+func (s *Server) openInode(c *call, node *inode, open *jobfspb.Open) error {
+	// The client has checked a one-way request against its lease, and has already answered the guest.
+	if !c.request.OneWay {
+		if err := s.prepareOpen(c, node, open); err != nil {
+			return err
+		}
+	}
+	sharing := node.getSharing()
+	if sharing.opens[c.mount] == nil {
+		sharing.opens[c.mount] = &openState{}
+		c.mount.openInodes[node] = struct{}{}
+	}
+	sharing.opens[c.mount].handleCount++
+	return nil
+}
+
+func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
+	if !isPermitted(node.mode, open.RequiredAccess, c.mount.isSuperuser) {
+		return guestError(unix.EACCES)
+	}
+	if !open.Truncate || !dirformat.IsRegular(node.mode) {
+		return s.describeInode(c, node)
+	}
+	if err := prepareChange(c, node); err != nil {
+		return err
+	}
+	if err := s.resizeFile(c, node, 0); err != nil {
+		return err
+	}
+	c.response.Inode = s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)
+	return nil
+}
+
+func (s *Server) releaseHandle(c *call, handle uint64) {
+	open := c.node.getSharing().opens[c.mount]
+	if open == nil {
+		return
+	}
+	open.handleCount--
+	isLast := open.handleCount == 0
+	if !c.mount.isRestoring {
+		s.removeLocks(c.node, func(lock heldLock) bool {
+			return lock.mount == c.mount && lock.handle == handle || isLast && lock.rank == c.mount.rank
+		})
+	}
+	if isLast {
+		s.closeInode(c.mount, c.node)
+	}
+}
+
+func (s *Server) closeInode(mount *attachment, node *inode) {
+	delete(node.sharing.opens, mount)
+	delete(mount.openInodes, node)
+	s.deleteIfUnused(node)
+}
+
+// deleteIfUnused deletes an inode that has no name and is open nowhere.
+func (s *Server) deleteIfUnused(node *inode) {
+	sharing := node.getSharing()
+	if !node.isUnlinked() || len(sharing.opens) > 0 || len(sharing.inheritedRanks) > 0 || sharing.isReplaced || s.tree.inodes[node.number] == nil {
+		return
+	}
+	s.tree.deleteInode(node)
+	s.removeLocks(node, func(heldLock) bool { return true })
+	for holder := range sharing.leases {
+		holder.queue.Push(&jobfspb.Response{Recall: &jobfspb.Recall{Inode: node.number}}, nil)
+		s.endLease(holder, node)
+	}
+	if dirformat.IsRegular(node.mode) {
+		s.setFileSize(node, 0)
+	}
+}
+
+// retainReplacedInode keeps node for replacedInodeLifetime.
+func (s *Server) retainReplacedInode(node *inode) {
+	now := time.Now()
+	s.expireReplacedInodes(now)
+	if sharing := node.getSharing(); node.isUnlinked() && !sharing.isReplaced {
+		sharing.isReplaced = true
+		s.replacedInodes = append(s.replacedInodes, replacedInode{node, now.Add(replacedInodeLifetime)})
+	}
+}
+
+func (s *Server) expireReplacedInodes(now time.Time) {
+	for len(s.replacedInodes) > 0 && !s.replacedInodes[0].expiry.After(now) {
+		node := s.replacedInodes[0].node
+		s.replacedInodes = s.replacedInodes[1:]
+		node.sharing.isReplaced = false
+		s.deleteIfUnused(node)
+	}
+}

@@ -1,0 +1,224 @@
+package jobfs
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+const (
+	// What an inode and an extent count against dirformat.MaxMetadataBytes.
+	inodeCostBytes  = 512
+	extentCostBytes = 32
+
+	// Cookies 1 and 2 are the offsets after "." and "..".
+	parentCookie = 2
+)
+
+// inode is a file, directory or symbolic link.
+type inode struct {
+	number uint64
+	mode   uint32
+	size   uint64
+	// version counts the changes of a regular file's contents or of a directory's permissions.
+	version                                  uint64
+	accessTime, modificationTime, changeTime int64
+	symlinkTarget                            []byte
+	links                                    []*link
+
+	// A regular file's contents are in the objects that extents names, and otherwise in its slot.
+	slot    uint32
+	extents extentMap
+	objects map[uint64]*objectUse
+	// children is nil unless the inode is a directory.
+	children *directory
+
+	// record caches the immutable encoding of the fields above. Every change resets it to nil.
+	record *jobfspb.Inode
+	// sharing is nil until a client uses the inode.
+	sharing *sharingState
+}
+
+// link is a directory entry.
+type link struct {
+	parent  *inode
+	child   *inode // nil once the entry is removed
+	name    string
+	cookie  uint64
+	isInput bool
+}
+
+type directory struct {
+	byName map[string]*link
+	// byCookie is sorted. At most half of it is removed entries.
+	byCookie          []*link
+	lastCookie        uint64
+	subdirectoryCount uint32
+}
+
+// tree is the namespace of a job directory. Its methods do not check preconditions.
+type tree struct {
+	inodes        map[uint64]*inode
+	lastInode     uint64
+	usedSlotCount uint32
+	freeSlots     []uint32
+	metadataBytes int
+}
+
+// newTree returns a tree that holds only the root directory.
+func newTree(rootPermissions uint32, now int64) *tree {
+	t := &tree{inodes: map[uint64]*inode{}}
+	t.createInode(unix.S_IFDIR|rootPermissions, nil, now)
+	return t
+}
+
+func (t *tree) hasCapacity() bool { return t.metadataBytes < dirformat.MaxMetadataBytes }
+
+func (t *tree) createInode(mode uint32, symlinkTarget []byte, now int64) *inode {
+	t.lastInode++
+	return t.createNumberedInode(t.lastInode, mode, symlinkTarget, now)
+}
+
+func (t *tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []byte, now int64) *inode {
+	node := &inode{
+		number: number, mode: mode, size: uint64(len(symlinkTarget)), symlinkTarget: symlinkTarget,
+		accessTime: now, modificationTime: now, changeTime: now,
+	}
+	if dirformat.IsRegular(mode) {
+		node.slot = t.allocateSlot()
+	}
+	t.insertInode(node)
+	return node
+}
+
+func (t *tree) allocateSlot() uint32 {
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot := t.freeSlots[last]
+		t.freeSlots = t.freeSlots[:last]
+		return slot
+	}
+	t.usedSlotCount++
+	return t.usedSlotCount - 1
+}
+
+func (t *tree) insertInode(node *inode) {
+	if dirformat.IsDirectory(node.mode) {
+		node.size = 4096
+		node.children = &directory{byName: map[string]*link{}, lastCookie: parentCookie}
+	}
+	t.inodes[node.number] = node
+	t.metadataBytes += inodeCostBytes + len(node.symlinkTarget)
+}
+
+func (t *tree) deleteInode(node *inode) {
+	if dirformat.IsRegular(node.mode) {
+		t.freeSlots = append(t.freeSlots, node.slot)
+	}
+	delete(t.inodes, node.number)
+	t.metadataBytes -= inodeCostBytes + len(node.symlinkTarget)
+}
+
+func (t *tree) addLink(parent *inode, name string, child *inode, now int64) *link {
+	parent.children.lastCookie++
+	entry := &link{parent: parent, child: child, name: name, cookie: parent.children.lastCookie}
+	t.insertLink(entry)
+	parent.markModified(now)
+	child.markChanged(now)
+	return entry
+}
+
+func (t *tree) insertLink(entry *link) {
+	children := entry.parent.children
+	children.byName[entry.name] = entry
+	children.byCookie = append(children.byCookie, entry)
+	if entry.child.children != nil {
+		children.subdirectoryCount++
+	}
+	entry.child.links = append(entry.child.links, entry)
+	t.metadataBytes += dirformat.LinkCostBytes + len(entry.name)
+}
+
+func (t *tree) removeLink(entry *link, now int64) {
+	children, child := entry.parent.children, entry.child
+	entry.child = nil
+	delete(children.byName, entry.name)
+	if len(children.byCookie) > 2*len(children.byName) {
+		children.byCookie = slices.DeleteFunc(children.byCookie, func(other *link) bool { return other.child == nil })
+	}
+	if child.children != nil {
+		children.subdirectoryCount--
+	}
+	child.links = slices.DeleteFunc(child.links, func(other *link) bool { return other == entry })
+	t.metadataBytes -= dirformat.LinkCostBytes + len(entry.name)
+	entry.parent.markModified(now)
+	child.markChanged(now)
+}
+
+// iterateAfter yields the entries whose cookie is greater than cookie, in order.
+func (d *directory) iterateAfter(cookie uint64) iter.Seq[*link] {
+	return func(yield func(*link) bool) {
+		start, _ := slices.BinarySearchFunc(d.byCookie, cookie, func(entry *link, cookie uint64) int {
+			return cmp.Compare(entry.cookie-1, cookie)
+		})
+		for _, entry := range d.byCookie[start:] {
+			if entry.child != nil && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+func (n *inode) markChanged(now int64) {
+	n.changeTime, n.record = now, nil
+}
+
+func (n *inode) markModified(now int64) {
+	n.modificationTime = now
+	n.markChanged(now)
+}
+
+func (n *inode) isUnlinked() bool { return len(n.links) == 0 && n.number != rootInode }
+
+// getParent returns the directory that contains directory n, or n if there is none.
+func (n *inode) getParent() *inode {
+	if len(n.links) == 0 {
+		return n
+	}
+	return n.links[0].parent
+}
+
+// contains reports whether directory other is n or is below n.
+func (n *inode) contains(other *inode) bool {
+	for other != n && other != other.getParent() {
+		other = other.getParent()
+	}
+	return other == n
+}
+
+// getPath returns one path of the inode for messages.
+func (n *inode) getPath() string {
+	if len(n.links) == 0 {
+		return GetReopenPath(n.number)
+	}
+	path := n.links[0].name
+	for parent := n.getParent(); len(parent.links) > 0 && len(path) < dirformat.MaxPathLength; parent = parent.getParent() {
+		path = parent.links[0].name + "/" + path
+	}
+	return path
+}
+
+func (n *inode) getAttributes() *jobfspb.Attributes {
+	linkCount := uint32(len(n.links))
+	if n.children != nil && !n.isUnlinked() {
+		linkCount = 2 + n.children.subdirectoryCount
+	}
+	return &jobfspb.Attributes{
+		Inode: n.number, Mode: n.mode, Size: n.size, LinkCount: linkCount, Version: n.version, SymlinkTarget: n.symlinkTarget,
+		AccessTime: n.accessTime, ModificationTime: n.modificationTime, ChangeTime: n.changeTime,
+	}
+}

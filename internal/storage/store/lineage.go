@@ -1,0 +1,253 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+const maxPeerCount = 4
+
+// root is the state of an image that is open or pinned.
+type root struct {
+	top       block
+	openCount int
+	isPinned  bool
+	// generation is the highest one with which the image was pinned.
+	generation Generation
+	// isComplete means that all blocks are local, as far as is known. Any damage in the lineage resets it.
+	isComplete bool
+	// wasComplete means that the image was complete or pinned at some time.
+	wasComplete bool
+	// isDamaged means that damage was found in this image, and it has not been complete since.
+	isDamaged bool
+	// overlay is set while Image.ServeOverlay is in force.
+	overlay sparse.Overlay
+}
+
+// lineage holds the local blocks and roots of the images that descend from one image without a base.
+type lineage struct {
+	store  *Store
+	job    *job
+	id     uint64
+	hasher blockHasher
+	coder  batchCoder
+
+	sweepMu sync.Mutex // Serializes sweeps.
+	syncMu  sync.Mutex // Serializes syncs.
+	writeMu sync.Mutex // Serializes writes, which would each occupy a thread to wait for the inode lock.
+	// gate is held shared to access segments and update present, and exclusively to free pages.
+	gate sync.RWMutex
+	// writeCount counts the writes in progress.
+	writeCount atomic.Int64
+
+	// mu is job.mu. It guards the remaining fields, the roots and the segments.
+	mu *sync.Mutex
+	// userCount counts the open images, writers and requests that keep the lineage in its job.
+	userCount int
+	roots     map[block]*root
+	segments  map[uint64]*segment
+	// hasNewSegment means that the job's directory needs a sync.
+	hasNewSegment bool
+	// present caches the addresses that were recently written or verified.
+	present addressSet
+	// damageCount invalidates verifications that were in progress when damage was found.
+	damageCount uint64
+	// appendAddress is where the next writer continues. Its segment ID is 0 if there is none.
+	appendAddress address
+	// writerStartPages and streams protect, by segment ID, new pages that no root reaches yet.
+	writerStartPages map[uint64]uint64
+	streams          streamLeases
+	// downloads maps the addresses being read from a source to a channel that closes afterwards.
+	downloads  map[address]chan struct{}
+	fetchCount int
+	// peerAddresses are the stores that most recently had an image of the lineage, newest first.
+	peerAddresses []string
+	// hasGarbage means that blocks may have become unreachable since the last sweep.
+	hasGarbage bool
+	// sweptBytes is the disk use after the last sweep, without the pages that it had to skip.
+	sweptBytes     uint64
+	scrubPageIndex uint64
+	scrubTime      time.Time
+}
+
+func newLineage(j *job, id uint64) *lineage {
+	return &lineage{
+		store:            j.store,
+		job:              j,
+		id:               id,
+		hasher:           newBlockHasher(id),
+		mu:               &j.mu,
+		roots:            map[block]*root{},
+		segments:         map[uint64]*segment{},
+		present:          addressSet{},
+		writerStartPages: map[uint64]uint64{},
+		streams:          streamLeases{},
+		downloads:        map[address]chan struct{}{},
+		scrubTime:        time.Now(),
+	}
+}
+
+// release reverses Store.acquireLineage.
+func (l *lineage) release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.userCount--
+	l.removeIfEmptyLocked()
+}
+
+func (l *lineage) removeIfEmptyLocked() {
+	if l.userCount == 0 && len(l.roots) == 0 && len(l.segments) == 0 && l.job.lineages[l.id] == l {
+		delete(l.job.lineages, l.id)
+	}
+}
+
+func (l *lineage) getRootLocked(top block) *root {
+	if l.roots[top] == nil {
+		l.roots[top] = &root{top: top}
+	}
+	return l.roots[top]
+}
+
+// openImage protects the blocks that top reaches from collection until the image is closed.
+func (l *lineage) openImage(top block, sources []source) *Image {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := l.getRootLocked(top)
+	r.openCount++
+	l.userCount++
+	return &Image{lineage: l, root: r, sources: &sourceSet{sources: sources}}
+}
+
+func (l *lineage) closeRoot(r *root) {
+	l.mu.Lock()
+	r.openCount--
+	l.dropRootIfUnusedLocked(r)
+	l.mu.Unlock()
+	l.release()
+}
+
+func (l *lineage) dropRootIfUnusedLocked(r *root) {
+	if r.openCount == 0 && !r.isPinned {
+		delete(l.roots, r.top)
+		l.recordGarbageLocked()
+	}
+}
+
+func (l *lineage) recordGarbageLocked() {
+	l.hasGarbage = true
+	l.store.wakeCollector()
+}
+
+// markComplete records that r is complete, unless damage was found since damageCount was read.
+func (l *lineage) markComplete(r *root, damageCount uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.wasComplete = true
+	if l.damageCount != damageCount {
+		return false
+	}
+	r.isComplete, r.isDamaged = true, false
+	l.streams.end(r.top.address)
+	return true
+}
+
+func (l *lineage) addPeer(peerAddress string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	others := slices.DeleteFunc(slices.Clone(l.peerAddresses), func(other string) bool { return other == peerAddress })
+	l.peerAddresses = append([]string{peerAddress}, others[:min(len(others), maxPeerCount-1)]...)
+}
+
+// getLocalTree returns a tree that reads only cached and local nodes, and reports no damage.
+func (l *lineage) getLocalTree(top block) tree {
+	return tree{top, l.store.nodes.newLoader(l, func(blocks []block, data []byte) error {
+		missing, err := l.readSegments(blocks, data)
+		if err == nil && len(missing) > 0 {
+			return fmt.Errorf("read local %v: %w", blocks[missing[0]], ErrLost)
+		}
+		return err
+	})}
+}
+
+// readLocal fills data with local blocks and returns the indexes of those that fail verification.
+// If such a block should have been there, it reports damage.
+func (l *lineage) readLocal(ctx context.Context, blocks []block, data []byte) (missing []int, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// Expectations are taken first: a block that arrives during the read is not damage.
+	expectedRoots, wasPresent := l.listExpectations(blocks)
+	if missing, err = l.readSegments(blocks, data); err != nil || len(missing) == 0 {
+		return nil, err
+	}
+	missingBlocks := selectBlocks(blocks, missing)
+	var damagedRoots []*root
+	for _, r := range expectedRoots {
+		others, err := l.getLocalTree(r.top).subtract(slices.Clone(missingBlocks), isSameBlock)
+		if errors.Is(err, ErrLost) || (err == nil && len(others) < len(missing)) {
+			damagedRoots = append(damagedRoots, r)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A sweep may have freed blocks meanwhile. It then removed their roots and their present bits.
+	damagedRoots = slices.DeleteFunc(damagedRoots, func(r *root) bool { return l.roots[r.top] != r || r.isDamaged })
+	if len(damagedRoots) > 0 || slices.ContainsFunc(missing, func(i int) bool { return wasPresent[i] && l.present.contains(blocks[i].address) }) {
+		l.reportDamageLocked(fmt.Errorf("%v failed verification", missingBlocks[0]), damagedRoots)
+	}
+	return missing, nil
+}
+
+// listExpectations returns the roots that should be complete, and which of blocks should be present.
+func (l *lineage) listExpectations(blocks []block) (roots []*root, isPresent []bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.roots {
+		if r.wasComplete && !r.isDamaged {
+			roots = append(roots, r)
+		}
+	}
+	isPresent = make([]bool, len(blocks))
+	for i, b := range blocks {
+		isPresent[i] = l.present.contains(b.address)
+	}
+	return roots, isPresent
+}
+
+// reportDamageLocked forgets what is present, so that the next Fetch verifies every block, and
+// calls OnDamage for the pinned ones among damagedRoots.
+func (l *lineage) reportDamageLocked(cause error, damagedRoots []*root) {
+	if l.job.closeErr != nil {
+		return
+	}
+	l.store.logger.Error("local copy is damaged", "job", l.job.id, "lineage", fmt.Sprintf("%016x", l.id), "error", cause)
+	// The fault may have removed the job's directory and pin record too.
+	l.job.version++
+	l.job.isDirectoryDurable.Store(false)
+	l.damageCount++
+	clear(l.present)
+	for _, r := range l.roots {
+		r.isComplete = false
+	}
+	for _, r := range damagedRoots {
+		r.isDamaged = true
+		if onDamage := l.store.config.OnDamage; r.isPinned && onDamage != nil {
+			go onDamage(l.job.id, encodeReference(l.id, r.top))
+		}
+	}
+}
+
+func selectBlocks(blocks []block, indexes []int) []block {
+	selected := make([]block, len(indexes))
+	for i, index := range indexes {
+		selected[i] = blocks[index]
+	}
+	return selected
+}

@@ -1,0 +1,268 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store/vfs"
+)
+
+var jobIDPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+// Config configures a Store.
+type Config struct {
+	// Directory is on a file system that can punch holes, such as ext4, XFS, Btrfs or tmpfs.
+	Directory string
+	// Dial opens an authenticated connection to the listener that another store serves.
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+	// OnDamage is optional. It is called on its own goroutine when a block of a pinned image fails
+	// verification, and not again for that image until a Pin has repaired it.
+	OnDamage func(jobID string, reference Reference)
+	// Pacer, unless it is nil, schedules what the store sends, by the pacing.Demand of each operation's context.
+	Pacer *pacing.Pacer
+	// Address is where other hosts reach this one, whose path they probe while it reads from them.
+	Address string
+	// FS replaces the operating system's file system in tests.
+	FS vfs.FS
+}
+
+// Store holds the images of one host. It is safe for concurrent use.
+type Store struct {
+	config Config
+	fs     vfs.FS
+	logger *slog.Logger
+
+	ctx        context.Context // Ends at Close.
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	nodes            nodeCache
+	writeback        writebackQueue
+	pool             *connectionPool
+	writeSlots       taskSlots
+	readSlots        taskSlots
+	collectionWakeup chan struct{}
+	// defaultTransfers holds, by class, the transfer of all replies and of all contexts without one.
+	defaultTransfers map[pacing.Class]*pacing.Transfer
+	// deferralCount counts the calls of DeferCollection that are in force.
+	deferralCount atomic.Int64
+	// diskFullTime is the time of the latest write that found the disk full, or nil.
+	diskFullTime atomic.Pointer[time.Time]
+
+	mu   sync.Mutex
+	id   string // Empty while the directory cannot be loaded.
+	jobs map[string]*job
+}
+
+// Open opens the store in config.Directory, and creates it if necessary.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		config:           config,
+		fs:               config.FS,
+		logger:           config.Logger,
+		pool:             newConnectionPool(config.Dial),
+		writeSlots:       make(taskSlots, sharedSlotCount),
+		readSlots:        make(taskSlots, sharedSlotCount),
+		collectionWakeup: make(chan struct{}, 1),
+		defaultTransfers: map[pacing.Class]*pacing.Transfer{},
+	}
+	for class := pacing.Repair; class <= pacing.Urgent; class++ {
+		s.defaultTransfers[class] = pacing.NewTransfer(pacing.Demand{Class: class})
+	}
+	if s.fs == nil {
+		s.fs = vfs.OS{}
+	}
+	if s.logger == nil {
+		s.logger = slog.New(slog.DiscardHandler)
+	}
+	if err := s.loadLocked(); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.runCollector)
+	return s, nil
+}
+
+// Close stops serving and collecting. Later operations fail with ErrClosed.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	s.cancel()
+	s.closeJobsLocked(fmt.Errorf("store is %w", ErrClosed))
+	s.mu.Unlock()
+	s.pool.close()
+	s.goroutines.Wait()
+	return nil
+}
+
+// GetID returns the store's identity, which changes when its directory is wiped. It is empty while
+// a wiped directory cannot be initialized again.
+func (s *Store) GetID() string {
+	id, _ := s.checkIdentity() // The ID is current whatever the error.
+	return id
+}
+
+// GetUsage returns the bytes that blocks occupy, and the free bytes of the file system.
+func (s *Store) GetUsage() (usedBytes, freeBytes uint64) {
+	for _, l := range s.listLineages() {
+		usedBytes += l.measureDiskUse()
+	}
+	freeBytes, err := s.fs.GetFreeBytes(s.config.Directory)
+	if err != nil {
+		s.logger.Warn("cannot determine the store's free space", "error", err)
+	}
+	return usedBytes, freeBytes
+}
+
+// ListJobs returns the sorted IDs of the jobs that have state in the store.
+func (s *Store) ListJobs() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.jobs))
+}
+
+// Release durably drops the job's pins below floor, and refuses such pins from now on. Their blocks
+// are collected in the background, even if the disk is too full to record the floor.
+func (s *Store) Release(jobID string, floor Generation) error {
+	j, err := s.getJob(jobID)
+	if err == nil {
+		err = j.raiseFloor(floor)
+	}
+	if err != nil {
+		return fmt.Errorf("release pins of job %s below generation %v: %w", jobID, floor, err)
+	}
+	return nil
+}
+
+// RemoveJob removes all pins and blocks of a job. Its open images and writers fail afterwards.
+func (s *Store) RemoveJob(jobID string) error {
+	trashPath := s.getPath(trashDirectoryName, rand.Text())
+	if err := errors.Join(s.detachJob(jobID, trashPath), s.fs.RemoveAll(trashPath)); err != nil {
+		return fmt.Errorf("remove job %s: %w", jobID, err)
+	}
+	return nil
+}
+
+// detachJob closes a job and moves its directory to trashPath, which is fast and atomic.
+func (s *Store) detachJob(jobID, trashPath string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.checkJobID(jobID); err != nil {
+		return err
+	}
+	j := s.jobs[jobID]
+	if j == nil {
+		return nil
+	}
+	j.close(fmt.Errorf("job %s was removed and is %w", jobID, ErrClosed))
+	if err := s.fs.Rename(j.directory, trashPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		// A full disk may have no space for the new directory entry.
+		if err := s.fs.RemoveAll(j.directory); err != nil {
+			return err
+		}
+	}
+	delete(s.jobs, jobID)
+	return nil
+}
+
+func (s *Store) getTransfer(ctx context.Context, defaultClass pacing.Class) *pacing.Transfer {
+	return pacing.GetTransfer(ctx, s.defaultTransfers[defaultClass])
+}
+
+func (s *Store) getPath(names ...string) string {
+	return filepath.Join(s.config.Directory, filepath.Join(names...))
+}
+
+func (s *Store) checkJobID(jobID string) error {
+	if s.ctx.Err() != nil {
+		return fmt.Errorf("store is %w", ErrClosed)
+	}
+	if !jobIDPattern.MatchString(jobID) {
+		return fmt.Errorf("job ID %.140q does not match %s: %w", jobID, jobIDPattern, ErrInvalid)
+	}
+	return nil
+}
+
+// getJob returns the job with the given ID, and creates it in memory if necessary.
+func (s *Store) getJob(jobID string) (*job, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.checkJobID(jobID); err != nil {
+		return nil, err
+	}
+	if err := s.checkIdentityLocked(); err != nil && !errors.Is(err, ErrWiped) {
+		return nil, err
+	}
+	if s.jobs[jobID] == nil {
+		s.jobs[jobID] = newJob(s, jobID)
+	}
+	return s.jobs[jobID], nil
+}
+
+// acquireLineage returns a lineage, which the caller must release.
+func (s *Store) acquireLineage(jobID string, lineageID uint64) (*lineage, error) {
+	j, err := s.getJob(jobID)
+	if err != nil {
+		return nil, err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	l := j.getLineageLocked(lineageID)
+	l.userCount++
+	return l, nil
+}
+
+// findLineage returns a lineage for reading, or nil if the store has none of its blocks.
+func (s *Store) findLineage(jobID string, lineageID uint64) *lineage {
+	s.mu.Lock()
+	j := s.jobs[jobID]
+	s.mu.Unlock()
+	if j == nil {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.lineages[lineageID]
+}
+
+func (s *Store) listLineages() []*lineage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var lineages []*lineage
+	for _, j := range s.jobs {
+		j.mu.Lock()
+		lineages = slices.AppendSeq(lineages, maps.Values(j.lineages))
+		j.mu.Unlock()
+	}
+	return lineages
+}
+
+func (s *Store) closeJobsLocked(reason error) {
+	for _, j := range s.jobs {
+		j.close(reason)
+	}
+}
+
+// startGoroutine runs function on a goroutine for which Close waits, unless the store is closed.
+func (s *Store) startGoroutine(function func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(function)
+	return true
+}

@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/pacing"
+	"github.com/gang-cluster/gang/internal/storage/store/vfs"
+	"github.com/gang-cluster/gang/internal/storage/store/vfs/vfstest"
+)
+
+// addPacer gives the host a pacer whose probes fail, so that it keeps to bytesPerSecond.
+func (h *testHost) addPacer(t *testing.T, bytesPerSecond uint64) *testHost {
+	h.config.Pacer = pacing.NewPacer(pacing.Config{MaxBytesPerSecond: bytesPerSecond,
+		Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	t.Cleanup(h.config.Pacer.Close)
+	return h
+}
+
+// generateNoise returns data that no coder shortens.
+func generateNoise(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+// generateField returns a smooth field of single-precision accuracy.
+func generateField(length int) (data []byte) {
+	for index := range length / wordSize {
+		data = binary.LittleEndian.AppendUint64(data, math.Float64bits(float64(float32(20+math.Sin(float64(index)/500)))))
+	}
+	return data
+}
+
+func TestOnlyUrgentReadsExceedTheCap(t *testing.T) {
+	primary, replica := startHost(t).addPacer(t, 4*mebibyte), startHost(t)
+	checkPaced := func(name string, operation func()) {
+		start := time.Now()
+		if operation(); time.Since(start) < 200*time.Millisecond {
+			t.Errorf("%s of 1 MiB at 4 MiB/s took %v, expected at least 200ms", name, time.Since(start))
+		}
+	}
+	var v version
+	checkPaced("a stream", func() {
+		v = primary.write(t, version{}, replica.address, change{data: generateNoise(mebibyte)})
+	})
+	checkPaced("a replication", func() { replicate(t, v.Image, startHost(t), 1) })
+	checkPaced("a repair", func() {
+		checkNoError(t, startHost(t).open(t, v.GetReference(), primary.address).Fetch(pacing.WithClass(t.Context(), pacing.Repair)))
+	})
+
+	stalled := startHost(t).addPacer(t, 1)
+	v = stalled.writeDense(t, 8*mebibyte)
+	checkContents(t, startHost(t).open(t, v.GetReference(), stalled.address), v.model)
+}
+
+func TestSlowRepairDoesNotStartOver(t *testing.T) {
+	t.Parallel()
+	const length = 6 * mebibyte
+	first, second := startHost(t).addPacer(t, mebibyte), startHost(t).addPacer(t, mebibyte)
+	v := first.writeDense(t, length)
+	checkNoError(t, second.open(t, v.GetReference(), first.address).Pin(t.Context(), Generation{1, 1}))
+	servedBytes := first.servedBytes.Load()
+	image := startHost(t).open(t, v.GetReference(), first.address, second.address)
+	checkNoError(t, image.Fetch(pacing.WithClass(t.Context(), pacing.Repair)))
+	if servedBytes = first.servedBytes.Load() + second.servedBytes.Load() - servedBytes; len(image.sources.failureTimes) > 0 || servedBytes > length+length/10 {
+		t.Errorf("%d sources failed and %d bytes were sent, expected none and about %d", len(image.sources.failureTimes), servedBytes, length)
+	}
+	checkContents(t, image, v.model)
+}
+
+func TestStreamWaitsForASlowDisk(t *testing.T) {
+	t.Parallel()
+	primary, replica := startHost(t), startHost(t)
+	stall := sync.OnceFunc(func() { time.Sleep(streamTimeout + time.Second) })
+	replica.disk.SetHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.Write {
+			stall()
+		}
+		return nil
+	})
+	v := primary.write(t, version{}, replica.address, change{data: generateData(newRandom(1), 16*mebibyte)})
+	checkContents(t, replica.open(t, v.GetReference()), v.model)
+	if primary.CountAnswers(replica.address) == 0 || primary.CountAnswers(primary.address) > 0 {
+		t.Error("CountAnswers is 0 for the replica, or positive for another address")
+	}
+}
+
+func TestFieldsAreCodedOnlyWhileTheLinkIsTheLimit(t *testing.T) {
+	const length = 16 * mebibyte
+	for name, test := range map[string]struct {
+		data             []byte
+		isPaced, isCoded bool
+	}{
+		"field on a slow link":       {generateField(length), true, true},
+		"field on a fast link":       {generateField(length), false, false},
+		"random data on a slow link": {generateNoise(length), true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary, replica := startHost(t), startHost(t)
+			if test.isPaced {
+				primary.addPacer(t, 4*mebibyte)
+			}
+			v := primary.write(t, version{}, replica.address, change{data: test.data})
+			if byteCount := replica.servedBytes.Load(); byteCount < length*3/4 != test.isCoded {
+				t.Errorf("%d of %d bytes were sent, expected coding to be %v", byteCount, length, test.isCoded)
+			}
+			checkContents(t, replica.open(t, v.GetReference()), v.model)
+		})
+	}
+}
+
+func TestPlanesHoldOneByteOfEachWord(t *testing.T) {
+	data, planes, joined := generateNoise(3*pageSize), make([]byte, 3*pageSize), make([]byte, 3*pageSize)
+	splitPlanes(planes, data)
+	for offset, expected := range data {
+		if actual := planes[offset%wordSize*len(data)/wordSize+offset/wordSize]; actual != expected {
+			t.Fatalf("byte %d became %#x, expected %#x", offset, actual, expected)
+		}
+	}
+	if joinPlanes(joined, planes); !bytes.Equal(joined, data) {
+		t.Error("the joined planes differ from the data")
+	}
+}
+
+func FuzzCodedBatch(f *testing.F) {
+	f.Add(bytes.Clone(new(batchCoder).encode(new(batchBuffer), generateField(pageSize))))
+	f.Fuzz(func(t *testing.T, coded []byte) {
+		data, err := decodeBatch(new(batchBuffer), coded)
+		if err != nil {
+			return
+		}
+		if coded = new(batchCoder).encode(new(batchBuffer), data); coded != nil {
+			if again, err := decodeBatch(new(batchBuffer), coded); err != nil || !bytes.Equal(again, data) {
+				t.Fatalf("a batch of %d bytes changed in a round trip (error %v)", len(data), err)
+			}
+		}
+	})
+}
+
+func BenchmarkCoder(b *testing.B) {
+	data, buffer := generateField(batchSize), new(batchBuffer)
+	b.SetBytes(batchSize)
+	for b.Loop() {
+		new(batchCoder).encode(buffer, data)
+	}
+}
+
+// cacheRecorder counts the bytes that leave the page cache and return to it.
+type cacheRecorder struct {
+	vfs.FS
+	evictedBytes, prefetchedBytes atomic.Int64
+}
+
+func (r *cacheRecorder) Open(path string) (vfs.File, error) {
+	file, err := r.FS.Open(path)
+	return recordedFile{file, r}, err
+}
+
+type recordedFile struct {
+	vfs.File
+	recorder *cacheRecorder
+}
+
+func (f recordedFile) Evict(offset, length int64) error {
+	f.recorder.evictedBytes.Add(length)
+	return f.File.Evict(offset, length)
+}
+
+func (f recordedFile) Prefetch(offset, length int64) error {
+	f.recorder.prefetchedBytes.Add(length)
+	return f.File.Prefetch(offset, length)
+}
+
+func TestSaveLeavesOnlyNodesInThePageCacheAndPrecopyAll(t *testing.T) {
+	const excessBytes = 32 * mebibyte
+	data := generateData(newRandom(1), maxDirtyBytes+excessBytes)
+	for _, class := range []pacing.Class{pacing.Save, pacing.Precopy} {
+		disks := []*cacheRecorder{{FS: vfs.OS{}}, {FS: vfs.OS{}}}
+		primary, replica := startHostOn(t, disks[0], t.TempDir()), startHostOn(t, disks[1], t.TempDir())
+		v, err := primary.tryWrite(pacing.WithClass(t.Context(), class), version{}, replica.address, change{data: data})
+		checkNoError(t, err)
+		for _, disk := range disks {
+			evictedBytes, prefetchedBytes := disk.evictedBytes.Load(), disk.prefetchedBytes.Load()
+			isEvicted := evictedBytes >= excessBytes/2 && prefetchedBytes > evictedBytes/(2*fanout) && prefetchedBytes < evictedBytes/(fanout/2)
+			if class == pacing.Save && !isEvicted || class == pacing.Precopy && evictedBytes > 0 {
+				t.Errorf("class %d evicted %d bytes and prefetched %d", class, evictedBytes, prefetchedBytes)
+			}
+		}
+		checkContents(t, replica.open(t, v.GetReference()), v.model)
+	}
+}
