@@ -38,6 +38,7 @@ func newMorningCluster() *fakeCluster {
 			Spec: &gangpb.JobSpec{Name: fmt.Sprint("report-", index), Kind: gangpb.JobKind_JOB_KIND_BATCH},
 		})
 	}
+	c.jobs[7].Spec.After = []*gangpb.Dependency{{Job: "b3"}}
 	addJob := func(id string, state gangpb.JobState, progress *gangpb.JobProgress) {
 		c.jobs = append(c.jobs, &gangpb.Job{
 			Id: id, State: state, Owner: &gangpb.Owner{Name: "grace"}, SubmitTime: timestamppb.New(start), Progress: progress,
@@ -93,6 +94,9 @@ func TestBrowserShowsTheNightInTheMorning(t *testing.T) {
 	expectText(t, page, "#jobs tbody tr:first-child", "rank 12 exited with code 3; 1 restart, 59 stragglers; output not fetched")
 	expectText(t, page, "#jobs", "held until a checkpoint is saved")
 	expectText(t, page, "#jobs", "mitigation is off")
+	if text := page.MustElement("#jobs").MustText(); strings.Count(text, "report-") != 1 || !strings.Contains(text, "report-3") {
+		t.Errorf("the jobs are %q, expected report-3, which is in a chain, as the only batch job", text)
+	}
 	expectText(t, page, "#queue", longJobName+"resumedgrace4020 min")
 	expectText(t, page, "#events", "host host-17 failed")
 	expectText(t, page, "#hosts tbody tr:first-child", "host-17")
@@ -103,6 +107,7 @@ func TestBrowserShowsTheNightInTheMorning(t *testing.T) {
 	selectChoice(page, "Failed")
 	page.MustElement(`#jobs a[href="#job=j7"]`).MustClick()
 	expectText(t, page, "#note.failed", "rank 12 exited with code 3")
+	expectText(t, page, `#details a[href="#job=b3"]`, "b3")
 	expectText(t, page, "#details", "./ocean 'north sea.nml'")
 	expectText(t, page, "#details", "ended "+cluster.jobs[7].EndTime.AsTime().Local().Format(time.DateTime))
 	expectText(t, page, "#events", "host host-17 failed")

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,8 +74,16 @@ type jobView struct {
 	CheckpointMilliseconds int64  `json:"checkpoint_milliseconds"`
 	// WaitMilliseconds is when the job last entered the queue.
 	WaitMilliseconds int64 `json:"wait_milliseconds"`
+	// After has the jobs that this one runs after.
+	After []dependencyView `json:"after"`
 	// EventCounts is by type, without routine events.
 	EventCounts map[string]int `json:"event_counts"`
+}
+
+type dependencyView struct {
+	ID string `json:"id"`
+	// Name is set for the members of a whole ensemble, and is otherwise the ID.
+	Name string `json:"name"`
 }
 
 type jobDetailView struct {
@@ -131,6 +140,14 @@ func describeOutput(job *gangpb.Job) string {
 	return "written"
 }
 
+func listDependencies(spec *gangpb.JobSpec) []dependencyView {
+	views := []dependencyView{}
+	for _, dependency := range spec.GetAfter() {
+		views = append(views, dependencyView{ID: dependency.GetJob(), Name: cmp.Or(dependency.GetSubdirectory(), dependency.GetJob())})
+	}
+	return views
+}
+
 func (s *server) newJobView(job *gangpb.Job) jobView {
 	spec, progress := job.GetSpec(), job.GetProgress()
 	eventCounts, requeueMilliseconds := s.events.summarizeJob(job.GetId())
@@ -145,7 +162,7 @@ func (s *server) newJobView(job *gangpb.Job) jobView {
 		ProductiveSeconds: job.GetTimeAccount().GetProductiveSeconds(), Losses: job.GetTimeAccount().ListLosses(),
 		IsMitigationOff: spec.GetMitigationDisabled(), IsResumable: job.GetIsResumable(), ExitCode: job.GetExitCode(), Output: describeOutput(job),
 		CheckpointMilliseconds: convertTime(job.GetCheckpoint().GetCommitTime()), EventCounts: eventCounts,
-		WaitMilliseconds: max(convertTime(job.GetSubmitTime()), requeueMilliseconds),
+		WaitMilliseconds: max(convertTime(job.GetSubmitTime()), requeueMilliseconds), After: listDependencies(spec),
 	}
 }
 

@@ -19,7 +19,7 @@ const hasFailed = (job) => job.state === "failed";
 const isRecent = (job, now) => !isQueued(job) && (!job.end_milliseconds || job.end_milliseconds > now - dayMilliseconds);
 
 const jobSelections = [
-  { label: "Last 24 h", matches: (job, now) => isRecent(job, now) && (!job.is_batch || hasFailed(job)) },
+  { label: "Last 24 h", matches: (job, now, chainedIDs) => isRecent(job, now) && (!job.is_batch || hasFailed(job) || chainedIDs.has(job.id)) },
   { label: "Active", matches: (job) => isActive(job) && !job.is_batch },
   { label: "Failed", matches: hasFailed },
   { label: "Batch", matches: (job) => job.is_batch },
@@ -77,11 +77,12 @@ function describeProgress(job) {
 }
 
 function createJobTable({ jobs, time_milliseconds: now }) {
+  const chainedIDs = new Set(jobs.flatMap((job) => job.after.flatMap(({ id }) => [id, job.id])));
   // A search covers all jobs.
   const matches = filter.text ? (job) => `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text) : filter.selection.matches;
   return createLimitedTable({
-    headers: ["Job", "ID", "Owner", "State", "Ranks", "Elapsed", "Step", "Work at risk", "Goodput", "Note"],
-    items: jobs.filter((job) => matches(job, now)).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
+    headers: ["Job", "ID", "Owner", "State", "Ranks", "Elapsed", "Step", "At risk or ended", "Goodput", "Note"],
+    items: jobs.filter((job) => matches(job, now, chainedIDs)).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
     createRow: (job) => [
       createJobLink(job), job.id, job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, now),
       job.step_seconds ? formatDuration(job.step_seconds) : "–", describeProgress(job),

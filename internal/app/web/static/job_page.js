@@ -5,7 +5,7 @@ import {
 } from "./elements.js";
 import { formatCount, formatDateTime, formatDuration, formatPercent, formatTime } from "./format.js";
 import {
-  createEventTable, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, getDisplayedState, getGoodput, getTotalSeconds,
+  createEventTable, createJobLink, describeIncidents, describeJob, eventColors, formatElapsed, formatGoodput, getDisplayedState, getGoodput, getTotalSeconds,
   listRiskSegments, listTimeShares,
 } from "./jobs.js";
 
@@ -58,6 +58,7 @@ function createDetails({ job, commands, rank_hosts: rankHosts, output_directory:
   const times = [["submitted", job.submit_milliseconds], ["started", job.start_milliseconds], ["ended", job.end_milliseconds]];
   return createTable(["Field", "Value"], [
     ["Command", (commands ?? []).map((words) => (words ?? []).map(quoteWord).join(" ")).join(" : ")],
+    ["After", job.after.length && createElement("span", {}, ...job.after.flatMap((dependency) => [", ", createJobLink(dependency)]).slice(1))],
     ["Times", times.filter(([, time]) => time).map(([name, time]) => `${name} ${formatDateTime(time)}`).join(", ")],
     ["Incidents", describeIncidents([job]) || "none"],
     ["Mitigation", job.is_mitigation_off ? "off: stragglers are reported, but nothing is done about them" : ""],
