@@ -11,7 +11,7 @@ const stateColors = {
 export const eventColors = {
   checkpoint_committed: "checkpoint", migration_completed: "migration", straggler_detected: "straggler", zone_throttled: "productive",
   job_restarted: "rollback", host_failed: "rollback", rank_repinned: "productive",
-  job_preempted: "migration", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
+  job_preempted: "directory", output_not_written: "rollback", checkpoint_aborted: "recovery", migration_aborted: "recovery",
 };
 
 export const getDisplayedState = (job) => (job.is_held ? "held" : job.state);
