@@ -32,7 +32,7 @@ func runJob(t *testing.T, rankCount int, environment []string, arguments ...stri
 	t.Helper()
 	directory := t.TempDir()
 	page, err := guest.CreateTimingPage(filepath.Join(directory, "page"), false)
-	if err = errors.Join(err, guest.Install(directory)); err != nil {
+	if err = errors.Join(err, guest.GetLibraries().Install(directory)); err != nil {
 		t.Fatal(err)
 	}
 	defer page.Close()

@@ -56,11 +56,6 @@ func GetLibraries() Libraries {
 	return Libraries{Preload: preloadLibrary, PMI: pmiLibrary}
 }
 
-// Install installs this release's libraries.
-func Install(directory string) error {
-	return GetLibraries().Install(directory)
-}
-
 // Install writes the libraries into directory, which it creates if necessary. It replaces each
 // file atomically, so processes that have an older file mapped are not affected.
 func (l Libraries) Install(directory string) error {

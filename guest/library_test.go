@@ -24,7 +24,7 @@ const jobTimeout = 45 * time.Second
 func installLibraries(t testing.TB) string {
 	t.Helper()
 	directory := t.TempDir()
-	if err := Install(directory); err != nil {
+	if err := GetLibraries().Install(directory); err != nil {
 		t.Fatal(err)
 	}
 	return directory

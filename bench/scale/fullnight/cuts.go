@@ -7,7 +7,7 @@ import (
 	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
 
-// scheduleCut books a cut that repeats previous and commits within deadline, as the coordinator
+// scheduleCut reserves a cut that repeats previous and commits within deadline, as the coordinator
 // and the leader do.
 func (j *job) scheduleCut(deadline time.Duration, previous transfer) {
 	cut, reserved := j.describeCut(previous), j.listReservedCuts()

@@ -22,13 +22,13 @@ type clusterService struct {
 	manager *manager
 }
 
-// errLeaderStarting makes queryAfterStartup try again.
+// errLeaderStarting makes callCoreAfterStartup try again.
 var errLeaderStarting = errors.New("agents are still connecting to the new leader")
 
-// queryAfterStartup is query for an answer that depends on which hosts are up.
-func queryAfterStartup[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
+// callCoreAfterStartup is callCore for an answer that depends on which hosts are up.
+func callCoreAfterStartup[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
 	for {
-		reply, err := query(ctx, m, func(core *leader.Core, caller pki.Identity) (none Reply, err error) {
+		reply, err := callCore(ctx, m, func(core *leader.Core, caller pki.Identity) (none Reply, err error) {
 			if core.IsStarting() {
 				return none, errLeaderStarting
 			}
@@ -42,7 +42,7 @@ func queryAfterStartup[Reply proto.Message](ctx context.Context, m *manager, app
 }
 
 func (s *clusterService) CreateJob(ctx context.Context, request *gangpb.CreateJobRequest) (*gangpb.CreateJobResponse, error) {
-	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CreateJobResponse, error) {
+	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CreateJobResponse, error) {
 		return core.CreateJob(caller, request)
 	})
 }
@@ -54,7 +54,7 @@ func (s *clusterService) RenewUpload(ctx context.Context, request *gangpb.JobReq
 }
 
 func (s *clusterService) GetJob(ctx context.Context, request *gangpb.JobRequest) (*gangpb.Job, error) {
-	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Job, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Job, error) {
 		return core.GetJob(caller, request.GetJob())
 	})
 }
@@ -78,7 +78,7 @@ func (s *clusterService) WatchJob(request *gangpb.JobRequest, stream gangpb.Clus
 }
 
 func (s *clusterService) ListJobs(ctx context.Context, request *gangpb.ListJobsRequest) (*gangpb.ListJobsResponse, error) {
-	return query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListJobsResponse, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListJobsResponse, error) {
 		return &gangpb.ListJobsResponse{Jobs: core.ListJobs(request.GetActiveOnly())}, nil
 	})
 }
@@ -96,7 +96,7 @@ func (s *clusterService) RemoveJob(ctx context.Context, request *gangpb.JobReque
 }
 
 func (s *clusterService) ListHosts(ctx context.Context, _ *emptypb.Empty) (*gangpb.ListHostsResponse, error) {
-	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListHostsResponse, error) {
+	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListHostsResponse, error) {
 		return &gangpb.ListHostsResponse{Hosts: core.ListHosts()}, nil
 	})
 }
@@ -129,7 +129,7 @@ func (s *clusterService) DrainHost(ctx context.Context, request *gangpb.HostRequ
 }
 
 func (s *clusterService) UndrainHost(ctx context.Context, request *gangpb.HostRequest) (*gangpb.Host, error) {
-	return query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.Host, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.Host, error) {
 		if err := core.SetDraining(request.GetHost(), false); err != nil {
 			return nil, err
 		}

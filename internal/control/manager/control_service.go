@@ -26,7 +26,7 @@ func (s *controlService) ReportStarted(ctx context.Context, request *gangpb.Repo
 }
 
 func (s *controlService) PlanCheckpoint(ctx context.Context, request *gangpb.PlanCheckpointRequest) (*gangpb.CheckpointPlan, error) {
-	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CheckpointPlan, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.CheckpointPlan, error) {
 		return core.PlanCheckpoint(caller.Name, request)
 	})
 }
@@ -38,7 +38,7 @@ func (s *controlService) CommitCheckpoint(ctx context.Context, request *gangpb.C
 }
 
 func (s *controlService) ReserveMigration(ctx context.Context, request *gangpb.ReserveMigrationRequest) (*gangpb.ReserveMigrationResponse, error) {
-	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.ReserveMigrationResponse, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.ReserveMigrationResponse, error) {
 		return core.ReserveMigration(caller.Name, request)
 	})
 }
@@ -69,7 +69,7 @@ func (s *controlService) ReportDamagedCopy(ctx context.Context, request *gangpb.
 
 func (s *controlService) ReportOutput(ctx context.Context, job *gangpb.Job) (*emptypb.Empty, error) {
 	// A holder that has not connected yet would be dropped from the record.
-	return queryAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
+	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
 		return &emptypb.Empty{}, core.ReportOutput(caller.Name, job)
 	})
 }

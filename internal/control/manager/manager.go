@@ -216,8 +216,8 @@ func (m *manager) checkDisk(ctx context.Context) error {
 	return status.Errorf(codes.FailedPrecondition, "%v; put its newest data directory back, or continue from these records with `gang backup` and `gang restore`", err)
 }
 
-// query answers a call with one input to the core.
-func query[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
+// callCore answers a call with one input to the core.
+func callCore[Reply proto.Message](ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) (Reply, error)) (Reply, error) {
 	var reply, none Reply
 	r, err := m.beginRequest(ctx)
 	if err != nil {
@@ -233,9 +233,9 @@ func query[Reply proto.Message](ctx context.Context, m *manager, apply func(*lea
 	return reply, nil
 }
 
-// command is query for a call with an empty reply.
+// command is callCore for a call with an empty reply.
 func command(ctx context.Context, m *manager, apply func(*leader.Core, pki.Identity) error) (*emptypb.Empty, error) {
-	return query(ctx, m, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
+	return callCore(ctx, m, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
 		return &emptypb.Empty{}, apply(core, caller)
 	})
 }

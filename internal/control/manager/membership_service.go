@@ -45,7 +45,7 @@ func (s *joinService) Join(ctx context.Context, request *gangpb.JoinRequest) (*g
 }
 
 func (s *membershipService) CreateJoinToken(ctx context.Context, request *gangpb.CreateJoinTokenRequest) (*gangpb.CreateJoinTokenResponse, error) {
-	response, err := query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.CreateJoinTokenResponse, error) {
+	response, err := callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.CreateJoinTokenResponse, error) {
 		return core.CreateJoinToken(request)
 	})
 	if err != nil {
@@ -63,7 +63,7 @@ func (s *membershipService) IssueUserCertificate(ctx context.Context, request *g
 	if lifetime < 0 || lifetime > pki.MaxLifetime {
 		return nil, status.Errorf(codes.InvalidArgument, "lifetime is %v, expected 0s to %v", lifetime, pki.MaxLifetime)
 	}
-	issueTime, err := query(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*timestamppb.Timestamp, error) {
+	issueTime, err := callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*timestamppb.Timestamp, error) {
 		return timestamppb.New(core.GetIssueTime()), nil
 	})
 	if err != nil {
@@ -91,7 +91,7 @@ func (s *membershipService) RenewCertificate(ctx context.Context, request *gangp
 }
 
 func (s *membershipService) RevokeCertificates(ctx context.Context, holder *gangpb.CertificateHolder) (*gangpb.Revocation, error) {
-	return query(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Revocation, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*gangpb.Revocation, error) {
 		return core.RevokeCertificates(holder, caller.Name)
 	})
 }

@@ -60,7 +60,7 @@ func (m *manager) loadRecords(term *state.Term) (*statepb.Snapshot, error) {
 }
 
 func (s *clusterService) ExportRecords(_ *emptypb.Empty, stream gangpb.Cluster_ExportRecordsServer) error {
-	snapshot, err := query(stream.Context(), s.manager, func(core *leader.Core, _ pki.Identity) (*statepb.Snapshot, error) {
+	snapshot, err := callCore(stream.Context(), s.manager, func(core *leader.Core, _ pki.Identity) (*statepb.Snapshot, error) {
 		return core.ExportRecords(), nil
 	})
 	if err != nil {

@@ -107,7 +107,7 @@ func (j *Job) registerEndpoint(e *Endpoint) {
 }
 
 // SetGuestPID names a process of the rank's VM by its host PID. A restored endpoint needs it before
-// Reconnect, to recreate UDP and unconnected sockets in the VM's network namespace. Any
+// ReconnectAndInstall, to recreate UDP and unconnected sockets in the VM's network namespace. Any
 // endpoint needs it before a long freeze.
 func (e *Endpoint) SetGuestPID(pid int) {
 	e.mu.Lock()
@@ -127,7 +127,7 @@ func (e *Endpoint) BeginFreeze() {
 	e.broadcastChangeLocked()
 }
 
-// EndFreeze ends BeginFreeze and releases the captured bytes. Call it after Reconnect, if any.
+// EndFreeze ends BeginFreeze and releases the captured bytes. Call it after ReconnectAndInstall, if any.
 func (e *Endpoint) EndFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -3,6 +3,7 @@ package vnet
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -145,12 +146,13 @@ func TestReconnectIsFencedByOperation(t *testing.T) {
 	c.connectRanks(0, 1)
 	must(c.capture(Scope{}))
 	c.jobs[1].SetPlacement(5, c.getPlacement())
-	if _, err := c.guests[1].endpoint.Reconnect(t.Context(), 4); err == nil {
+	install := func(map[uint64]*os.File) error { return nil }
+	if err := c.guests[1].endpoint.ReconnectAndInstall(t.Context(), 4, install); err == nil {
 		t.Error("a host started a stale operation")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	if _, err := c.guests[0].endpoint.Reconnect(ctx, 4); err == nil || ctx.Err() != nil {
+	if err := c.guests[0].endpoint.ReconnectAndInstall(ctx, 4, install); err == nil || ctx.Err() != nil {
 		t.Errorf("a request of a stale operation returned %v, expected a rejection", err)
 	}
 }

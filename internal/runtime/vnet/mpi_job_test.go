@@ -63,7 +63,7 @@ func startMPIJob(n *network, environment []string, arguments ...string) *mpiJob 
 		abortedWith: make(chan int, rankCount),
 	}
 	t.Cleanup(j.pmiServer.Close)
-	checkNoError(t, guestlibrary.Install(j.library))
+	checkNoError(t, guestlibrary.GetLibraries().Install(j.library))
 	must(guestlibrary.CreateTimingPage(j.timingPage, false)).Close()
 	reader, writer, err := os.Pipe()
 	checkNoError(t, err)

@@ -29,7 +29,7 @@ func runPlainMPI(t testing.TB, mpi mpitest.Implementation, rankCount int, argume
 	ctx, cancel := context.WithTimeout(t.Context(), mpiTimeout)
 	defer cancel()
 	library := t.TempDir()
-	checkNoError(t, guestlibrary.Install(library))
+	checkNoError(t, guestlibrary.GetLibraries().Install(library))
 	// Without the guest library, MPICH 4.0.2 can hang in MPI_Finalize over TCP.
 	preload := []string{"env", "LD_PRELOAD=" + filepath.Join(library, guestlibrary.PreloadLibraryName)}
 	output, err := mpi.NewCommand(ctx, t, rankCount, append(preload, arguments...)...).Output()

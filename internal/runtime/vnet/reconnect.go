@@ -43,22 +43,13 @@ func isAwaited(saved *vnetpb.Stream) bool {
 	return !saved.Finished && !saved.End.GetIsInitiator()
 }
 
-// Reconnect returns new sockets with the in-flight bytes preloaded, by the IDs of the files that
-// they replace: all sockets for a restored endpoint, otherwise the streams of the last Capture. The
-// caller closes them. It must run for all ranks at once, with the same operation. After an error
-// the incarnation must restart.
+// ReconnectAndInstall passes to install new sockets with the in-flight bytes preloaded, by the IDs of
+// the files that they replace: all sockets for a restored endpoint, otherwise the streams of the last
+// Capture. It closes them afterwards. It must run for all ranks at once, with the same operation. After
+// an error the incarnation must restart.
 //
-// The results of many ranks together can exceed RLIMIT_NOFILE; ReconnectAndInstall bounds them.
-func (e *Endpoint) Reconnect(ctx context.Context, operation uint64) (map[uint64]*os.File, error) {
-	r, err := e.reconnectStreams(ctx, operation)
-	if err != nil {
-		return nil, err
-	}
-	return e.takeReplacements(r)
-}
-
-// ReconnectAndInstall is Reconnect with a host-wide bound on descriptors. It passes the sockets to
-// install, which must not wait for another rank, and closes them afterwards.
+// The sockets of many ranks together could exceed RLIMIT_NOFILE, so the host bounds those being
+// installed, and install must not wait for another rank.
 func (e *Endpoint) ReconnectAndInstall(ctx context.Context, operation uint64, install func(map[uint64]*os.File) error) error {
 	r, err := e.reconnectStreams(ctx, operation)
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 // RestoreEndpoint returns the endpoint of a rank that continues from state, which Capture returned.
-// The rank need not be placed on this host yet. Its sockets are made by Reconnect. A nil state is
+// The rank need not be placed on this host yet. Its sockets are made by ReconnectAndInstall. A nil state is
 // that of a rank without sockets.
 func (j *Job) RestoreEndpoint(rank int, state *vnetpb.Endpoint) (*Endpoint, error) {
 	if state == nil {
