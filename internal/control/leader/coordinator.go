@@ -3,6 +3,8 @@ package leader
 import (
 	"cmp"
 	"slices"
+
+	"github.com/gang-cluster/gang/internal/control/scheduler"
 )
 
 // A job with largeJobHostCount hosts sends its coordinator so many reports, lines and file operations that
@@ -39,9 +41,9 @@ func (c *Core) selectCoordinator(j *job, rankHosts []string) string {
 		return cmp.Or(
 			cmp.Compare(countBusyCPUs(a), countBusyCPUs(b)),
 			// The coordinator serves the job directory, and another host must first fetch it.
-			compareTrueFirst(slices.Contains(holders, a.name), slices.Contains(holders, b.name)),
+			scheduler.CompareTrueFirst(slices.Contains(holders, a.name), slices.Contains(holders, b.name)),
 			cmp.Compare(len(a.jobs), len(b.jobs)),
-			compareTrueFirst(c.getRack(a.name) == c.getRack(rankHosts[0]), c.getRack(b.name) == c.getRack(rankHosts[0])),
+			scheduler.CompareTrueFirst(c.getRack(a.name) == c.getRack(rankHosts[0]), c.getRack(b.name) == c.getRack(rankHosts[0])),
 		)
 	}).name
 }
@@ -65,14 +67,3 @@ func (h *host) hasCPUForAgent() bool {
 }
 
 func (h *host) getMachine() string { return getCPUSet(h.record.GetDescription()).Machine }
-
-func compareTrueFirst(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	default:
-		return 1
-	}
-}

@@ -126,7 +126,7 @@ func (h *Host) isUnfit() bool {
 // compareNoise orders hosts by their noise, by their speed, and then by how often they have slowed ranks.
 func compareNoise(a, b *Host) int {
 	return cmp.Or(
-		cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), preferTrue(!a.isBelowUsualSpeed, !b.isBelowUsualSpeed), cmp.Compare(a.EpisodeCount, b.EpisodeCount))
+		cmp.Compare(a.getNoiseLevel(), b.getNoiseLevel()), CompareTrueFirst(!a.isBelowUsualSpeed, !b.isBelowUsualSpeed), cmp.Compare(a.EpisodeCount, b.EpisodeCount))
 }
 
 // Cluster is a working copy of the hosts, on which the caller tries out reservations.
@@ -202,8 +202,8 @@ func (c *Cluster) selectBest(isEligible func(*Host) bool, compare func(a, b *Hos
 	return best
 }
 
-// preferTrue orders true before false.
-func preferTrue(a, b bool) int {
+// CompareTrueFirst orders true before false.
+func CompareTrueFirst(a, b bool) int {
 	switch {
 	case a == b:
 		return 0

@@ -82,7 +82,7 @@ func (p *Preemption) selectFewest(request Request, candidates []PlacedJob) (vict
 	ordered := slices.Clone(candidates)
 	slices.Reverse(ordered)
 	slices.SortStableFunc(ordered, func(a, b PlacedJob) int {
-		return cmp.Or(preferTrue(b.IsLeaving, a.IsLeaving), compareSizes(a, b))
+		return cmp.Or(CompareTrueFirst(b.IsLeaving, a.IsLeaving), compareSizes(a, b))
 	})
 	for _, candidate := range ordered {
 		if trial.Reserve(candidate.Hosts, candidate.Demand); !trial.canPlace(request) {

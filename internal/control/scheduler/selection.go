@@ -31,8 +31,8 @@ func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 		return cmp.Or(
 			compareNoise(a, b),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
-			preferTrue(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),
-			preferTrue(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
+			CompareTrueFirst(!a.hasBusyNeighbor(), !b.hasBusyNeighbor()),
+			CompareTrueFirst(slices.Contains(request.Holders, a.Name), slices.Contains(request.Holders, b.Name)),
 			cmp.Compare(b.Used.CPUs, a.Used.CPUs),
 		)
 	})
@@ -71,9 +71,9 @@ func (c *Cluster) SelectBatchHost(name string) *Host {
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(
-			preferTrue(!a.isHarmedByBatchWork(), !b.isHarmedByBatchWork()),
+			CompareTrueFirst(!a.isHarmedByBatchWork(), !b.isHarmedByBatchWork()),
 			cmp.Compare(a.BatchJobCount/max(1, a.CommodityCPUCount), b.BatchJobCount/max(1, b.CommodityCPUCount)),
-			preferTrue(a.Used.CPUs == 0, b.Used.CPUs == 0),
+			CompareTrueFirst(a.Used.CPUs == 0, b.Used.CPUs == 0),
 			cmp.Compare(a.BatchJobCount, b.BatchJobCount),
 			cmp.Compare(a.Used.CPUs, b.Used.CPUs),
 		)
@@ -107,9 +107,9 @@ func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
 		isEligible := func(host *Host) bool { return !slices.Contains(request.ExcludedHosts, host.Name) }
 		host = c.selectBest(isEligible, func(a, b *Host) int {
 			return cmp.Or(
-				preferTrue(!slices.Contains(request.AvoidHosts, a.Name), !slices.Contains(request.AvoidHosts, b.Name)),
-				preferTrue(hasSpace(a), hasSpace(b)),
-				preferTrue(a.Rack != request.SourceRack, b.Rack != request.SourceRack),
+				CompareTrueFirst(!slices.Contains(request.AvoidHosts, a.Name), !slices.Contains(request.AvoidHosts, b.Name)),
+				CompareTrueFirst(hasSpace(a), hasSpace(b)),
+				CompareTrueFirst(a.Rack != request.SourceRack, b.Rack != request.SourceRack),
 				cmp.Compare(a.ReplicaCount, b.ReplicaCount),
 				cmp.Compare(b.Capacity.CPUs-b.Used.CPUs, a.Capacity.CPUs-a.Used.CPUs),
 			)
