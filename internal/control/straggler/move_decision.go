@@ -14,6 +14,8 @@ const (
 	// Noise is expected to last as long again as it has, and at least moveHorizon. A host that had
 	// noise within that time is no destination.
 	moveHorizon = 15 * time.Second
+	// strongHorizon replaces it for a loss of strongStallShare, under which a pre-copy underestimates the link.
+	strongHorizon = 25 * time.Second
 	// A loss that has no visible source, or that the job's pace does not confirm, counts from this age on.
 	lastingAge = time.Minute
 	// From strongStallShare on, CPU noise needs no confirmation by the pace, whose history may hold earlier noise.
@@ -60,7 +62,11 @@ type moveBenefit struct {
 }
 
 func (b moveBenefit) estimateGain(now time.Time) time.Duration {
-	return scaleDuration(max(moveHorizon, now.Sub(b.episode.onset)), b.lossShare)
+	horizon := moveHorizon
+	if b.lossShare >= strongStallShare {
+		horizon = strongHorizon
+	}
+	return scaleDuration(max(horizon, now.Sub(b.episode.onset)), b.lossShare)
 }
 
 // isPaidFor reports whether the noise has already cost minStallRatio times as much as action will.
@@ -72,7 +78,8 @@ func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
 	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
 		loss := m.detector.MeasureLoss(e.baseline, e.onset)
-		isStrong := e.worst.StallShare >= strongStallShare
+		// The mean since the onset keeps a burst from making weak noise strong.
+		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
 		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)
 		switch age := now.Sub(e.onset); {
 		case isStrong && e.worst.Cause == detection.CauseCPU && e.worst.IsDedicated:

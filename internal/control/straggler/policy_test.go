@@ -199,6 +199,28 @@ func TestOutsideLoadThatSlowsOnlyTheNetworkMovesTheHostsRanks(t *testing.T) {
 	checkResults(t, s, "migrate effective")
 }
 
+func TestLossThatDevelopsAfterItsLoadIsFound(t *testing.T) {
+	s := newSimulation(1, 4, 2, false)
+	s.disturbHost("host-1", onset, disturbance{outsideCPUs: 2})
+	s.run(onset + 3*s.mitigator.detector.GetWindow())
+	s.disturbHost("host-1", 0, disturbance{outsideCPUs: 2, network: 0.25})
+	if s.run(5 * time.Second); len(s.listDetections()) != 1 {
+		t.Errorf("detections are %v, expected one", s.listDetections())
+	}
+}
+
+func TestStrongNoiseJustifiesALongerBlackout(t *testing.T) {
+	s := newSimulation(21, 4, 1, true)
+	s.isMoveSlow = true
+	s.disturbHost("host-1", onset, disturbance{cpu: 1})
+	s.run(onset + 3*time.Second)
+	for blackout, expected := range map[time.Duration]error{10 * time.Second: nil, 15 * time.Second: ErrTooCostly} {
+		if err := s.mitigator.ReviewMove(traceStart.Add(s.now), s.actions[0].Action, MoveMeasurement{PredictedBlackout: blackout}); !errors.Is(err, expected) {
+			t.Errorf("error for a blackout of %v is %v, expected %v", blackout, err, expected)
+		}
+	}
+}
+
 func TestSavesAreNotNoise(t *testing.T) {
 	s := newSimulation(1, 4, 2, true)
 	for round := range 20 {

@@ -18,6 +18,8 @@ const (
 	// New load is compared with the job's pace over up to lossWindowCount windows. If that has shown no
 	// loss after as long, the load becomes the usual one.
 	lossWindowCount = 5
+	// A loss that develops after the load has begun shows in the last lateWindowCount windows alone.
+	lateWindowCount = 2
 )
 
 // Neighbor is the recent usage of a workload that its host can restrain.
@@ -163,6 +165,9 @@ func (d *Detector) testOnset(now time.Time, host *hostHistory, isExplained bool)
 	onset, longest := host.onset, lossWindowCount*d.GetWindow()
 	age := now.Sub(onset.start)
 	loss := d.MeasureLoss(onset.baseline, now.Add(-min(age, longest)))
+	if late := d.MeasureLoss(onset.baseline, now.Add(-min(age, lateWindowCount*d.GetWindow()))); late.IsSignificant && !loss.IsSignificant {
+		loss = late
+	}
 	switch {
 	case age < d.GetWindow() || !loss.IsKnown && age < longest || isExplained:
 	case loss.IsSignificant, onset.stallShare > 0 && loss.Share >= driftShare:
