@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -58,6 +59,15 @@ func (c *Client) sendStdin(ctx context.Context, job *gangpb.Job, spool *stdinSpo
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var holder sync.WaitGroup
+	defer holder.Wait()
+	defer cancel()
+	holder.Go(func() {
+		for retry := (backoff{}); ctx.Err() == nil; _ = retry.wait(ctx) {
+			_, _ = agent.HoldStdin(ctx, &gangpb.HoldStdinRequest{JobId: job.GetId()}) // It returns only after a fault.
+		}
+	})
 	// The first request is empty, and asks how much the incarnation has.
 	request := &gangpb.WriteStdinRequest{JobId: job.GetId()}
 	for retry := (backoff{}); ; {

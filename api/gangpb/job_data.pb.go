@@ -543,6 +543,50 @@ func (x *WriteStdinRequest) GetEndOfFile() bool {
 	return false
 }
 
+type HoldStdinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldStdinRequest) Reset() {
+	*x = HoldStdinRequest{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldStdinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldStdinRequest) ProtoMessage() {}
+
+func (x *HoldStdinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldStdinRequest.ProtoReflect.Descriptor instead.
+func (*HoldStdinRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HoldStdinRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
 type WriteStdinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Bytes that the job has. It falls after a restart, and the client resends from there.
@@ -554,7 +598,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +610,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +623,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteStdinResponse) GetSize() uint64 {
@@ -632,19 +676,22 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1e\n" +
-	"\vend_of_file\x18\x04 \x01(\bR\tendOfFile\"H\n" +
+	"\vend_of_file\x18\x04 \x01(\bR\tendOfFile\")\n" +
+	"\x10HoldStdinRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"H\n" +
 	"\x12WriteStdinResponse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1e\n" +
 	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile*9\n" +
 	"\tLogStream\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x00\x12\x15\n" +
-	"\x11LOG_STREAM_STDERR\x10\x012\x92\x03\n" +
+	"\x11LOG_STREAM_STDERR\x10\x012\xd2\x03\n" +
 	"\aJobData\x12D\n" +
 	"\vUploadInput\x12\x1b.gang.v1.UploadInputRequest\x1a\x16.google.protobuf.Empty(\x01\x12B\n" +
 	"\x0eDownloadOutput\x12\x1e.gang.v1.DownloadOutputRequest\x1a\x0e.gang.v1.Chunk0\x01\x129\n" +
 	"\bReadLogs\x12\x18.gang.v1.ReadLogsRequest\x1a\x11.gang.v1.LogBatch0\x01\x12E\n" +
 	"\n" +
-	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12<\n" +
+	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12>\n" +
+	"\tHoldStdin\x12\x19.gang.v1.HoldStdinRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\aPutFile\x12\x17.gang.v1.PutFileRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n" +
 	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
@@ -661,7 +708,7 @@ func file_api_gangpb_job_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_gangpb_job_data_proto_goTypes = []any{
 	(LogStream)(0),                // 0: gang.v1.LogStream
 	(*UploadInputRequest)(nil),    // 1: gang.v1.UploadInputRequest
@@ -672,10 +719,11 @@ var file_api_gangpb_job_data_proto_goTypes = []any{
 	(*LogRecord)(nil),             // 6: gang.v1.LogRecord
 	(*LogBatch)(nil),              // 7: gang.v1.LogBatch
 	(*WriteStdinRequest)(nil),     // 8: gang.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 9: gang.v1.WriteStdinResponse
-	(*GetTimelineRequest)(nil),    // 10: gang.v1.GetTimelineRequest
-	(*emptypb.Empty)(nil),         // 11: google.protobuf.Empty
-	(*Timeline)(nil),              // 12: gang.v1.Timeline
+	(*HoldStdinRequest)(nil),      // 9: gang.v1.HoldStdinRequest
+	(*WriteStdinResponse)(nil),    // 10: gang.v1.WriteStdinResponse
+	(*GetTimelineRequest)(nil),    // 11: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),         // 12: google.protobuf.Empty
+	(*Timeline)(nil),              // 13: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
@@ -684,16 +732,18 @@ var file_api_gangpb_job_data_proto_depIdxs = []int32{
 	3,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
 	5,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
 	8,  // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	2,  // 6: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
-	10, // 7: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	11, // 8: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	4,  // 9: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	7,  // 10: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	9,  // 11: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	11, // 12: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
-	12, // 13: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
+	9,  // 6: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
+	2,  // 7: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	11, // 8: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	12, // 9: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	4,  // 10: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	7,  // 11: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	10, // 12: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	12, // 13: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
+	12, // 14: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	13, // 15: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -711,7 +761,7 @@ func file_api_gangpb_job_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_data_proto_rawDesc), len(file_api_gangpb_job_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	JobData_DownloadOutput_FullMethodName = "/gang.v1.JobData/DownloadOutput"
 	JobData_ReadLogs_FullMethodName       = "/gang.v1.JobData/ReadLogs"
 	JobData_WriteStdin_FullMethodName     = "/gang.v1.JobData/WriteStdin"
+	JobData_HoldStdin_FullMethodName      = "/gang.v1.JobData/HoldStdin"
 	JobData_PutFile_FullMethodName        = "/gang.v1.JobData/PutFile"
 	JobData_GetTimeline_FullMethodName    = "/gang.v1.JobData/GetTimeline"
 )
@@ -45,6 +46,9 @@ type JobDataClient interface {
 	ReadLogs(ctx context.Context, in *ReadLogsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogBatch], error)
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(ctx context.Context, in *WriteStdinRequest, opts ...grpc.CallOption) (*WriteStdinResponse, error)
+	// HoldStdin tells the coordinator's host, for as long as the call lasts, that a client supplies standard
+	// input. Without such a call, a job fails once rank 0 has waited a minute for more.
+	HoldStdin(ctx context.Context, in *HoldStdinRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// PutFile creates or replaces a file in the job directory, on the host of rank 0. Like a rank's
 	// write, it is durable only once a later checkpoint has committed.
 	PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error)
@@ -121,6 +125,16 @@ func (c *jobDataClient) WriteStdin(ctx context.Context, in *WriteStdinRequest, o
 	return out, nil
 }
 
+func (c *jobDataClient) HoldStdin(ctx context.Context, in *HoldStdinRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, JobData_HoldStdin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *jobDataClient) PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &JobData_ServiceDesc.Streams[3], JobData_PutFile_FullMethodName, cOpts...)
@@ -161,6 +175,9 @@ type JobDataServer interface {
 	ReadLogs(*ReadLogsRequest, grpc.ServerStreamingServer[LogBatch]) error
 	// WriteStdin appends to the standard input of rank 0, on the coordinator's host.
 	WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error)
+	// HoldStdin tells the coordinator's host, for as long as the call lasts, that a client supplies standard
+	// input. Without such a call, a job fails once rank 0 has waited a minute for more.
+	HoldStdin(context.Context, *HoldStdinRequest) (*emptypb.Empty, error)
 	// PutFile creates or replaces a file in the job directory, on the host of rank 0. Like a rank's
 	// write, it is durable only once a later checkpoint has committed.
 	PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error
@@ -187,6 +204,9 @@ func (UnimplementedJobDataServer) ReadLogs(*ReadLogsRequest, grpc.ServerStreamin
 }
 func (UnimplementedJobDataServer) WriteStdin(context.Context, *WriteStdinRequest) (*WriteStdinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteStdin not implemented")
+}
+func (UnimplementedJobDataServer) HoldStdin(context.Context, *HoldStdinRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldStdin not implemented")
 }
 func (UnimplementedJobDataServer) PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error {
 	return status.Error(codes.Unimplemented, "method PutFile not implemented")
@@ -262,6 +282,24 @@ func _JobData_WriteStdin_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _JobData_HoldStdin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldStdinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JobDataServer).HoldStdin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: JobData_HoldStdin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JobDataServer).HoldStdin(ctx, req.(*HoldStdinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _JobData_PutFile_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(JobDataServer).PutFile(&grpc.GenericServerStream[PutFileRequest, emptypb.Empty]{ServerStream: stream})
 }
@@ -297,6 +335,10 @@ var JobData_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteStdin",
 			Handler:    _JobData_WriteStdin_Handler,
+		},
+		{
+			MethodName: "HoldStdin",
+			Handler:    _JobData_HoldStdin_Handler,
 		},
 		{
 			MethodName: "GetTimeline",

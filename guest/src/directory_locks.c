@@ -8,8 +8,10 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include "kernel_amd64.h"
 #include "library.h"
 
 // The job directory is a rank's only writable FUSE mount.
@@ -28,5 +30,8 @@ EXPORT int flock(int descriptor, int operation) {
     fail_rank("called flock on the directory %s, which cannot exclude the other ranks: lock a file in it instead",
               readlink(link, path, sizeof path - 1) > 0 ? path : link);
   }
-  return NEXT(flock)(descriptor, operation);
+  // The mark tells the agent, which checks programs without this library, that the call is checked.
+  long result = call_kernel(SYS_flock, descriptor, operation, 0, 0, 0, TRANSLATED_CALL_MARK);
+  __asm__ volatile("xor %%r9d, %%r9d" ::: "r9");  // A later call must not inherit the mark.
+  return convert_to_errno(result);
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
@@ -132,6 +133,17 @@ func (s *jobDataService) WriteStdin(ctx context.Context, request *gangpb.WriteSt
 		if response, err := log.WriteStdin(request); !errors.Is(err, joblog.ErrClosed) {
 			return response, err
 		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
+}
+
+func (s *jobDataService) HoldStdin(ctx context.Context, request *gangpb.HoldStdinRequest) (*emptypb.Empty, error) {
+	job, err := s.getOwnJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil {
+		_ = log.HoldStdin(ctx) // The caller has gone, or the incarnation has ended.
 	}
 	return nil, status.Errorf(codes.Unavailable, "host %s does not coordinate job %s now", s.config.Name, job.Id)
 }

@@ -42,7 +42,7 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 		tasks.Go(func() {
 			// An end of file in place of the missing input could give a wrong result.
 			if err := cluster.ForwardStdin(ctx, job.GetId(), newForegroundReader(a.stdin)); err != nil && ctx.Err() == nil {
-				a.printMessage("job %s: %s; the job runs on, and waits if it reads more", job.GetId(), formatError(err))
+				a.printMessage("job %s: %s; the job runs on, and fails if it reads more", job.GetId(), formatError(err))
 			}
 		})
 	}

@@ -65,7 +65,7 @@ func (a *application) warnOfIncompleteStdin(ctx context.Context, cluster *client
 		return
 	}
 	if isComplete, err := cluster.IsStdinComplete(ctx, job); err == nil && !isComplete {
-		a.printMessage("warning: the standard input of job %s has not ended; if its `gang run` has exited and rank 0 reads more, it waits forever", job.GetId())
+		a.printMessage("warning: the standard input of job %s has not ended; if its `gang run` has exited and rank 0 reads more, the job fails after a minute", job.GetId())
 	}
 }
 

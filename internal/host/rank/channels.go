@@ -72,11 +72,12 @@ func (r *Rank) openChannels(ctx context.Context, m *member, state *rankpb.State)
 		}
 		c.fileIDs = append(c.fileIDs, status.Ino)
 	}
-	return c, r.startInput(ctx, m.rank, c.stdin, state.GetStdinWasReadable())
+	return c, r.startInput(ctx, m.rank, c, state.GetStdinWasReadable())
 }
 
 // startInput feeds rank 0's standard input, and ends that of any other rank.
-func (r *Rank) startInput(ctx context.Context, rank int, stdin *inputPipe, wasReadable bool) error {
+func (r *Rank) startInput(ctx context.Context, rank int, c *channels, wasReadable bool) error {
+	stdin := c.stdin
 	if rank != 0 || !r.getSpec().ForwardStdin {
 		return stdin.end()
 	}
@@ -87,7 +88,7 @@ func (r *Rank) startInput(ctx context.Context, rank int, stdin *inputPipe, wasRe
 		}
 	}
 	r.tasks.Go(func() {
-		if err := stdin.feed(r.ctx); err != nil && r.ctx.Err() == nil {
+		if err := stdin.feed(r.ctx, r.newStdinWaitCheck(c.fileIDs[stdinDescriptor])); err != nil && r.ctx.Err() == nil {
 			r.group.reportBroken(fmt.Errorf("standard input: %w", err))
 		}
 	})

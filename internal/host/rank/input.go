@@ -25,7 +25,7 @@ type inputPipe struct {
 // refill writes as much of the next input as fits, or closes the pipe at its end. It waits for one or
 // the other. A restored guest that saw the old pipe readable must not get EAGAIN from the new one.
 func (p *inputPipe) refill(ctx context.Context) error {
-	data, err := p.shared.readStdin(ctx, p.writtenSize)
+	data, err := p.shared.readStdin(ctx, p.writtenSize, nil)
 	if err != nil {
 		return err
 	}
@@ -40,14 +40,14 @@ func (p *inputPipe) refill(ctx context.Context) error {
 	})
 }
 
-// feed writes standard input as it arrives, and closes the pipe at its end.
-func (p *inputPipe) feed(ctx context.Context) error {
+// feed writes standard input as it arrives, and closes the pipe at its end. It passes onNoClient to readStdin.
+func (p *inputPipe) feed(ctx context.Context, onNoClient func()) error {
 	raw, err := p.pipe.SyscallConn()
 	if err != nil {
 		return err
 	}
 	for !p.hasEnded {
-		data, err := p.shared.readStdin(ctx, p.writtenSize)
+		data, err := p.shared.readStdin(ctx, p.writtenSize, onNoClient)
 		if err != nil {
 			return err
 		}

@@ -91,6 +91,8 @@ func (r *Rank) getSpec() *gangpb.JobSpec {
 	return r.group.config.Job.Spec
 }
 
+func (r *Rank) getMountPath() string { return filepath.Join(r.directory, "job") }
+
 func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error) {
 	job := r.group.config.Job
 	if r.directory, err = os.MkdirTemp(r.group.config.Directory, fmt.Sprintf("%d.", r.index)); err != nil {
@@ -101,7 +103,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 			return err
 		}
 	}
-	mountPath := filepath.Join(r.directory, "job")
+	mountPath := r.getMountPath()
 	if err := os.Mkdir(mountPath, 0o700); err != nil {
 		return err
 	}
@@ -127,6 +129,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	config.OrphanTimeout = orphanTimeout
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
 	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.members[0].slot.Attach
+	config.NotifiesExclusiveLocks = r.getSpec().CountRanks() > r.getSpec().GetVMSize()
 	config.TemporaryBytes *= uint64(len(r.members))
 	config.OnMemberExit = r.recordMemberExit
 	if isRestored {

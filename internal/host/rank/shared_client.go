@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -52,10 +54,13 @@ func (c *sharedClient) appendLog(ctx context.Context, output *gangpb.LogRecord, 
 	})
 }
 
-func (c *sharedClient) readStdin(ctx context.Context, offset uint64) (data []byte, err error) {
+// readStdin calls onNoClient, unless it is nil, after each worker.StdinCheckInterval without input and without a client.
+func (c *sharedClient) readStdin(ctx context.Context, offset uint64, onNoClient func()) (data []byte, err error) {
 	err = c.call(ctx, func(client workerpb.SharedClient) error {
 		chunk, err := client.ReadStdin(ctx, &workerpb.ReadStdinRequest{Job: c.job, Offset: offset})
-		data = chunk.GetData()
+		if data = chunk.GetData(); status.Code(err) == codes.OutOfRange && onNoClient != nil {
+			onNoClient()
+		}
 		return err
 	})
 	return data, err

@@ -95,14 +95,27 @@ func (h *Host) AppendLog(_ context.Context, request *workerpb.AppendLogRequest) 
 	return &emptypb.Empty{}, nil
 }
 
-// ReadStdin implements workerpb.SharedServer.
+// StdinCheckInterval is how long ReadStdin waits between two checks for a client.
+const StdinCheckInterval = 5 * time.Second
+
+// ReadStdin implements workerpb.SharedServer. It fails with codes.OutOfRange if no input has arrived
+// for StdinCheckInterval, and no client supplies any.
 func (h *Host) ReadStdin(ctx context.Context, request *workerpb.ReadStdinRequest) (*gangpb.Chunk, error) {
 	_, shared, err := h.getShared(request.Job)
 	if err != nil {
 		return nil, err
 	}
-	data, err := shared.log.ReadStdin(ctx, request.Offset)
-	return &gangpb.Chunk{Data: data}, err
+	for {
+		readCtx, cancel := context.WithTimeout(ctx, StdinCheckInterval)
+		data, err := shared.log.ReadStdin(readCtx, request.Offset)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return &gangpb.Chunk{Data: data}, err
+		}
+		if !shared.log.HasStdinClient() {
+			return nil, status.Errorf(codes.OutOfRange, "no client supplies standard input from offset %d", request.Offset)
+		}
+	}
 }
 
 // ServeDirectories serves DirectoryProtocol until listener, which comes from a transport.Mux, is closed.

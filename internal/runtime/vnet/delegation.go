@@ -1,7 +1,6 @@
 package vnet
 
 import (
-	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -13,12 +12,18 @@ type DelegatedCall struct{ n *notification }
 // Delegate makes Serve, which is called later, pass the system calls numbers to handle. Each call
 // has its own goroutine.
 func (e *Endpoint) Delegate(numbers []int, handle func(DelegatedCall)) {
-	e.delegatedSyscalls, e.handleDelegated = numbers, handle
+	if e.delegates == nil {
+		e.delegates = map[int]func(DelegatedCall){}
+	}
+	for _, number := range numbers {
+		e.delegates[number] = handle
+	}
 }
 
 func (e *Endpoint) delegateNotification(n *notification, handlers *sync.WaitGroup) (isDelegated bool) {
-	if isDelegated = slices.Contains(e.delegatedSyscalls, int(n.number)); isDelegated {
-		handlers.Go(func() { e.handleDelegated(DelegatedCall{n}) })
+	handle, isDelegated := e.delegates[int(n.number)]
+	if isDelegated {
+		handlers.Go(func() { handle(DelegatedCall{n}) })
 	}
 	return isDelegated
 }

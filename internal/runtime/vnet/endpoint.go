@@ -19,8 +19,7 @@ type Endpoint struct {
 	goroutines sync.WaitGroup
 
 	otherSyscallCount atomic.Uint64
-	delegatedSyscalls []int
-	handleDelegated   func(DelegatedCall)
+	delegates         map[int]func(DelegatedCall)
 
 	mu           sync.Mutex
 	guestPID     int

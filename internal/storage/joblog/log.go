@@ -55,6 +55,8 @@ type Log struct {
 	publishedSize uint64
 	stdinEnded    bool
 	closed        bool
+	// stdinClientCount is the number of calls of HoldStdin in progress.
+	stdinClientCount int
 	// changed is closed and replaced when publishedSize, stdin or closed changes.
 	changed chan struct{}
 }

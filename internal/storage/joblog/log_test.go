@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -127,5 +128,19 @@ func TestStdinSkipsRepeatsAndIgnoresGaps(t *testing.T) {
 		if data, err := log.ReadStdin(t.Context(), offset); err != nil || string(data) != expected {
 			t.Errorf("ReadStdin(%d) = %q, %v; expected %q", offset, data, err, expected)
 		}
+	}
+}
+
+func TestStdinHasAClientOnlyWhileItIsHeld(t *testing.T) {
+	log := openEmptyLog(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- log.HoldStdin(ctx) }()
+	for !log.HasStdinClient() {
+		runtime.Gosched()
+	}
+	cancel()
+	if err := <-result; !errors.Is(err, context.Canceled) || log.HasStdinClient() {
+		t.Errorf("HoldStdin returned %v, and HasStdinClient %t; expected a cancellation and false", err, log.HasStdinClient())
 	}
 }

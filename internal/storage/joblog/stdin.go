@@ -26,6 +26,26 @@ func (l *Log) WriteStdin(request *gangpb.WriteStdinRequest) (*gangpb.WriteStdinR
 	return &gangpb.WriteStdinResponse{Size: l.stdin.size, EndOfFile: l.stdinEnded}, nil
 }
 
+// HoldStdin counts a client that supplies standard input, until ctx ends or the log is closed.
+func (l *Log) HoldStdin(ctx context.Context) error {
+	l.addStdinClients(1)
+	defer l.addStdinClients(-1)
+	return l.waitUntil(ctx, func() bool { return false })
+}
+
+func (l *Log) addStdinClients(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stdinClientCount += count
+}
+
+// HasStdinClient reports whether a call of HoldStdin is in progress.
+func (l *Log) HasStdinClient() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stdinClientCount > 0
+}
+
 // ReadStdin waits for standard input at offset and returns some of it. An empty result is the end.
 func (l *Log) ReadStdin(ctx context.Context, offset uint64) ([]byte, error) {
 	var size uint64

@@ -59,6 +59,8 @@ type Config struct {
 	NotifySyscalls []int
 	// NotifiesFlagChanges also sends the listener the calls that set the flags of a memory mapping.
 	NotifiesFlagChanges bool
+	// NotifiesExclusiveLocks also sends it the calls of flock with LOCK_EX that bypass the guest library.
+	NotifiesExclusiveLocks bool
 	// AwaitsStreams lets other processes outlive a successful main process until ReportStreamsClosed,
 	// as under mpirun. OrphanTimeout, unless it is 0, bounds that wait if the main process is gone.
 	AwaitsStreams bool

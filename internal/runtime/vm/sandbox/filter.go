@@ -68,6 +68,10 @@ func listRules(config *Config) []rule {
 	if config.IsRestorable {
 		rules = append(rules, restorableRules...)
 	}
+	if config.NotifiesExclusiveLocks {
+		isExclusive, isUnmarked := condition{1, bpf.JumpBitsSet, unix.LOCK_EX}, condition{5, bpf.JumpNotEqual, translatedCallMark}
+		rules = append(rules, allowInjected(unix.SYS_FLOCK), notify(unix.SYS_FLOCK, isExclusive, isUnmarked))
+	}
 	if !config.NotifiesFlagChanges {
 		return rules
 	}
