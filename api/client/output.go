@@ -104,7 +104,7 @@ func (c *Client) downloadOutput(ctx context.Context, job *gangpb.Job, address *g
 		return transfer.Summary{}, err
 	}
 	reader := &chunkReader{stream: stream, onProgress: onProgress}
-	summary, err := transfer.ApplyChanges(ctx, reader, directory)
+	summary, err := transfer.ApplyChangesWithOptions(ctx, reader, directory, transfer.ApplyOptions{KeepsOtherOutput: job.GetFollowsUnconfirmedOutput()})
 	if err != nil && reader.err != nil && !errors.Is(reader.err, io.EOF) {
 		err = reader.err
 	}

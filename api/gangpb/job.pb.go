@@ -874,8 +874,11 @@ type Job struct {
 	// The input does not include the output of spec.after yet, so the job cannot start.
 	AwaitsDependencies bool `protobuf:"varint,60,opt,name=awaits_dependencies,json=awaitsDependencies" json:"awaits_dependencies,omitempty"`
 	// The job for which this one is being or has been suspended. It resumes by itself.
-	PreemptedBy    string          `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy" json:"preempted_by,omitempty"`
-	OutputDelivery *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery" json:"output_delivery,omitempty"`
+	PreemptedBy string `protobuf:"bytes,61,opt,name=preempted_by,json=preemptedBy" json:"preempted_by,omitempty"`
+	// Just before the submission, a host was writing another job's output to the same directory, and no client
+	// had reported it. The input may include it by chance, so this job's output overwrites no other job's.
+	FollowsUnconfirmedOutput bool            `protobuf:"varint,120,opt,name=follows_unconfirmed_output,json=followsUnconfirmedOutput" json:"follows_unconfirmed_output,omitempty"`
+	OutputDelivery           *OutputDelivery `protobuf:"bytes,62,opt,name=output_delivery,json=outputDelivery" json:"output_delivery,omitempty"`
 	// Indexed like spec.shared_inputs. Not stored.
 	SharedInputs []*SharedInput `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs" json:"shared_inputs,omitempty"`
 	// Filled in replies to GetJob and WatchJob for users.
@@ -1094,6 +1097,13 @@ func (x *Job) GetPreemptedBy() string {
 		return x.PreemptedBy
 	}
 	return ""
+}
+
+func (x *Job) GetFollowsUnconfirmedOutput() bool {
+	if x != nil {
+		return x.FollowsUnconfirmedOutput
+	}
+	return false
 }
 
 func (x *Job) GetOutputDelivery() *OutputDelivery {
@@ -2164,7 +2174,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x98\v\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd6\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2196,7 +2206,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +
 	"\x13awaits_dependencies\x18< \x01(\bR\x12awaitsDependencies\x12!\n" +
-	"\fpreempted_by\x18= \x01(\tR\vpreemptedBy\x12@\n" +
+	"\fpreempted_by\x18= \x01(\tR\vpreemptedBy\x12<\n" +
+	"\x1afollows_unconfirmed_output\x18x \x01(\bR\x18followsUnconfirmedOutput\x12@\n" +
 	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x129\n" +
 	"\rshared_inputs\x18P \x03(\v2\x14.gang.v1.SharedInputR\fsharedInputs\x127\n" +
 	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x1aR\n" +

@@ -199,3 +199,20 @@ func TestHostWritesTheOutputOfARunThatLostItsTerminal(t *testing.T) {
 	f.waitForEvent(jobName, "output_written")
 	f.expectFile(filepath.Join(directory, "level"), "high\n")
 }
+
+func TestJobKeepsTheOutputThatAHostWroteJustBeforeItsSubmission(t *testing.T) {
+	t.Parallel()
+	f, directory := newFixture(t, defaultOptions), t.TempDir()
+	f.runIn(directory, "run", "-d", "-J", "first", "sh", "-c", "echo first >result")
+	f.waitForEvent("first", "output_written")
+	f.runIn(directory, "run", "-d", "-J", "second", "sh", "-c", "echo second >result")
+	f.run("wait", "first", "second")
+	f.expectFile(filepath.Join(directory, "result"), "second\n")
+	// After `gang wait`, the result is an input like any other.
+	f.runIn(directory, "run", "sh", "-c", "echo third >result")
+	f.expectFile(filepath.Join(directory, "result"), "third\n")
+	f.expectFile(filepath.Join(directory, "result.replaced"), "first\n")
+	if _, err := os.Stat(filepath.Join(directory, "result.replaced-2")); err == nil {
+		t.Error("the third job kept a backup of its input")
+	}
+}

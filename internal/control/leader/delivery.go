@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
@@ -16,6 +17,8 @@ const (
 	maxDeliveryHostCount = 3
 	// maxDeliveryWarningCount keeps a job's record small.
 	maxDeliveryWarningCount = 10
+	// unconfirmedDeliveryPeriod is the time after a job's end in which a user may not know that its output has arrived.
+	unconfirmedDeliveryPeriod = time.Minute
 )
 
 // requestDelivery lets a host write the output of a job that has just ended. The caller saves the job.
@@ -23,6 +26,16 @@ func (j *job) requestDelivery() {
 	if len(j.GetSpec().GetOutputIdentities()) > 0 && j.GetCheckpoint().GetId() > 0 {
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_PENDING}
 	}
+}
+
+// hasUnconfirmedDelivery reports whether a host is writing an output to directory, or has just done so unknown to any client.
+func (c *Core) hasUnconfirmedDelivery(directory string) bool {
+	return slices.ContainsFunc(c.jobs, func(j *job) bool {
+		delivery := j.GetOutputDelivery()
+		isRecent := delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed() &&
+			c.now.Sub(j.GetEndTime().AsTime()) < unconfirmedDeliveryPeriod
+		return (isRecent || j.IsDeliveryPending()) && j.GetSpec().GetOutputDirectory() == directory
+	})
 }
 
 // deliverOutputs has hosts write the pending outputs. Those for one directory are written one at a time,

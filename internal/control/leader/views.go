@@ -94,7 +94,7 @@ func (c *Core) buildTaskView(j *job) *gangpb.Job {
 	checkpoint.Ranks = nil
 	return &gangpb.Job{
 		Id: view.GetId(), Spec: view.GetSpec(), Owner: view.GetOwner(), State: view.GetState(),
-		SubmitTime: view.GetSubmitTime(), IsResumable: view.GetIsResumable(),
+		SubmitTime: view.GetSubmitTime(), IsResumable: view.GetIsResumable(), FollowsUnconfirmedOutput: view.GetFollowsUnconfirmedOutput(),
 		Checkpoint: checkpoint, SharedInputs: view.GetSharedInputs(), Addresses: view.GetAddresses(),
 	}
 }

@@ -22,7 +22,7 @@ import (
 // the submitter marked.
 func WriteOutput(ctx context.Context, job *gangpb.Job, export func(w io.Writer, restoredInputs [][]byte) error) (*gangpb.DeliverOutputResponse, error) {
 	argument, err := encodeArgument(&gangpb.Job{
-		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), IsResumable: job.GetIsResumable(),
+		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), IsResumable: job.GetIsResumable(), FollowsUnconfirmedOutput: job.GetFollowsUnconfirmedOutput(),
 		Spec: &gangpb.JobSpec{OutputDirectory: job.GetSpec().GetOutputDirectory(), OutputIdentities: job.GetSpec().GetOutputIdentities()},
 	})
 	if err != nil {
@@ -89,14 +89,16 @@ func runOutputWriter(arguments []string) error {
 		return err
 	}
 	directory, identities := displaced.directory, displaced.job.GetSpec().GetOutputIdentities()
-	summary, err := transfer.ApplyCheckedChanges(context.Background(), os.Stdin, directory, func(link string) error {
+	checkLink := func(link string) error {
 		if !isSameFileSystem(link, directory) {
 			if err := checkIdentity(link, identities); err != nil {
 				return err
 			}
 		}
 		return checkRootOwnership(link)
-	})
+	}
+	options := transfer.ApplyOptions{CheckLink: checkLink, KeepsOtherOutput: displaced.job.GetFollowsUnconfirmedOutput()}
+	summary, err := transfer.ApplyChangesWithOptions(context.Background(), os.Stdin, directory, options)
 	summary.Warnings = append(summary.Warnings, displaced.Update(summary.DisplacedInputs, err == nil)...)
 	if err != nil {
 		return err

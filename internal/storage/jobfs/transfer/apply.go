@@ -53,14 +53,21 @@ type Summary struct {
 // with the suffix ".job-output". A path that the job removed is removed only if it is still the job's
 // input or earlier output, and a directory only if it is then empty.
 func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
-	return ApplyCheckedChanges(ctx, r, outputDirectory, func(string) error { return nil })
+	return ApplyChangesWithOptions(ctx, r, outputDirectory, ApplyOptions{})
 }
 
-// ApplyCheckedChanges is ApplyChanges, but writes nothing unless checkLink accepts the path of each
-// link to a directory that the job wrote into.
-func ApplyCheckedChanges(ctx context.Context, r io.Reader, outputDirectory string, checkLink func(hostPath string) error) (Summary, error) {
+// ApplyOptions restrict what ApplyChangesWithOptions writes.
+type ApplyOptions struct {
+	// CheckLink, if set, must accept the path of each link to a directory that the job wrote into, or nothing is written.
+	CheckLink func(hostPath string) error
+	// KeepsOtherOutput keeps a backup of another job's output, even if it was this job's input.
+	KeepsOtherOutput bool
+}
+
+// ApplyChangesWithOptions is ApplyChanges with options.
+func ApplyChangesWithOptions(ctx context.Context, r io.Reader, outputDirectory string, options ApplyOptions) (Summary, error) {
 	a := &applier{
-		checkLink:  checkLink,
+		options:    options,
 		stream:     NewStreamReader(ctx, r),
 		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, finalModes: map[string]fs.FileMode{},
 		unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
@@ -75,11 +82,11 @@ func ApplyCheckedChanges(ctx context.Context, r io.Reader, outputDirectory strin
 // applier applies one stream. A job path names something in the job directory, and a local path
 // something in the output directory.
 type applier struct {
-	checkLink func(hostPath string) error
-	stream    *StreamReader
-	root      *outputRoot
-	changes   *Listing
-	summary   Summary
+	options ApplyOptions
+	stream  *StreamReader
+	root    *outputRoot
+	changes *Listing
+	summary Summary
 	// localPaths maps the job path of each entry written so far to its local path.
 	localPaths map[string]string
 	// isWritten has the values of localPaths as keys.
@@ -110,8 +117,8 @@ func (a *applier) applyStream(outputDirectory string) (err error) {
 	// This precedes all writes, so the stream cannot create a link and then write through it.
 	for _, entry := range a.changes.Entries {
 		if dirformat.IsDirectory(entry.Mode) && len(entry.SourceSymlinkTarget) > 0 {
-			if a.hasLinkTarget(string(entry.Path), entry.SourceSymlinkTarget) {
-				if err := a.checkLink(a.root.getHostPath(string(entry.Path))); err != nil {
+			if a.options.CheckLink != nil && a.hasLinkTarget(string(entry.Path), entry.SourceSymlinkTarget) {
+				if err := a.options.CheckLink(a.root.getHostPath(string(entry.Path))); err != nil {
 					return err
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,9 @@ import (
 // path, size and modification time, so it does not match a file that the user edited, moved or copied.
 // On a file system without extended attributes such files stay.
 const originAttributePrefix = "user.gang.origin."
+
+// maxMarkOverheadBytes exceeds the length of a mark without its input ID.
+const maxMarkOverheadBytes = 64
 
 // getOriginAttribute returns a different name for each hard link of a file.
 func getOriginAttribute(localPath string) string {
@@ -72,21 +76,37 @@ func (a *applier) markPath(localPath string, kind origin) {
 }
 
 func (a *applier) readOrigin(localPath string, info fs.FileInfo) origin {
+	if kind, version := a.readMark(localPath, info); version == a.formatOrigin(info) {
+		return kind
+	}
+	return originUnknown
+}
+
+// isProtectedOutput reports whether localPath is a job's unchanged output that KeepsOtherOutput applies to.
+func (a *applier) isProtectedOutput(localPath string, info fs.FileInfo) bool {
+	if !a.options.KeepsOtherOutput {
+		return false
+	}
+	kind, version := a.readMark(localPath, info)
+	return kind.isOutput() && strings.HasSuffix(version, strings.TrimPrefix(a.formatOrigin(info), a.changes.InputID))
+}
+
+// readMark returns the mark of any job's transfer, with the text of its formatOrigin.
+func (a *applier) readMark(localPath string, info fs.FileInfo) (kind origin, version string) {
 	if !info.IsDir() && !info.Mode().IsRegular() {
-		return originUnknown
+		return originUnknown, ""
 	}
 	file, err := a.root.Open(localPath)
 	if err != nil {
-		return originUnknown
+		return originUnknown, ""
 	}
 	defer file.Close()
-	expected := a.formatOrigin(info)
-	actual := make([]byte, 1+len(expected))
-	length, err := unix.Fgetxattr(int(file.Fd()), getOriginAttribute(localPath), actual)
-	if err != nil || length != len(actual) || string(actual[1:]) != expected {
-		return originUnknown
+	mark := make([]byte, len(a.changes.InputID)+maxMarkOverheadBytes)
+	length, err := unix.Fgetxattr(int(file.Fd()), getOriginAttribute(localPath), mark)
+	if err != nil || length == 0 {
+		return originUnknown, ""
 	}
-	return origin(actual[0])
+	return origin(mark[0]), string(mark[1:length])
 }
 
 // statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.

@@ -104,7 +104,9 @@ func (a *applier) moveToBackup(sourcePath, localPath string) error {
 	for index, suffix := 2, BackupSuffix; ; index, suffix = index+1, fmt.Sprint(BackupSuffix, "-", index) {
 		backupPath := directory + name[:min(len(name), dirformat.MaxNameLength-len(suffix))] + suffix
 		err := a.root.renameExclusively(sourcePath, backupPath)
-		if err == nil {
+		if err == nil && a.options.KeepsOtherOutput {
+			a.appendWarning(fmt.Sprintf("the existing version of %q may be the result of another job; that version is now %q", localPath, backupPath))
+		} else if err == nil {
 			a.appendWarning(fmt.Sprintf("the job did not start from the existing version of %q; that version is now %q", localPath, backupPath))
 		}
 		if !errors.Is(err, fs.ErrExist) {
@@ -120,7 +122,7 @@ func (a *applier) isReplaceable(entry *jobfspb.Entry, temporaryPath, localPath s
 		return false
 	case a.readOrigin(localPath, existing).isOutput():
 		return true
-	case entry.ReplacedInput != nil && a.isUnchangedInput(entry.ReplacedInput, localPath, existing):
+	case entry.ReplacedInput != nil && a.isUnchangedInput(entry.ReplacedInput, localPath, existing) && !a.isProtectedOutput(localPath, existing):
 		return true
 	case dirformat.IsPipe(entry.Mode):
 		return existing.Mode().Type() == fs.ModeNamedPipe
