@@ -14,4 +14,4 @@ its pause. On the separate machines a save of 256 ranks takes 12 to 18 s and cos
 | No slack | Best by that arithmetic, but about one cut in four would hold the job, and jobs that share a link must not be held |
 | Take the measured loss off the slack, down to an eighth of the duration, for a cut that shares no host with another job's | Chosen. A cheap save, as on a link with a plain queue, keeps its slack |
 
-[performance.md](../docs/performance.md#goodput) has the runs with it. It was not measured alone, because other changes came between the runs.
+It was not measured alone, because other changes came between the runs.

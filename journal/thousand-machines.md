@@ -1,6 +1,6 @@
 # Three jobs of 256 ranks on 1,000 machines
 
-The run was on commit 85d465d, and could be made only once. docs/performance.md has its figures. This file has what went wrong, and what the rehearsals found first.
+The run was on commit 85d465d, and could be made only once. This file has what went wrong, and what the rehearsals found first.
 
 ## Method
 

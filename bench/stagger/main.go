@@ -1,6 +1,6 @@
 // Command stagger runs several jobs of different sizes at once on the cluster in $GANG_CONFIG, whose
 // disks should be capped, and reports whether their checkpoints stay within the interval.
-// docs/performance.md describes the method.
+// journal/staggering.md describes the method.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command machines measures real MPI jobs on a cluster of separate machines, whose faults and noise
 // come from outside. It uses the history format and the checker of package fault.
-// docs/performance.md describes its use.
+// journal/scale.md describes its use.
 package main
 
 import (
