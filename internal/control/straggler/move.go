@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gang-cluster/gang/internal/control/straggler/detection"
+
 	"github.com/gang-cluster/gang/internal/base/retry"
 )
 
@@ -91,8 +93,9 @@ func (m *Mitigator) assessMove(now time.Time) {
 	if destination == nil {
 		destination = &hostState{}
 	}
-	// A throttle had restored the pace already, so there is nothing to gain.
-	isEffective := m.isEffective(destination, finished.attempt) || finished.benefit.isThrottled && !destination.hasStraggler
+	// The pace shows no gain if a throttle had restored it already, or if a save changes it as much as the noise did.
+	isGainHidden := finished.benefit.isThrottled || m.isTransferring && finished.worst.Cause == detection.CauseCPU
+	isEffective := m.isEffective(destination, finished.attempt) || isGainHidden && !destination.hasStraggler
 	if isEffective {
 		m.limits.backoff = backoff{}
 	} else {

@@ -221,6 +221,18 @@ func TestStrongNoiseJustifiesALongerBlackout(t *testing.T) {
 	}
 }
 
+func TestSaveThatSlowsTheJobFurtherDoesNotHideAMovesEffect(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.setSaving(true)
+	s.disturbHost("host-1", onset, disturbance{cpu: 0.5})
+	for len(s.actions) == 0 && s.now < 2*onset {
+		s.run(sampleInterval)
+	}
+	s.getDisturbance = func(time.Duration, int, string) disturbance { return disturbance{network: 1} }
+	s.run(onset)
+	checkResults(t, s, "migrate effective")
+}
+
 func TestSavesAreNotNoise(t *testing.T) {
 	s := newSimulation(1, 4, 2, true)
 	for round := range 20 {
