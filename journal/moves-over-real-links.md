@@ -28,10 +28,13 @@ noise made 45%. The ranks meanwhile wait in MPI for 90% of their time, so the de
 | One move of 3 s used up the allowance of 0.5 s for ten minutes, and the next waited 21 s | The allowance is 2.5 moves, and a move that had to wait clears the account |
 | Pre-copies predicted 7.4 to 14.2 s where blackouts took about 5 s, and five were aborted in one run | Strong noise is expected to last 25 s, not 15 s |
 
-Why the pre-copy overestimates is not known. Its probe shares the link and the CPUs with the running job and the noise, which the blackout does not. Actual over predicted was 0.45 to 0.91 for moves of six ranks.
-A factor learned from earlier moves was not built: on those figures it would have predicted one move 1.6 to 1.8 times too low.
+Why the pre-copy overestimates is not known. Its probe shares the link and the CPUs with the running job and the noise, which the blackout does not. Actual over predicted was 0.35 to 1.12 for eight moves of six ranks.
+A factor learned from earlier moves was not built: on the first figures it would have predicted one move 1.6 to 1.8 times too low.
 
 One move stopped the job for 7.8 s after its noise had ended, because a weak new episode on the same host counted as its reason. It now needs its own episode.
+
+In the last run, three episodes got a move and none was aborted. The third fell into a save, whose pace varies by more than the noise, and was judged ineffective. That barred the move for the fourth.
+A move from CPU noise during a save is now judged by whether its destination has a straggler. Only the simulation has run that rule.
 
 ## Other findings
 

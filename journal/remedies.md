@@ -210,6 +210,8 @@ decrease, and the clock of signals needed a field of its own.
 
 ## Open
 
+[moves-over-real-links.md](moves-over-real-links.md) continues with the first and the last of these.
+
 - Earlier episodes are part of the pace's history. With noise for 70% of the time, 27 of 70 episodes got no move, and only 4 had a refusal, for lack of a destination. The likely cause is that they were not significant against
   that history. Leaving disturbed times out of it was not tried: a job that is always disturbed would then have no baseline.
 - The allowance for cheap moves ended their refusals (0 of 70 episodes), and the median 20% slowdown was then restored after 2.4 s.
