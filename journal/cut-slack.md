@@ -15,3 +15,8 @@ its pause. On the separate machines a save of 256 ranks takes 12 to 18 s and cos
 | Take the measured loss off the slack, down to an eighth of the duration, for a cut that shares no host with another job's | Chosen. A cheap save, as on a link with a plain queue, keeps its slack |
 
 It was not measured alone, because other changes came between the runs.
+
+## The first cut
+
+In one run of 24 ranks, the first save took 17 s and the next three 4.5 to 6.6 s. The estimate is the longest recent duration, so cuts kept coming every
+34 s. The first cut of an incarnation now counts only until the second has committed.

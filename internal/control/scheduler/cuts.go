@@ -23,6 +23,10 @@ type CutHistory struct {
 
 // Add records the time from a cut's freeze to its commit.
 func (h *CutHistory) Add(duration time.Duration) {
+	if len(h.durations) == 1 {
+		// The first cut writes whole images through cold memory and new connections, so its excess predicts no later one.
+		h.durations[0] = min(h.durations[0], duration)
+	}
 	h.durations = append(h.durations[max(0, len(h.durations)+1-historyLength):], duration)
 }
 

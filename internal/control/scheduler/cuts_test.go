@@ -191,3 +191,13 @@ func TestCostlyCutStartsLaterUnlessItSharesAHost(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstCutStopsCountingAfterTheSecond(t *testing.T) {
+	var history CutHistory
+	for _, c := range []struct{ duration, expected time.Duration }{{17 * time.Second, 17 * time.Second}, {6 * time.Second, 6 * time.Second}, {4 * time.Second, 6 * time.Second}} {
+		history.Add(c.duration)
+		if actual := history.EstimateDuration(time.Minute); actual != c.expected {
+			t.Errorf("the estimate after a cut of %v is %v, expected %v", c.duration, actual, c.expected)
+		}
+	}
+}
