@@ -24,7 +24,9 @@ that microcode updates add.
 `time` and the coarse clocks have no fallback, so they would return zero. Under the same kernel too, a thread that had read one host's
 clock could add another host's time namespace offset. A snapshot therefore single-steps such a thread out of the vDSO. A precise clock
 retries when a tick passes between its steps, so stepping also ends at the start of the retry loop, where the thread holds no clock
-data. The steps were not timed. A signal handler that interrupted a clock function and is active at the cut is not covered.
+data. That rule was first applied to every loop, but on a loaded host a coarse clock retries too, and the test failed in 1 of 65 runs.
+It now needs a read of the cycle counter; a coarse clock that does not return within 1,000 steps makes the cut fail as transient.
+The steps were not timed. A signal handler that interrupted a clock function and is active at the cut is not covered.
 
 ## Result
 

@@ -75,7 +75,9 @@ func (f *Frozen) advanceToSavableState() error {
 	}
 	for _, p := range f.processes {
 		for _, thread := range p.threads {
-			if err := thread.LeaveVDSO(p.vdso); err != nil {
+			if err := thread.LeaveVDSO(p.vdso); errors.Is(err, ptrace.ErrInVDSO) {
+				return newTransientError("a thread of process %d that is reading a clock", p.getGuestPID())
+			} else if err != nil {
 				return err
 			}
 		}

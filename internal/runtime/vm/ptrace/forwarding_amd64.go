@@ -62,3 +62,8 @@ func findFunctions(image []byte) (map[string]uint64, error) {
 func encodeJump(address uint64) []byte {
 	return append(binary.LittleEndian.AppendUint64([]byte{0x48, 0xb8}, address), 0xff, 0xe0)
 }
+
+// readsCycleCounter reports whether code begins with RDTSC or RDTSCP.
+func readsCycleCounter(code []byte) bool {
+	return bytes.HasPrefix(code, []byte{0x0f, 0x31}) || bytes.HasPrefix(code, []byte{0x0f, 0x01, 0xf9})
+}

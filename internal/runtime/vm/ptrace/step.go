@@ -11,10 +11,15 @@ import (
 // maxStepCount is several times the longest path through a clock function.
 const maxStepCount = 1000
 
+// ErrInVDSO reports a thread that LeaveVDSO could not bring to a point from which it can be restored.
+var ErrInVDSO = errors.New("the thread is inside a function of the vDSO")
+
 // LeaveVDSO lets a thread that is in a function of the vDSO return from it. A restored thread would
 // otherwise combine the clock data of two hosts. A function whose data changes faster than the
-// thread steps never returns, and stays at the start of its retry loop, where it holds no such data.
-// Neither does one that has fallen back to a system call, which the agent interrupts during a freeze.
+// thread steps never returns. A precise clock then stays at the start of its retry loop, where it holds
+// no such data, and falls back to a system call if another kernel has no data for it. A coarse clock
+// would return zero, so it must return now. A function that has fallen back to a system call, which
+// the agent interrupts during a freeze, holds no data either.
 func (t *Thread) LeaveVDSO(vdso VDSO) error {
 	if !vdso.containsFunction(t.registers.PC()) || t.isInRestartedCall() {
 		return nil
@@ -27,18 +32,26 @@ func (t *Thread) LeaveVDSO(vdso VDSO) error {
 	if err := errors.Join(t.setRegisters(t.registers), t.setSignalMask(^uint64(trapMask))); err != nil {
 		return err
 	}
-	isVisited := map[uint64]bool{}
+	return errors.Join(t.stepOutOfVDSO(vdso), t.setSignalMask(^uint64(0)))
+}
+
+func (t *Thread) stepOutOfVDSO(vdso VDSO) error {
+	image, err := ReadVDSOImage()
+	if err != nil {
+		return err
+	}
+	isVisited, isPrecise := map[uint64]bool{}, false
 	for range maxStepCount {
 		previous := t.registers.PC()
-		isVisited[previous] = true
+		isVisited[previous], isPrecise = true, isPrecise || readsCycleCounter(image[previous-vdso.Start:])
 		if err := t.step(); err != nil {
 			return err
 		}
-		if next := t.registers.PC(); !vdso.containsFunction(next) || t.isInRestartedCall() || next < previous && isVisited[next] {
-			break
+		if next := t.registers.PC(); !vdso.containsFunction(next) || t.isInRestartedCall() || isPrecise && next < previous && isVisited[next] {
+			return nil
 		}
 	}
-	return t.setSignalMask(^uint64(0))
+	return ErrInVDSO
 }
 
 // step executes at most one instruction, and makes the result the registers with which the thread resumes.
