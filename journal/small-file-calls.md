@@ -45,7 +45,7 @@ inode (`statx` with `AT_STATX_DONT_SYNC`), the flags and the offset, none of whi
 - The cache is not part of an image. A restore needs only the mask of locked slots, because a restored thread may still store into its slot.
 - The guest fills blocks by its own `pread`, so the cache does not depend on where the data is.
 - Under a range lease a slot is a log of writes instead, because the blocks of an interleaved file belong to several ranks.
-- The kernel does not learn that a cached write extended a file. `mmap`, `copy_file_range` and an append through the kernel are preceded by an `fstat`.
+- The kernel does not learn that a cached write extended a file. `mmap`, `copy_file_range`, `sendfile`, `splice` and an append through the kernel are preceded by an `fstat`.
 
 Two ranks on two hosts of a busy machine, ms, two runs each. The second row also has the volumes, which landed in between:
 

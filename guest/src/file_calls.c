@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <sys/param.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -17,7 +18,7 @@
 #include "kernel_amd64.h"
 #include "library.h"
 
-enum { HINT_COUNT = 1024, MAX_SKIP_COUNT = 64, INODE_FLAG_COUNT = 4096, CURRENT_OFFSET = -1 };
+enum { HINT_COUNT = 1024, MAX_SKIP_COUNT = 64, INODE_FLAG_COUNT = 4096, MAX_REFRESH_COUNT = 1000, CURRENT_OFFSET = -1 };
 
 extern char __libc_single_threaded __attribute__((weak));
 
@@ -54,9 +55,20 @@ static uint64_t find_cacheable_inode(int descriptor) {
   return is_mapped[inode % INODE_FLAG_COUNT] ? 0 : inode;
 }
 
+// Returns 0 on failure.
+static uint64_t read_size(int descriptor, int flags) {
+  struct statx status;
+  return invoke_syscall(SYS_statx, (long[5]){descriptor, (long)"", AT_EMPTY_PATH | flags, STATX_SIZE, (long)&status}, TRANSLATED_CALL_MARK) == 0 ? status.stx_size : 0;
+}
+
+// The kernel returns but does not store a size that an invalidation has overtaken, so one request may not suffice.
 static void refresh_kernel_size(int descriptor) {
-  struct stat status;
-  invoke_syscall(SYS_fstat, (long[5]){descriptor, (long)&status}, TRANSLATED_CALL_MARK);
+  uint64_t min_size = UINT64_MAX;
+  for (int attempt = 0; attempt < MAX_REFRESH_COUNT; attempt++) {
+    uint64_t size = read_size(descriptor, AT_STATX_SYNC_AS_STAT);
+    min_size = MIN(min_size, size);
+    if (read_size(descriptor, AT_STATX_DONT_SYNC) >= min_size) return;
+  }
 }
 
 static long get_status_flags(int descriptor) { return call_kernel(SYS_fcntl, descriptor, F_GETFL, 0, 0, 0, 0); }
@@ -142,11 +154,36 @@ static off_t replace_lseek(int descriptor, off_t offset, int origin) {
   return convert_to_errno(seek_in_kernel(descriptor, offset, origin));
 }
 
-// The kernel limits the copy to the size that it knows.
+// In the following calls, the kernel uses the size that it knows without asking the agent.
+static void refresh_job_file_size(int descriptor) {
+  if (has_cache && read_job_inode(descriptor)) refresh_kernel_size(descriptor);
+}
+
+EXPORT ssize_t pwritev2(int descriptor, const struct iovec *parts, int part_count, off_t offset, int flags) {
+  if (flags & RWF_APPEND) refresh_job_file_size(descriptor);
+  return NEXT(pwritev2)(descriptor, parts, part_count, offset, flags);
+}
+
+EXPORT ssize_t pwritev64v2(int descriptor, const struct iovec *parts, int part_count, off64_t offset, int flags) {
+  return pwritev2(descriptor, parts, part_count, offset, flags);
+}
+
 EXPORT ssize_t copy_file_range(int source, off64_t *source_offset, int destination, off64_t *destination_offset, size_t length, unsigned flags) {
-  if (has_cache && read_job_inode(source)) refresh_kernel_size(source);
+  refresh_job_file_size(source);
   return NEXT(copy_file_range)(source, source_offset, destination, destination_offset, length, flags);
 }
+
+EXPORT ssize_t splice(int source, off64_t *source_offset, int destination, off64_t *destination_offset, size_t length, unsigned flags) {
+  refresh_job_file_size(source);
+  return NEXT(splice)(source, source_offset, destination, destination_offset, length, flags);
+}
+
+EXPORT ssize_t sendfile(int destination, int source, off_t *source_offset, size_t length) {
+  refresh_job_file_size(source);
+  return NEXT(sendfile)(destination, source, source_offset, length);
+}
+
+EXPORT ssize_t sendfile64(int destination, int source, off64_t *source_offset, size_t length) { return sendfile(destination, source, source_offset, length); }
 
 void prepare_file_mapping(int descriptor) {
   uint64_t inode = has_cache && descriptor >= 0 ? read_job_inode(descriptor) : 0;

@@ -10,6 +10,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -137,6 +138,8 @@ static void check_kernel_state(void) {
 
   CHECK(write(log, "a", 1) == 1 && write(log, "b", 1) == 1 && writev(log, &(struct iovec){"c", 1}, 1) == 1 && lseek(log, 0, SEEK_CUR) == 3);
   CHECK(pwrite(log, "d", 1, 0) == 1 && pread(log, block, 1, 0) == -1 && errno == EBADF && pwrite(copy, "x", 1, -1) == -1 && errno == EINVAL);
+  CHECK(write(file, "a", 1) == 1 && write(file, "b", 1) == 1 && pwritev2(file, &(struct iovec){"c", 1}, 1, 0, RWF_APPEND) == 1);
+  CHECK(lseek(file, 0, SEEK_END) == 3 * sizeof block + 4);
   int reader = open_own_file("log", O_RDONLY), status;
   CHECK(write(reader, "x", 1) == -1 && errno == EBADF && read(reader, block, 9) == 4 && memcmp(block, "abcd", 4) == 0);
   CHECK(write(copy, "parent", 6) == 6);
@@ -146,6 +149,22 @@ static void check_kernel_state(void) {
     _exit(!is_written || write(copy, "x", 1) != -1 || errno != EFBIG);
   }
   CHECK(wait(&status) > 0 && status == 0 && write(copy, "parent", 6) == 6);
+}
+
+// Each rank extends a file in turn, and then all copy the new bytes inside the kernel.
+static void check_kernel_copies(void) {
+  char expected[TURN_BYTES], actual[TURN_BYTES];
+  int file = open("extended", O_RDWR | O_CREAT, 0644), ends[2];
+  CHECK(file >= 0 && pipe(ends) == 0);
+  for (int turn = 0; turn < 8 * rank_count; turn++) {
+    off_t offset = turn * TURN_BYTES;
+    memset(expected, turn + 1, TURN_BYTES);
+    for (int index = 0; index < TURN_BYTES && turn / 8 == rank; index++) CHECK(pwrite(file, expected, 1, offset + index) == 1);
+    MPI_Barrier(MPI_COMM_WORLD);
+    CHECK((turn % 2 ? sendfile(ends[1], file, &offset, TURN_BYTES) : splice(file, &offset, ends[1], NULL, TURN_BYTES, 0)) == TURN_BYTES);
+    CHECK(read(ends[0], actual, TURN_BYTES) == TURN_BYTES && memcmp(actual, expected, TURN_BYTES) == 0);
+  }
+  CHECK(close(file) == 0 && close(ends[0]) == 0 && close(ends[1]) == 0);
 }
 
 // A thread sleeps in each FUSE request, so this shows that the cache is in use.
@@ -173,6 +192,7 @@ int main(void) {
   pthread_t threads[2];
   initialize_mpi(MPI_THREAD_FUNNELED);
   check_kernel_state();
+  check_kernel_copies();
   check_writes_do_not_sleep();
   check_cancellation();
   CHECK(pthread_create(&threads[0], NULL, run_background_model, NULL) == 0 && pthread_create(&threads[1], NULL, run_background_appends, NULL) == 0);
