@@ -1606,6 +1606,8 @@ type SavedImage struct {
 	Holders   []*Holder `protobuf:"bytes,2,rep,name=holders" json:"holders,omitempty"`
 	// Bytes of data in the image, inherited blocks included.
 	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes" json:"size_bytes,omitempty"`
+	// The hosts whose copy was found damaged or wiped since the commit. One whose copy was repaired is also in holders.
+	LostHolders []string `protobuf:"bytes,4,rep,name=lost_holders,json=lostHolders" json:"lost_holders,omitempty"`
 	// For the image of a rank: the sequence of the newest JobSignal that the rank had received.
 	SignalSequence uint64 `protobuf:"varint,50,opt,name=signal_sequence,json=signalSequence" json:"signal_sequence,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1661,6 +1663,13 @@ func (x *SavedImage) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *SavedImage) GetLostHolders() []string {
+	if x != nil {
+		return x.LostHolders
+	}
+	return nil
 }
 
 func (x *SavedImage) GetSignalSequence() uint64 {
@@ -2256,13 +2265,14 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vcommit_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12/\n" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
-	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\x9d\x01\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
 	"\aholders\x18\x02 \x03(\v2\x0f.gang.v1.HolderR\aholders\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12'\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
+	"\flost_holders\x18\x04 \x03(\tR\vlostHolders\x12'\n" +
 	"\x0fsignal_sequence\x182 \x01(\x04R\x0esignalSequence\"O\n" +
 	"\vSharedInput\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +

@@ -120,6 +120,11 @@ func (s *script) announce(checkpoint uint64, holders ...string) *script {
 	return s.add(Record{Status: &status})
 }
 
+// loseHolder adds a lost holder to the latest announcement.
+func (s *script) loseHolder(host string) *script {
+	return s.update(func(record Record) { record.Status.LostHolders = [][]string{{host}} })
+}
+
 // failRestore has a fault of hosts end an incarnation on a, whose image is on holders. The next
 // incarnation, on c, ends before it runs.
 func (s *script) failRestore(holders []string, hosts ...string) *script {
@@ -207,6 +212,10 @@ func TestCheck(t *testing.T) {
 		"one holder after another fault":   {newScript().run("a", 0, 5).fail("c").wait(3).announce(1, "a").exit("result"), []Promise{PromiseSaved}},
 		"one holder after a wipe":          {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("b").announce(2, "a").exit("result"), []Promise{PromiseSaved}},
 		"holder wiped after the commit":    {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("b").announce(1, "a").announce(1, "a", "c").exit("result"), nil},
+		"holder lost in the first status":  {newScript().run("a", 0, 5).wipe("b").announce(1, "a").loseHolder("b").exit("result"), nil},
+		"holder lost without a fault":      {newScript().run("a", 0, 5).wipe("c").announce(1, "a").loseHolder("b").exit("result"), []Promise{PromiseSaved}},
+		"lost holder is the only one":      {newScript().run("a", 0, 5).wipe("a").announce(1, "a").loseHolder("a").exit("result"), []Promise{PromiseSaved}},
+		"holder lost before the commit":    {newScript().wipe("b").run("a", 0, 2).announce(1, "a").loseHolder("b").exit("result"), []Promise{PromiseSaved}},
 		"holder wiped before the commit":   {newScript().wipe("b").run("a", 0, 2).announce(1, "a", "b").announce(1, "a").exit("result"), []Promise{PromiseSaved}},
 		"holder dropped before its wipe":   {newScript().announce(1, "a", "b").run("a", 0, 5).announce(1, "a").wipe("b").exit("result"), []Promise{PromiseSaved}},
 		"wipe of another host":             {newScript().announce(1, "a", "b").run("a", 0, 5).wipe("c").announce(1, "a").exit("result"), []Promise{PromiseSaved}},

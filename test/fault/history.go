@@ -53,6 +53,8 @@ type Status struct {
 	Checkpoint  uint64 `json:"checkpoint"`
 	// Holders has the hosts of each image of the checkpoint. It is omitted while neither changes.
 	Holders [][]string `json:"holders,omitempty"`
+	// LostHolders accompanies Holders. It has the hosts that had a copy at the commit or later, and lost it.
+	LostHolders [][]string `json:"lost_holders,omitempty"`
 }
 
 // Exit is the end of an attached `gang run`.

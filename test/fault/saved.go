@@ -23,6 +23,9 @@ func (a *announcement) add(record Record) {
 		*a = announcement{checkpoint: status.Checkpoint, time: record.Time, holders: make([][]string, len(status.Holders))}
 	}
 	for index, hosts := range status.Holders {
+		if index < len(status.LostHolders) {
+			hosts = slices.Concat(hosts, status.LostHolders[index])
+		}
 		a.holders[index] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.holders[index], hosts))))
 	}
 }
@@ -38,9 +41,9 @@ func (j *jobHistory) listHolders(now time.Duration) []string {
 	return slices.Concat(newest.holders...)
 }
 
-// checkHolders requires that no checkpoint replaces a newer one, and that each image has two holders
-// when it is first announced, whatever faults there are. Afterward, it may lack only a holder
-// whose copy a fault has destroyed.
+// checkHolders requires that no checkpoint replaces a newer one, and that each image has had two holders
+// since its commit, whatever faults there are. It may lack only one that a status has named, as a
+// holder or as a lost one, and whose copy a fault has destroyed.
 func (c *checker) checkHolders(job *jobHistory) {
 	var newest announcement
 	for _, record := range job.statuses {

@@ -111,6 +111,9 @@ func (w *Workload) recordStatus(number int, job *gangpb.Job) {
 	previous, holders := w.jobs[number].GetCheckpoint(), listHolders(job.Checkpoint)
 	if previous.GetId() != status.Checkpoint || !slices.EqualFunc(listHolders(previous), holders, slices.Equal) {
 		status.Holders = holders
+		for _, image := range job.Checkpoint.ListImages() {
+			status.LostHolders = append(status.LostHolders, image.LostHolders)
+		}
 	}
 	w.History.Append(Record{Status: status})
 	if w.jobs == nil {

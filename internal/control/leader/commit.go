@@ -80,6 +80,9 @@ func (c *Core) commitInput(caller string, request *gangpb.CommitCheckpointReques
 func (c *Core) setCheckpoint(j *job, checkpoint *gangpb.Checkpoint) {
 	j.Checkpoint = proto.CloneOf(checkpoint)
 	j.Checkpoint.CommitTime = timestamppb.New(c.now)
+	for _, image := range iterateImages(j.Checkpoint) {
+		image.LostHolders = nil
+	}
 }
 
 // validateSuccession checks that the request holds a whole cut that follows the job's checkpoint.

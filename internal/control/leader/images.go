@@ -153,6 +153,9 @@ func (c *Core) removeHolder(j *job, name string, matches func(*gangpb.SavedImage
 	for _, image := range iterateJobImages(j.Job) {
 		if index := slices.Index(listHolderHosts(image), name); index >= 0 && matches(image) {
 			image.Holders = slices.Delete(image.Holders, index, index+1)
+			if !slices.Contains(image.LostHolders, name) {
+				image.LostHolders = append(image.LostHolders, name)
+			}
 			isChanged = true
 		}
 	}

@@ -141,6 +141,9 @@ func TestImagesOfFinishedJobsAreRepaired(t *testing.T) {
 	if len(holders) != 2 || holders[1].GetHost() == failed.Address {
 		t.Errorf("holders are %v after a failed copy to %s", holders, failed.Address)
 	}
+	if lost := h.getJob(job.GetId()).GetCheckpoint().GetDirectory().GetLostHolders(); !slices.Equal(lost, []string{damaged}) {
+		t.Errorf("lost holders are %v, expected %s", lost, damaged)
+	}
 }
 
 func TestCopyOfSupersededCheckpointIsIgnored(t *testing.T) {
