@@ -4,7 +4,7 @@
 
 A host writes a detached job's output about 100 ms after the job ends. A second job that is submitted from the same directory at about that
 time may or may not upload those files. If it does, they are its input, and its own output replaces them without a backup. Two detached jobs
-that both write `result.txt`, followed by one `gang wait`, lost the first result in three of three runs.
+that both write `result.txt`, followed by one `gang wait`, lost the first result.
 
 ## Options
 
