@@ -44,12 +44,15 @@ within a pair. The baseline takes no early first checkpoint, so the second pair 
 | Launch across hosts | | 230 (179-247) | 221 (212-252) | 222 (188-404) | 240 (210-345) |
 | Step across hosts, ratio to `mpirun` | | 1.05, 1.05, 1.04 | 1.02, 1.08, 1.04 | 1.05, 1.04, 0.99 | 1.05, 0.97, 1.01 |
 
-Four figures are worse than in the first release. None of the causes was isolated by a run.
+Four figures are worse than in the first release. Their causes are not isolated.
 
 - **A restart takes 0.5 s longer for each GiB.** Saved pages now [leave the page cache](background-transfers.md), and [the page hash](page-hash.md) costs 0.19 s of CPU time for each GiB. The
-  restart takes about as long as the disk needs for the image.
+  restart takes about as long as the disk needs for the image. In one pair of runs on 205654c it took 1,044 ms, and 760 ms without the eviction. Two more pairs exceeded the
+  experiment's timeout of 30 s for a run, of which this pair needed 27 s.
 - **A pre-copy takes 0.1 to 0.45 s longer**, while the job runs. It is paced, and measures its cost first.
 - **The pause at 1% is 3 ms longer, and the blackout 6 ms.** The cause is unknown.
+
+With 1,200 hosts, in four alternations, the last of 40 jobs was placed after 0.40-0.57 s at 31b3b2c and 0.38-0.64 s at 205654c. It ran after 0.59-0.83 s and 0.76-1.00 s.
 
 The baseline's save rate counts from the end of its longer pause, and exceeds half the disk's measured rate, so the two rates may not measure the same work.
 
