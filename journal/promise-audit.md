@@ -89,7 +89,7 @@ of each lost one. Three new histories must fail. That change was reviewed indepe
 Left as it is: at seed 52401 the report was probably out of date, since it had waited for a paused leader while the save healed that copy. That costs one needless repair.
 
 **Open: recovery on full links.** Beside the unpaced streams a save of 2 MiB took about 2 s, so jobs with intervals of 1 to 3 s were held at most cuts. One job made no step for 75 s, under
-eight faults. One of its restores had not finished after 30 s, although no host had a fault in the last 18 s; a holder had crashed silently just before those. The cause was not found.
+nine faults. One of its restores had not finished after 30 s. A host had crashed silently during it, but the last 18 s had only a pause of 0.8 s and a paused manager. The cause was not found.
 The candidates are the 30 s for which a read waits for a silent source, and the new wait above. The next restart took 1.6 s, and the result was right.
 
 ## Review of changed checks
