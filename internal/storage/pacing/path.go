@@ -121,8 +121,10 @@ func (p *Pacer) applyProbe(target *path, now time.Time, result probeResult) {
 	if result.isPreempted || now.Before(p.preemptionEnd) || now.Sub(target.grantTime) > result.roundTrip+probeInterval {
 		return
 	}
-	// On a noisy path the delay is mostly a stall, and the window already bounds the queue.
-	if excess := target.filter.measureDelay(result.roundTrip) - target.filter.computeTargetDelay(p.controller.rate); excess > 0 && !target.filter.isNoisy() {
+	if excess := target.filter.measureDelay(result.roundTrip) - target.filter.computeTargetDelay(p.controller.rate); excess > 0 {
+		if target.filter.isNoisy() {
+			excess = 0 // Most of it is a stall of the path, and the window already bounds the queue.
+		}
 		p.controller.decrease(excess)
 	} else if p.limitTime.After(p.increaseTime) && p.windowTime.Before(p.increaseTime) {
 		p.controller.increase(min(now.Sub(p.increaseTime), maxIncreasePeriod))
