@@ -164,12 +164,32 @@ func (m *Mount) synchronize(ctx context.Context, request *jobfspb.Request) (*job
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	if m.transferSlots.Acquire(ctx, maxTransferCount) != nil {
-		return nil, context.Cause(ctx)
+	if err := m.waitForTransfers(ctx); err != nil {
+		return nil, err
 	}
-	m.transferSlots.Release(maxTransferCount)
 	request.Mount = m.id
 	return m.connection.call(ctx, request)
+}
+
+// waitForTransfers returns once no transfer is in progress. A failed server never answers a guest's
+// transfer, and reports its failure only in reply to a flush, so a long wait sends one.
+func (m *Mount) waitForTransfers(ctx context.Context) error {
+	const failureProbeInterval = 500 * time.Millisecond
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, failureProbeInterval)
+		err := m.transferSlots.Acquire(attemptContext, maxTransferCount)
+		cancel()
+		if err == nil {
+			m.transferSlots.Release(maxTransferCount)
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if _, err := m.connection.call(ctx, &jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_Flush{Flush: true}}); err != nil {
+			return err
+		}
+	}
 }
 
 func (m *Mount) answerProbe() {
