@@ -47,6 +47,15 @@ slowest host was limited by its window, and there were six saves instead of four
 
 On a plain queue the delay controller alone suffices: in the first trial, on a loaded machine at 1 Gbit/s, saves had 97% or more of the roofline and two of them cost nothing measurable.
 
+## At 256 ranks
+
+On 43 machines, saves of the first design lost 35 to 52% of their 12 to 18 s. In three alternations with 24 ranks, the finished design had disturbed ratios of 0.79, 0.82 and
+0.72, against 0.83, 0.82 and 0.88 for the unpaced 31b3b2c: its saves cost as much or more, last longer, and so start earlier and more often ([cut-slack.md](cut-slack.md)).
+
+The guess was that the delay target still held the rate down. f390346 ignores delay on a noisy path and gives it the full window. In one pair of runs with 256 ranks, its saves took
+9 to 13 s instead of 11 to 15 s and lost 6.0 to 6.8 s instead of 5.8 to 6.1 s. The disturbed ratios were 0.844 and 0.839, so 8aa07f4 removed it. It was not tried with 24 ranks.
+What remains on such a network is to send fewer bytes.
+
 ## What failed on the way
 
 - **The target as a multiple of the base.** The ranks' own traffic gave round trips of 3 to 5 ms over a base of 0.8 ms, and the rate fell to 1 MiB/s.
