@@ -9,7 +9,6 @@ while 256 ranks on separate machines got 0.74. The present one runs the same pro
 |---|---|---|
 | The roofline came from four connections in 2 s | Saves ran at 1.6 times the roofline | Eight connections, after a warm-up. It is the slowest link of all, so saves still exceed it |
 | A rollback to before step 0 repeated that step's time stamp | A `deep` run that lost 150 s had a disturbed ratio of 1.12 | The first printed time of step 0 counts |
-| A run's length came from the mean of a short reference | One stall in the reference shortened every run | The median |
 
 A run of two minutes with one episode a minute often has noise that slows nothing. `--runs episodes` and `moves` exist for that reason.
 
