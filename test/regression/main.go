@@ -1,5 +1,5 @@
 // Command regression runs the reproducers below a directory side by side, each on CPUs of its own, and
-// compares their exit codes with expected-failures.txt. See README.md.
+// checks their results. See README.md.
 package main
 
 import (
@@ -63,10 +63,9 @@ func listScripts(directory, pattern string, selectsIdleMachine bool) (names []st
 }
 
 func runScripts(directory string, names []string, cpuCount int) error {
-	expectedFailures, listErr := readNames(directory, "expected-failures.txt")
 	cpus, cpusErr := machine.ListCPUs()
 	absolute, pathErr := filepath.Abs(directory)
-	if err := errors.Join(listErr, cpusErr, pathErr); err != nil {
+	if err := errors.Join(cpusErr, pathErr); err != nil {
 		return err
 	}
 	pending := make(chan string, len(names))
@@ -83,7 +82,9 @@ func runScripts(directory string, names []string, cpuCount int) error {
 			for name := range pending {
 				startTime := time.Now()
 				exitCode, output := runScript(filepath.Join(absolute, name, "check"), ownCPUs)
-				result := classifyExit(exitCode, slices.Contains(expectedFailures, name))
+				// A script without a readable file must pass.
+				expectedMessage, _ := os.ReadFile(filepath.Join(absolute, name, "expected-failure"))
+				result := classifyResult(exitCode, output, strings.TrimSpace(string(expectedMessage)))
 				mu.Lock()
 				results[result] = append(results[result], name)
 				fmt.Printf("--- %s: %s (exit code %d, %.0f s)\n", result, name, exitCode, time.Since(startTime).Seconds())

@@ -1,32 +1,35 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 type verdict string
 
 const (
 	verdictPassed          verdict = "PASS"
 	verdictFailed          verdict = "FAIL"
-	verdictInconclusive    verdict = "INCONCLUSIVE"
 	verdictExpectedFailure verdict = "EXPECTED FAILURE"
-	// verdictUnexpectedPass is no failure, because many bugs need a race.
+	// verdictUnexpectedPass fails the run, because the README then lists a bug that no test shows.
 	verdictUnexpectedPass verdict = "UNEXPECTED PASS"
+	// verdictNotRun fails the run, because a script that lacks a prerequisite has tested nothing.
+	verdictNotRun verdict = "NOT RUN"
 
-	// exitCodeInconclusive means that a script could not set up its trigger.
-	exitCodeInconclusive = 2
-	// maxInconclusivePercent allows for scripts that miss a race, and not for a machine or product that cannot run them.
-	maxInconclusivePercent = 2
+	exitCodeBugShown            = 1
+	exitCodeMissingPrerequisite = 2
 )
 
-func classifyExit(exitCode int, isExpectedFailure bool) verdict {
+// classifyResult takes the text of the script's expected-failure file as expectedMessage, which is empty if the script must pass.
+func classifyResult(exitCode int, output, expectedMessage string) verdict {
 	switch {
-	case isExpectedFailure && exitCode == 0:
-		return verdictUnexpectedPass
-	case exitCode == 0:
+	case exitCode == 0 && expectedMessage == "":
 		return verdictPassed
-	case exitCode == exitCodeInconclusive:
-		return verdictInconclusive
-	case isExpectedFailure:
+	case exitCode == 0:
+		return verdictUnexpectedPass
+	case exitCode == exitCodeMissingPrerequisite:
+		return verdictNotRun
+	case exitCode == exitCodeBugShown && expectedMessage != "" && strings.Contains(output, expectedMessage):
 		return verdictExpectedFailure
 	default:
 		return verdictFailed
@@ -37,12 +40,8 @@ func classifyExit(exitCode int, isExpectedFailure bool) verdict {
 type summary map[verdict][]string
 
 func (s summary) check() error {
-	scriptCount := 0
-	for _, names := range s {
-		scriptCount += len(names)
-	}
-	if len(s[verdictFailed]) > 0 || len(s[verdictInconclusive])*100 > scriptCount*maxInconclusivePercent {
-		return fmt.Errorf("of %d scripts, %v failed and %v were inconclusive", scriptCount, s[verdictFailed], s[verdictInconclusive])
+	if len(s[verdictFailed])+len(s[verdictNotRun])+len(s[verdictUnexpectedPass]) > 0 {
+		return fmt.Errorf("%v failed, %v did not run, and %v passed unexpectedly", s[verdictFailed], s[verdictNotRun], s[verdictUnexpectedPass])
 	}
 	return nil
 }

@@ -1,45 +1,28 @@
 package main
 
-import (
-	"os"
-	"strings"
-	"testing"
-)
+import "testing"
 
-func TestRunFailsForUnexpectedResults(t *testing.T) {
+func TestOnlyAPassOrTheExpectedFailureIsAccepted(t *testing.T) {
+	const output = "FAIL case: expected [1], got [2]"
 	for _, test := range []struct {
-		exitCode, scriptCount        int
-		isExpectedFailure, isFailure bool
+		exitCode        int
+		expectedMessage string
+		expected        verdict
+		isAccepted      bool
 	}{
-		{exitCode: 0, scriptCount: 1},
-		{exitCode: 0, scriptCount: 1, isExpectedFailure: true},
-		{exitCode: 1, scriptCount: 1, isExpectedFailure: true},
-		{exitCode: 1, scriptCount: 1, isFailure: true},
-		{exitCode: 124, scriptCount: 1, isFailure: true},
-		{exitCode: 2, scriptCount: 2},
-		{exitCode: 2, scriptCount: 3, isFailure: true},
+		{0, "", verdictPassed, true},
+		{1, "", verdictFailed, false},
+		{2, "", verdictNotRun, false},
+		{1, "got [2]", verdictExpectedFailure, true},
+		{1, "got [3]", verdictFailed, false},
+		{124, "got [2]", verdictFailed, false},
+		{2, "got [2]", verdictNotRun, false},
+		{0, "got [2]", verdictUnexpectedPass, false},
 	} {
-		results := summary{verdictPassed: make([]string, 100)}
-		result := classifyExit(test.exitCode, test.isExpectedFailure)
-		results[result] = append(results[result], make([]string, test.scriptCount)...)
-		if err := results.check(); (err != nil) != test.isFailure {
-			t.Errorf("%+v: check returned %v", test, err)
-		}
-	}
-}
-
-func TestKnownIssuesNameEachExpectedFailure(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	names, err := readNames(".", "expected-failures.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range names {
-		if _, err := os.Stat(name + "/check"); err != nil || !strings.Contains(string(readme), "`"+name+"`") {
-			t.Errorf("expected failure %s has no script, or no line in README.md", name)
+		actual := classifyResult(test.exitCode, output, test.expectedMessage)
+		err := summary{actual: {"area/case"}}.check()
+		if actual != test.expected || (err == nil) != test.isAccepted {
+			t.Errorf("%+v: verdict %s and error %v", test, actual, err)
 		}
 	}
 }
