@@ -37,6 +37,8 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 	if err := gangpb.CheckProtocolVersions(description.GetProtocolVersion(), gangpb.ClusterProtocolVersion); err != nil {
 		// An agent that outlived an upgrade of the managers still answers pings.
 		if h != nil && !h.isDown() {
+			// A delayed report of the previous session must not make the host ready again.
+			h.session = 0
 			c.failHost(h, err.Error())
 		}
 		return 0, status.Errorf(codes.FailedPrecondition, "the leader refuses host %s: %v", name, err)
