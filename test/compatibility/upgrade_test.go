@@ -7,15 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 const (
-	testTimeout = 5 * time.Minute
-
 	// modelScript runs a copy of shallow_water from $0, with files open in the job directory and in /tmp.
 	// The model then waits for a file in $0, so that the job outlasts the test's steps.
 	modelScript = `exec 70>>"rank-$PMI_RANK.log" 80>/tmp/scratch && echo before >&70 && echo scratch >&80 &&
@@ -86,40 +83,15 @@ func runReference(ctx context.Context, t *testing.T, mpich mpitest.Implementatio
 	return runCommand(ctx, t, directory, mpich.Launcher, "-n", "2", "bash", "-c", script, programDirectory, "0"), directory
 }
 
-func restoreManager(ctx context.Context, t *testing.T, c *tc.Cluster, backupPath string) {
-	managerDirectory, authorityDirectory := filepath.Join(c.Directory, "manager-0"), filepath.Join(c.Directory, "authority")
-	tc.MustSucceed(t, os.RemoveAll(managerDirectory))
-	tc.MustSucceed(t, os.RemoveAll(authorityDirectory))
-	tc.Must(c.Run(ctx, "restore", backupPath, "--data-dir", managerDirectory, "--authority-dir", authorityDirectory))(t)
-}
-
 func TestDataOfEachReleaseOpens(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short skips tests that start a cluster")
-	}
+	skipIfShort(t)
 	mpich := mpitest.FindMPICH(t)
 	examplesDirectory := mpich.BuildExamples(t)
 	expectedOutput, expectedDirectory := runReference(t.Context(), t, mpich, examplesDirectory)
-	for _, commit := range releasedCommits {
-		binary := buildRelease(t.Context(), t, commit)
-		for _, source := range []string{"records", "backup"} {
-			t.Run(commit+"/"+source, func(t *testing.T) {
-				t.Parallel()
-				ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-				defer cancel()
-				c := tc.New(t, tc.Options{Binary: binary, HostCount: 3, ReservedCPUCount: 1})
-				jobs, backupPath := storeJobs(ctx, t, c, examplesDirectory), filepath.Join(t.TempDir(), "gang.backup")
-				tc.Must(c.Run(ctx, "backup", backupPath))(t)
-				tc.MustSucceed(t, c.Down())
-
-				c.Binary = tc.GetTestBinary(t)
-				if source == "backup" {
-					restoreManager(ctx, t, c, backupPath)
-				}
-				tc.MustSucceed(t, c.Revive(ctx))
-				jobs.checkWriter(ctx, t, c)
-				jobs.checkModel(ctx, t, c, expectedOutput, expectedDirectory)
-			})
-		}
-	}
+	runUpgrades(t, releasedCommits, func(ctx context.Context, t *testing.T, c *tc.Cluster, upgradeCluster func()) {
+		jobs := storeJobs(ctx, t, c, examplesDirectory)
+		upgradeCluster()
+		jobs.checkWriter(ctx, t, c)
+		jobs.checkModel(ctx, t, c, expectedOutput, expectedDirectory)
+	})
 }
