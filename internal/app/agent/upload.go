@@ -90,8 +90,8 @@ func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFil
 	if err != nil {
 		return err
 	}
-	err = s.worker.UseDirectory(ctx, &gangpb.JobIncarnation{JobId: job.Id, Incarnation: header.Incarnation}, func(mountPath string) error {
-		return delivery.PutFile(ctx, mountPath, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data})
+	err = s.worker.UseDirectory(ctx, &gangpb.JobIncarnation{JobId: job.Id, Incarnation: header.Incarnation}, func(mountPath string, beginCommit func() error) error {
+		return delivery.PutFile(ctx, mountPath, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data}, beginCommit)
 	})
 	if err != nil {
 		return err

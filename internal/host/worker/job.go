@@ -65,6 +65,8 @@ type job struct {
 	sampling    timedcall.Call[*workerpb.Report]
 	hostFiles   hostfile.Set
 	volumeLinks volumeLinks
+	// outsideWrites closes when the ranks are killed.
+	outsideWrites writeFence
 	// actions counts the running actions.
 	actions sync.WaitGroup
 	// stopped is set once the ranks are killed. Only the owner of the ranks uses it.

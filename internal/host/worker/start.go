@@ -204,6 +204,7 @@ func (j *job) killRanks(current *operation, step *workerpb.Stop) error {
 		}
 	}
 	j.stopped = true
+	j.outsideWrites.close()
 	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
 }
 

@@ -100,12 +100,22 @@ func TestPutFileStaysWithinTheDirectory(t *testing.T) {
 	directory, outside := t.TempDir(), t.TempDir()
 	check(t, os.Symlink(outside, filepath.Join(directory, "link")))
 	for name, sizeBytes := range map[string]uint64{"link/file": 4, "../file": 4, "truncated": 5} {
-		if err := PutFile(t.Context(), directory, &gangpb.PutFileRequest{Path: []byte(name), SizeBytes: sizeBytes}, strings.NewReader("text")); err == nil {
+		if err := PutFile(t.Context(), directory, &gangpb.PutFileRequest{Path: []byte(name), SizeBytes: sizeBytes}, strings.NewReader("text"), func() error { return nil }); err == nil {
 			t.Errorf("%s was written", name)
 		}
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 {
 		t.Errorf("the directory has %v, expected only the link", entries)
+	}
+}
+
+func TestPutFileAppearsOnlyIfItsCommitIsAdmitted(t *testing.T) {
+	for refusal, expectedCount := range map[error]int{nil: 1, os.ErrClosed: 0} {
+		directory := t.TempDir()
+		err := PutFile(t.Context(), directory, &gangpb.PutFileRequest{Path: []byte("empty")}, strings.NewReader(""), func() error { return refusal })
+		if entries, _ := os.ReadDir(directory); !errors.Is(err, refusal) || len(entries) != expectedCount {
+			t.Errorf("error is %v and the directory has %v, expected %v and %d entries", err, entries, refusal, expectedCount)
+		}
 	}
 }
 

@@ -15,15 +15,25 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
+// commitMarker follows the contents on the standard input of the child, which renames the file only then.
+const commitMarker = "\n"
+
 // PutFile atomically creates or replaces the file that header describes below mountPath. A child process
-// does so, because the process that serves a job directory must not access it.
-func PutFile(ctx context.Context, mountPath string, header *gangpb.PutFileRequest, contents io.Reader) error {
+// does so, because the process that serves a job directory must not access it. The file appears only if beginCommit,
+// which follows the last read of contents, succeeds.
+func PutFile(ctx context.Context, mountPath string, header *gangpb.PutFileRequest, contents io.Reader, beginCommit func() error) error {
 	argument, err := encodeArgument(&gangpb.PutFileRequest{Incarnation: header.GetIncarnation(), Path: header.GetPath(), Mode: header.GetMode(), SizeBytes: header.GetSizeBytes()})
 	if err != nil {
 		return err
 	}
 	_, err = runChild(ctx, []string{fileWriterName, argument, mountPath}, nil, func(w io.Writer) error {
-		_, err := io.Copy(w, contents)
+		if _, err := io.CopyN(w, contents, int64(header.GetSizeBytes())); err != nil {
+			return err
+		}
+		if err := beginCommit(); err != nil {
+			return err
+		}
+		_, err := io.WriteString(w, commitMarker)
 		return err
 	})
 	return err
@@ -53,7 +63,9 @@ func runFileWriter(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(file, os.Stdin, int64(header.GetSizeBytes()))
+	if _, err = io.CopyN(file, os.Stdin, int64(header.GetSizeBytes())); err == nil {
+		_, err = io.CopyN(io.Discard, os.Stdin, int64(len(commitMarker)))
+	}
 	if err = errors.Join(err, file.Chmod(fs.FileMode(header.GetMode()).Perm()), file.Close()); err == nil {
 		err = root.MkdirAll(path.Dir(name), 0o755)
 	}
