@@ -73,15 +73,14 @@ func TestCrashAfterTheLastCheckpointRepeatsTheStop(t *testing.T) {
 	})
 }
 
-func TestSecondCrashAfterTheLastCheckpointIsReportedAndLosesNoWork(t *testing.T) {
-	runScenario(t, 1, func(s *scenario) {
-		expectedID := s.job.committed.Id + 1
+func TestEachCrashAfterTheLastCheckpointRepeatsTheStop(t *testing.T) {
+	runScenario(t, 2, func(s *scenario) {
 		s.cancelJob()
 		s.crashCoordinatorAtStop()
 		s.runUntil("the restart", 5*time.Second, func() bool { return s.job.stored.Incarnation == 2 })
 		s.crashCoordinatorAtStop()
 		s.runUntilEnded(5 * time.Second)
-		s.expectUnsavedOutput(expectedID)
+		s.expectNoLostWork()
 	})
 }
 

@@ -90,6 +90,13 @@ func (j *job) isRepeatingStop() bool {
 	return j.GetState() == stateRecovering && j.GetStopRequest().GetIsRepeated()
 }
 
+// canRepeatStop reports whether the job's checkpoint is the cut before its stop, and it has restarts left.
+func (j *job) canRepeatStop() bool {
+	request := j.GetStopRequest()
+	hasStopCut := request.GetIsRepeated() || j.record.GetStopCutIncarnation() == j.GetIncarnation()
+	return request != nil && !request.GetIsForced() && hasStopCut && j.record.GetFailureCount() < MaxFailureCount
+}
+
 // stopJob ends the job with result: through its coordinator, which can save the output, if it has one.
 // A cancellation replaces the request of a time limit, and a forced one replaces any other.
 func (c *Core) stopJob(j *job, result *gangpb.JobResult) {
@@ -103,7 +110,7 @@ func (c *Core) stopJob(j *job, result *gangpb.JobResult) {
 		j.stopRequestedAt = c.uptime
 		fallthrough
 	case current.GetState() != stateCanceled || result.GetIsForced() && !current.GetIsForced():
-		j.StopRequest = result
+		result.IsRepeated, j.StopRequest = current.GetIsRepeated() && !result.GetIsForced(), result
 		c.saveJob(j)
 	}
 }

@@ -87,12 +87,11 @@ func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 // interruptJob ends the placed incarnation after a failure.
 func (c *Core) interruptJob(j *job, cause *gangpb.Cause, reason string, suspectHosts []string) {
 	switch {
-	case j.GetStopRequest() != nil && !j.GetStopRequest().GetIsForced() && j.record.GetStopCutIncarnation() == j.GetIncarnation():
-		// What the ranks wrote on SIGTERM is lost. The next incarnation takes no cut, so this happens once.
+	case j.canRepeatStop():
+		// What the ranks wrote on SIGTERM is lost, so they restart from the cut before it to get SIGTERM again.
 		j.StopRequest = proto.CloneOf(j.GetStopRequest())
-		j.StopRequest.IsRepeated, j.record.SuspectHosts = true, suspectHosts
-		j.stopRequestedAt, j.startAt = c.uptime, c.uptime+coalescingDelay
-		c.restartJob(j, cause, reason)
+		j.StopRequest.IsRepeated, j.stopRequestedAt = true, c.uptime
+		c.restartFailedJob(j, cause, reason, suspectHosts)
 	case j.GetStopRequest() != nil:
 		c.endStoppedJob(j, reason)
 	case j.isBatch():
@@ -100,11 +99,15 @@ func (c *Core) interruptJob(j *job, cause *gangpb.Cause, reason string, suspectH
 	case j.record.GetFailureCount() >= MaxFailureCount:
 		c.failJob(j, gangpb.CauseRestartLimit, fmt.Sprintf("%d restarts in a row saved no checkpoint; the last ended because %s", MaxFailureCount, reason))
 	default:
-		j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
-		j.record.FailureCount++
-		j.record.SuspectHosts = mergeNames(suspectHosts, j.record.GetSuspectHosts())
-		c.restartJob(j, cause, reason)
+		c.restartFailedJob(j, cause, reason, suspectHosts)
 	}
+}
+
+func (c *Core) restartFailedJob(j *job, cause *gangpb.Cause, reason string, suspectHosts []string) {
+	j.startAt = c.uptime + computeRestartDelay(j.record.GetFailureCount())
+	j.record.FailureCount++
+	j.record.SuspectHosts = mergeNames(suspectHosts, j.record.GetSuspectHosts())
+	c.restartJob(j, cause, reason)
 }
 
 // restartJob ends the placed incarnation, and lets the job wait for its next.
