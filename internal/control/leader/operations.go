@@ -71,11 +71,15 @@ func (c *Core) HasStartedSince(jobID string, initial *gangpb.InitialJobState) bo
 	return j != nil && j.GetIncarnation() > initial.GetIncarnation()
 }
 
-// CheckNoRollback returns an error if the job has lost work that it had done in state initial, and runs on.
+// CheckNoRollback returns an error if the job has lost work that it had done in state initial, and has not ended.
 func (c *Core) CheckNoRollback(jobID string, initial *gangpb.InitialJobState) error {
 	j := c.jobsByID[jobID]
 	if j == nil || j.GetState().IsFinal() || initial.GetState() != stateRunning || j.record.GetRolledBackIncarnation() < initial.GetIncarnation() {
 		return nil
+	}
+	if j.GetState() == stateSuspended {
+		return status.Errorf(codes.Aborted, "job %s is suspended at checkpoint %d, but it went back to an earlier checkpoint first, so `gang resume` repeats the work since that one",
+			jobID, j.GetCheckpoint().GetId())
 	}
 	return status.Errorf(codes.Aborted, "job %s went back to an earlier checkpoint before the requested one was confirmed", jobID)
 }

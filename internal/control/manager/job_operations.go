@@ -135,11 +135,15 @@ func (s *clusterService) CheckpointJob(ctx context.Context, message *gangpb.JobR
 func (s *clusterService) SuspendJob(ctx context.Context, message *gangpb.JobRequest) (*gangpb.Job, error) {
 	return s.operate(ctx, message, func(r jobRequest) error {
 		defer r.post(func(core *leader.Core) { core.EndSuspendRequest(r.id) })
-		return r.delegate(r.id, delegation{
+		err := r.delegate(r.id, delegation{
 			operation: leader.OperationSuspend,
 			check:     func(core *leader.Core) (bool, error) { return core.SuspendWaitingJob(r.caller, r.id) },
 			send:      sendCheckpoint(gangpb.Continuation_CONTINUATION_SUSPEND),
 		})
+		if err != nil {
+			return err
+		}
+		return r.execute(ctx, func(core *leader.Core) error { return core.CheckNoRollback(r.id, r.initialState) })
 	})
 }
 
