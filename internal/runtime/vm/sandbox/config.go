@@ -102,6 +102,8 @@ type Command struct {
 	// Arguments includes the program name at index 0. If it is empty, Path is used.
 	Arguments   []string
 	Environment []string
+	// WorkingDirectory, if not empty, is an absolute guest path that replaces Config.WorkingDirectory.
+	WorkingDirectory string
 	// Files is indexed by guest descriptor. A nil entry is closed in the guest.
 	Files []*os.File
 	// StackLimitBytes is the soft RLIMIT_STACK, capped by the hard limit. Zero keeps the caller's.

@@ -44,7 +44,7 @@ type setupRequest struct {
 
 type spawnRequest struct {
 	GuestPID               int
-	Path                   string
+	Path, WorkingDirectory string
 	Arguments, Environment []string
 	Descriptors            []int // The guest descriptor of each attached file, ascending.
 	StackLimitBytes        uint64

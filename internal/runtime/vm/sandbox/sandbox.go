@@ -52,8 +52,8 @@ type Sandbox struct {
 	listener     *os.File
 	onMemberExit func(index int, status ExitStatus)
 
-	callMu  sync.Mutex // Held from a request until its reply.
-	replies chan receivedReply
+	callMu  sync.Mutex         // Held from a request until its reply.
+	replies chan receivedReply // Closed once the init can send no more.
 
 	exited    chan struct{} // Closed once the init is reaped.
 	status    ExitStatus    // Valid once exited is closed.
@@ -159,12 +159,14 @@ func (s *Sandbox) receiveReplies() {
 		s.replies <- receivedReply{message, attached}
 	}
 	s.control.close()
+	close(s.replies)
 	_, _ = s.init.Wait() // The status of the init itself has no meaning.
 	close(s.exited)
 }
 
 // call sends a request and returns the attachments of its reply. If ctx ends first, the sandbox is
-// killed, because the outcome of the request is unknown.
+// killed, because the outcome of the request is unknown. It never waits for s.exited: the caller may
+// be the tracer of a guest process, which must reap it before the init can be reaped.
 func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (attachments, error) {
 	s.callMu.Lock()
 	defer s.callMu.Unlock()
@@ -175,15 +177,9 @@ func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (
 	if err := s.control.send(message, attachments{files: files}); err != nil {
 		return attachments{}, errors.Join(ctx.Err(), err)
 	}
-	var received receivedReply
-	select {
-	case received = <-s.replies:
-	case <-s.exited:
-		select {
-		case received = <-s.replies: // The main process exited right after it started.
-		default:
-			return attachments{}, errors.Join(ctx.Err(), ErrExited)
-		}
+	received, isOpen := <-s.replies
+	if !isOpen {
+		return attachments{}, errors.Join(ctx.Err(), ErrExited)
 	}
 	return received.attachments, received.getError()
 }
@@ -201,7 +197,7 @@ func (s *Sandbox) startCommand(ctx context.Context, guestPID int, command Comman
 	}
 	return s.spawn(ctx, spawnRequest{
 		GuestPID: guestPID, Path: command.Path, Arguments: command.Arguments, Environment: command.Environment,
-		StackLimitBytes: command.StackLimitBytes, CoreLimitBytes: command.CoreLimitBytes, Umask: command.Umask,
+		StackLimitBytes: command.StackLimitBytes, CoreLimitBytes: command.CoreLimitBytes, Umask: command.Umask, WorkingDirectory: command.WorkingDirectory,
 	}, command.Files)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -30,7 +31,8 @@ func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
 			return err
 		}
 	}
-	path, err := p.findProgram(spawn)
+	spawn.WorkingDirectory = cmp.Or(spawn.WorkingDirectory, p.workingDirectory, "/")
+	path, err := spawn.findProgram()
 	if err != nil {
 		return err
 	}
@@ -45,14 +47,14 @@ func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
 	}
 	addDescriptorSteps(&program, spawn.Descriptors, files)
 	addAttributeSteps(&program, spawn)
-	if err := addExecutionSteps(&program, spawn, path, cmp.Or(p.workingDirectory, "/")); err != nil {
+	if err := addExecutionSteps(&program, spawn, path); err != nil {
 		return fmt.Errorf("%w %s: an argument or variable contains a NUL byte", ErrCannotExecute, path)
 	}
-	if err := program.start(spawn.GuestPID, descriptorLimit); errors.Is(err, unix.ENOEXEC) && isShellScript(p.resolvePath(path)) {
+	if err := program.start(spawn.GuestPID, descriptorLimit); errors.Is(err, unix.ENOEXEC) && isShellScript(spawn.resolvePath(path)) {
 		spawn.Path, spawn.Arguments = shellPath, append([]string{shellPath, path}, spawn.Arguments[1:]...) // as execvp does
 		return p.spawn(spawn, files)
 	} else if err != nil {
-		return p.explainFailure(path, err)
+		return spawn.explainFailure(path, err)
 	}
 	p.ending.isRestoring = spawn.IsRestorer
 	if spawn.isMember() {
@@ -64,30 +66,30 @@ func (p *initProcess) spawn(spawn *spawnRequest, files []*os.File) error {
 	return nil
 }
 
-func (p *initProcess) resolvePath(path string) string {
+func (s *spawnRequest) resolvePath(path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
-	return p.workingDirectory + "/" + path
+	return s.WorkingDirectory + "/" + path
 }
 
-func (p *initProcess) findProgram(spawn *spawnRequest) (string, error) {
-	if strings.Contains(spawn.Path, "/") {
-		return spawn.Path, nil
+func (s *spawnRequest) findProgram() (string, error) {
+	if strings.Contains(s.Path, "/") {
+		return s.Path, nil
 	}
 	searchPath := defaultSearchPath
-	for _, variable := range spawn.Environment {
+	for _, variable := range s.Environment {
 		if value, found := strings.CutPrefix(variable, "PATH="); found {
 			searchPath = value
 		}
 	}
 	for _, directory := range filepath.SplitList(searchPath) {
-		path := filepath.Join(directory, spawn.Path)
-		if info, err := os.Stat(p.resolvePath(path)); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+		path := filepath.Join(directory, s.Path)
+		if info, err := os.Stat(s.resolvePath(path)); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
 			return path, nil
 		}
 	}
-	return "", fmt.Errorf("%w %q: not found in PATH=%s", ErrCannotExecute, spawn.Path, searchPath)
+	return "", fmt.Errorf("%w %q: not found in PATH=%s", ErrCannotExecute, s.Path, searchPath)
 }
 
 // moveFilesAbove renumbers files, so that installing one below descriptorLimit replaces no other.
@@ -157,31 +159,38 @@ func addLimitStep(program *childProgram, description string, resource int, softL
 	}
 }
 
-func addExecutionSteps(program *childProgram, spawn *spawnRequest, path, workingDirectory string) error {
+func addExecutionSteps(program *childProgram, spawn *spawnRequest, path string) error {
 	if len(spawn.Arguments) == 0 {
 		spawn.Arguments = []string{spawn.Path}
 	}
-	paths, pathError := syscall.SlicePtrFromStrings([]string{workingDirectory, path})
+	paths, pathError := syscall.SlicePtrFromStrings([]string{spawn.WorkingDirectory, path})
 	arguments, argumentError := syscall.SlicePtrFromStrings(spawn.Arguments)
 	environment, environmentError := syscall.SlicePtrFromStrings(spawn.Environment)
 	if err := errors.Join(pathError, argumentError, environmentError); err != nil {
 		return err
 	}
-	program.addStep("enter working directory "+workingDirectory, unix.SYS_CHDIR, pin(program, paths[0]))
+	program.addStep("enter working directory "+spawn.WorkingDirectory, unix.SYS_CHDIR, pin(program, paths[0]))
 	program.addStep("execute "+path, unix.SYS_EXECVE, pin(program, paths[1]), pin(program, &arguments[0]), pin(program, &environment[0]))
 	return nil
 }
 
 // explainFailure names the cause of a failed execve, whose ENOENT is ambiguous.
-func (p *initProcess) explainFailure(path string, err error) error {
+func (s *spawnRequest) explainFailure(path string, err error) error {
 	var failure *stepError
-	if !errors.As(err, &failure) || failure.step.number != unix.SYS_EXECVE {
+	if !errors.As(err, &failure) {
 		return err
 	}
-	if _, err := os.Stat(p.resolvePath(path)); err != nil || failure.errno != unix.ENOENT {
+	// Any other errno of chdir comes from a failed file system, and another host may succeed.
+	if failure.step.number == unix.SYS_CHDIR && slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.EACCES, unix.ELOOP, unix.ENAMETOOLONG}, failure.errno) && !s.IsRestorer {
+		return fmt.Errorf("%w %s: working directory %s: %w", ErrCannotExecute, path, s.WorkingDirectory, failure.errno)
+	}
+	if failure.step.number != unix.SYS_EXECVE {
+		return err
+	}
+	if _, err := os.Stat(s.resolvePath(path)); err != nil || failure.errno != unix.ENOENT {
 		return fmt.Errorf("%w %s: %w", ErrCannotExecute, path, failure.errno)
 	}
-	if interpreter := readScriptInterpreter(p.resolvePath(path)); interpreter != "" {
+	if interpreter := readScriptInterpreter(s.resolvePath(path)); interpreter != "" {
 		return fmt.Errorf("%w %s: its interpreter %q does not exist", ErrCannotExecute, path, interpreter)
 	}
 	return fmt.Errorf("%w %s: its ELF interpreter does not exist", ErrCannotExecute, path)
