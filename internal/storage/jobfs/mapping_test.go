@@ -76,6 +76,22 @@ func TestReadSeesUnsynchronizedStoreOfAnotherRank(t *testing.T) {
 	})
 }
 
+// The stores need more writeback requests than the congestion threshold of FUSE.
+func TestReadSeesStoresToSecondOfTwoLargeMappings(t *testing.T) {
+	contents := strings.Repeat(".", 8<<20)
+	job := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": contents, "second": contents}))
+	mapping, descriptor := startMappingProcess(t, job.mount(0, 0), true), job.mount(1, 1).open("second", unix.O_RDONLY)
+	defer unix.Close(descriptor)
+	mapping.evaluate(`globals().update(second_file=open("second", "r+b"))`)
+	mapping.evaluate(`globals().update(second=mmap.mmap(second_file.fileno(), 0))`)
+	for value := byte('A'); value < 'E'; value++ {
+		mapping.evaluate(fmt.Sprintf("any(pages.__setitem__(offset, %d) for pages in (data, second) for offset in range(0, len(data), 8192))", value))
+		actual := []byte{0}
+		must(unix.Pread(descriptor, actual, 0))
+		expectEqual(t, "first byte", actual[0], value)
+	}
+}
+
 func TestMappingSeesWriteOfAnotherRank(t *testing.T) {
 	runOnBothHosts(t, func(t *testing.T, job *testJob, reader, writer testMount) {
 		descriptor := writer.open("shared", unix.O_WRONLY)

@@ -162,7 +162,7 @@ func (m *Mount) synchronize(ctx context.Context, request *jobfspb.Request) (*job
 	ctx, cancel := m.joinContext(ctx)
 	defer cancel()
 	drained := make(chan error, 1)
-	go func() { drained <- m.device.Drain() }()
+	go func() { drained <- m.device.WaitForQueuedTransfers(ctx) }()
 	select {
 	case err := <-drained:
 		if err != nil {
@@ -170,9 +170,6 @@ func (m *Mount) synchronize(ctx context.Context, request *jobfspb.Request) (*job
 		}
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
-	}
-	if err := m.device.WaitForTransfers(ctx, func(fusedev.Transfer) bool { return true }); err != nil {
-		return nil, err
 	}
 	request.Mount = m.id
 	return m.connection.call(ctx, request)

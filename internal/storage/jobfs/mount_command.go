@@ -37,7 +37,7 @@ func (m *Mount) executeCommand(command *jobfspb.MountCommand) {
 		}
 		m.device.RaiseFileSize(command.Inode, action.Invalidate.Size)
 	case *jobfspb.MountCommand_WriteBack:
-		err = m.device.WriteBackPages(m.ctx)
+		err = m.writeBackPages(command.Inode)
 	case *jobfspb.MountCommand_Probe:
 		err = m.forwardCloses(command.Inode)
 	case *jobfspb.MountCommand_NewPath:

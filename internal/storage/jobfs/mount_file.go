@@ -1,6 +1,8 @@
 package jobfs
 
 import (
+	"sync"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -13,6 +15,8 @@ const (
 	maxHandleCount = 1 << 16
 	// openForExecution is the kernel's FMODE_EXEC, which execve sets in the open flags.
 	openForExecution = 0x20
+	// writeBackHandle is the handle of Device.WriteBackPages. It does not count as an open file, which would prolong locks and mappings.
+	writeBackHandle = 0
 )
 
 // fileHandle is an open file description. Only the sequential request handler uses reads and writes.
@@ -32,6 +36,8 @@ type openFile struct {
 	isRegisteredWritable bool
 	// longAppend is set between two requests of one append.
 	longAppend *longAppend
+	// writeBackMu limits writeBackPages to one thread for each file.
+	writeBackMu sync.Mutex
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {
@@ -56,7 +62,7 @@ func convertOpenFlags(flags uint32) *jobfspb.Open {
 func (m *Mount) rejectExcessHandle(request fusedev.Request) (isRejected bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if isRejected = len(m.handles) >= maxHandleCount && !request.IsFromWriteBack(); isRejected {
+	if isRejected = len(m.handles) >= maxHandleCount; isRejected {
 		request.ReplyStatus(unix.ENFILE)
 	}
 	return isRejected
@@ -116,12 +122,16 @@ func (m *Mount) createFile(request fusedev.Request, message []byte) {
 }
 
 func (m *Mount) openInode(request fusedev.Request, message []byte) {
+	if request.IsFromWriteBack() {
+		fusedev.Reply(request, &fuse.OpenOut{Fh: writeBackHandle, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH})
+		return
+	}
 	if m.rejectExcessHandle(request) {
 		return
 	}
 	input, _ := fusedev.Decode[fuse.OpenIn](message)
 	open := convertOpenFlags(input.Flags)
-	if m.isReopening(request) || request.IsFromWriteBack() {
+	if m.isReopening(request) {
 		open.RequiredAccess = 0
 	}
 	if open.Truncate && m.mayUseDelegation() && m.connection.resizeLeased(m.id, request.NodeId, 0, open.RequiredAccess) != nil {
@@ -141,6 +151,10 @@ func (m *Mount) openInode(request fusedev.Request, message []byte) {
 
 func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.ReleaseIn](message)
+	if input.Fh == writeBackHandle {
+		request.ReplyStatus(0)
+		return
+	}
 	m.mu.Lock()
 	delete(m.handles, input.Fh)
 	if file := m.openFiles[request.NodeId]; file != nil && file.handleCount > 1 {

@@ -67,6 +67,19 @@ func (m *Mount) registerMapping(ctx context.Context, inode uint64, mapping *jobf
 	return err
 }
 
+// writeBackPages returns once the server has the earlier stores to this mount's mappings of inode.
+func (m *Mount) writeBackPages(inode uint64) error {
+	m.mu.Lock()
+	file := m.openFiles[inode]
+	m.mu.Unlock()
+	if file == nil { // The kernel sends RELEASE only after a file's last writeback.
+		return nil
+	}
+	file.writeBackMu.Lock()
+	defer file.writeBackMu.Unlock()
+	return m.device.WriteBackPages(GetReopenPath(inode))
+}
+
 // registerCachedPages returns a channel that is closed once the server knows that it has to invalidate the
 // pages that handle reads. One registration runs at a time, as a second could block the invalidations of the first.
 func (m *Mount) registerCachedPages(inode uint64, handle *fileHandle) <-chan struct{} {

@@ -28,10 +28,11 @@ const (
 	protocolMajor = 7
 	protocolMinor = 39
 	// capabilities are requested if the kernel offers them. Shared mappings of files opened with
-	// FOPEN_DIRECT_IO need CAP_DIRECT_IO_ALLOW_MMAP, which Linux has had since 6.6.
+	// FOPEN_DIRECT_IO need CAP_DIRECT_IO_ALLOW_MMAP, which Linux has had since 6.6. Without
+	// CAP_EXPLICIT_INVAL_DATA, the kernel drops all pages of a file whenever it learns of a new size.
 	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS | fuse.CAP_ATOMIC_O_TRUNC |
 		fuse.CAP_BIG_WRITES | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS |
-		fuse.CAP_INIT_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+		fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_INIT_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	// maxDrainCount ends Drain when running processes refill the queue as fast as it is read.
 	maxDrainCount = 1 << 16
 )
@@ -65,8 +66,9 @@ type Device struct {
 	// isolatedTasks is received from by the idle threads of runIsolated.
 	isolatedTasks chan func()
 	// These bound the number of those threads.
-	writeBackMu, lookupMu, refreshMu sync.Mutex
-	writeBackThreadID                atomic.Uint32
+	lookupMu, refreshMu sync.Mutex
+	// writeBackThreads has the IDs of the threads that are in WriteBackPages.
+	writeBackThreads sync.Map
 }
 
 // Mount mounts a file system at path that every user may access. The kernel checks no permissions.

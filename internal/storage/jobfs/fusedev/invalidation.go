@@ -2,6 +2,7 @@ package fusedev
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"runtime"
 	"slices"
@@ -91,6 +92,21 @@ func (d *Device) WaitForTransfers(ctx context.Context, isSelected func(Transfer)
 		}
 	}
 	return nil
+}
+
+// WaitForQueuedTransfers returns once the requests that the kernel has queued are handled, and its reads and writes
+// are answered. Before Linux 6.16, munmap and exit only queue writebacks, of which the kernel delivers a few at a time.
+func (d *Device) WaitForQueuedTransfers(ctx context.Context) error {
+	for {
+		previousCount := d.invalidations.writebackCount.Load()
+		// Each answer makes the kernel queue the next writeback.
+		if err := errors.Join(d.WaitForTransfers(ctx, func(Transfer) bool { return true }), d.Drain()); err != nil {
+			return err
+		}
+		if d.invalidations.writebackCount.Load() == previousCount {
+			return d.WaitForTransfers(ctx, func(Transfer) bool { return true })
+		}
+	}
 }
 
 func (s *invalidationState) addRunning(difference int) {

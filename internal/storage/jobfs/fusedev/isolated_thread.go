@@ -1,7 +1,6 @@
 package fusedev
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -128,36 +127,29 @@ func (d *Device) runAtRoot(task func(root int) error) error {
 
 // IsFromWriteBack reports whether WriteBackPages made the request.
 func (r Request) IsFromWriteBack() bool {
-	return r.Pid != 0 && r.Pid == r.device.writeBackThreadID.Load()
+	_, isFound := r.device.writeBackThreads.Load(r.Pid)
+	return isFound
 }
 
-// WriteBackPages returns once the earlier stores to all mappings are written back. Unlike InvalidatePages,
-// it keeps the pages, into which a read may be storing. The handler must not call it.
-func (d *Device) WriteBackPages(ctx context.Context) error {
-	d.writeBackMu.Lock()
-	defer d.writeBackMu.Unlock()
-	err := d.runAtRoot(func(root int) error {
-		d.writeBackThreadID.Store(uint32(unix.Gettid()))
-		defer d.writeBackThreadID.Store(0)
-		directory, err := unix.Openat(root, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
+// WriteBackPages returns once the earlier stores to mappings of the file at path are written back. Unlike
+// InvalidatePages, it keeps the pages, into which a read may be storing. It is no error if the file has
+// been deleted. The handler must not call it.
+//
+// syncfs would not do: for FUSE it skips the pages that are under writeback, and all of them during congestion.
+func (d *Device) WriteBackPages(path string) error {
+	return d.runAtRoot(func(root int) error {
+		threadID := uint32(unix.Gettid())
+		d.writeBackThreads.Store(threadID, true)
+		defer d.writeBackThreads.Delete(threadID)
+		file, err := unix.Openat(root, path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err == nil {
+			err = errors.Join(unix.Fdatasync(file), unix.Close(file))
 		}
-		defer unix.Close(directory)
-		return unix.Syncfs(directory)
+		if err != nil && !errors.Is(err, unix.ESTALE) {
+			return fmt.Errorf("fdatasync of %s in %s: %w", path, d.path, err)
+		}
+		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("syncfs of %s: %w", d.path, err)
-	}
-	// Older kernels return from syncfs once the requests are queued, and deliver only a few at a time.
-	isWriteback := func(t Transfer) bool { return t.IsWrite && t.UsesPageCache }
-	for range maxAttemptCount {
-		previousCount := d.invalidations.writebackCount.Load()
-		if err := errors.Join(d.WaitForTransfers(ctx, isWriteback), d.Drain()); err != nil || d.invalidations.writebackCount.Load() == previousCount {
-			return err
-		}
-	}
-	return nil
 }
 
 // LookUpPath makes the kernel resolve path, which moves the cached entries of its directories there. It is
