@@ -73,7 +73,12 @@ func setRawOption(descriptor int, key optionKey, value []byte) error {
 }
 
 func connectRaw(descriptor int, address []byte) error {
-	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(address))), uintptr(len(address)))
+	return callWithSockaddr(unix.SYS_CONNECT, descriptor, address)
+}
+
+// callWithSockaddr makes the system call number, which is bind or connect.
+func callWithSockaddr(number uintptr, descriptor int, address []byte) error {
+	_, _, errno := unix.Syscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(address))), uintptr(len(address)))
 	if errno != 0 {
 		return errno
 	}

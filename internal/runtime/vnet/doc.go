@@ -17,6 +17,7 @@
 //     streams fail.
 //   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used
 //     in the host's network namespace. Neither can Fast Open reconnect it: see markConnected.
+//   - Nor does any other call that could reveal or change that namespace: see isolation.go.
 //   - Every request between hosts is authenticated with the job's secret and its incarnation.
 //
 // Lock order: Endpoint.mu, then monitor.mu, then closeLog.mu. Host.mu and Job.mu are leaves. At most one Endpoint.mu

@@ -185,9 +185,12 @@ func (n *notification) readMemory(address uint64, length int) ([]byte, error) {
 	return data, n.accessMemory(unix.ProcessVMReadv, address, data)
 }
 
+func (n *notification) writeMemory(address uint64, data []byte) error {
+	return n.accessMemory(unix.ProcessVMWritev, address, data)
+}
+
 // readSockaddr reads the address argument of connect or bind.
 func (n *notification) readSockaddr() ([]byte, error) {
-	const sockaddrStorageBytes = 128
 	length := n.getIntArgument(2)
 	if length < 2 || length > sockaddrStorageBytes {
 		return nil, unix.EINVAL
@@ -218,19 +221,22 @@ func (n *notification) readCapacity(index int) (int, error) {
 
 // writeResult fills the buffer argument at index, and the socklen_t argument that follows it.
 func (n *notification) writeResult(index int, data []byte, length int) error {
-	if err := n.accessMemory(unix.ProcessVMWritev, n.arguments[index], data); err != nil {
+	if err := n.writeMemory(n.arguments[index], data); err != nil {
 		return err
 	}
-	return n.accessMemory(unix.ProcessVMWritev, n.arguments[index+1], encodeInt(length))
+	return n.writeMemory(n.arguments[index+1], encodeInt(length))
 }
 
-// writeAddress fills the address arguments of accept, getsockname or getpeername.
 func (n *notification) writeAddress(address netip.AddrPort) error {
+	return n.writeSockaddr(formatSockaddr(address))
+}
+
+// writeSockaddr fills the address arguments of accept, getsockname or getpeername.
+func (n *notification) writeSockaddr(data []byte) error {
 	capacity, err := n.readCapacity(2)
 	if err != nil {
 		return err
 	}
-	data := formatSockaddr(address)
 	return n.writeResult(1, data[:min(capacity, len(data))], len(data))
 }
 

@@ -19,6 +19,9 @@ var NotifiedSyscalls = []int{
 	unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKOPT,
 }
 
+// sendSyscalls are notified only with MSG_OOB, and ioctl only with a request about interfaces or routes.
+var sendSyscalls = []int{unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG}
+
 // errRunNatively makes the kernel execute the call. Another guest thread can change the descriptor
 // and the arguments first, so it is returned only for calls that do no harm on an injected socket.
 var errRunNatively = errors.New("run the system call natively")
@@ -70,14 +73,14 @@ func (e *Endpoint) serveNotifications(listener int) error {
 	})
 }
 
-// dispatchNotification starts a goroutine only for the calls that wait for another rank. Most calls of
+// dispatchNotification starts a goroutine only for the calls that may wait for another rank or a file system. Most calls of
 // a connection's set-up are about options and addresses, and cost less than waking a thread.
 func (e *Endpoint) dispatchNotification(n *notification, handlers *sync.WaitGroup) {
 	if e.delegateNotification(n, handlers) {
 		return
 	}
 	switch n.number {
-	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_BIND:
 		handlers.Go(func() { e.answerNotification(n) })
 	default:
 		e.answerNotification(n)
@@ -109,7 +112,8 @@ func (e *Endpoint) CountOtherSyscalls() uint64 { return e.otherSyscallCount.Load
 func (e *Endpoint) RecordOtherSyscall() { e.otherSyscallCount.Add(1) }
 
 func (e *Endpoint) executeSyscall(n *notification) (int, error) {
-	if !slices.Contains(NotifiedSyscalls, int(n.number)) {
+	isSend := slices.Contains(sendSyscalls, int(n.number))
+	if !isSend && n.number != unix.SYS_IOCTL && !slices.Contains(NotifiedSyscalls, int(n.number)) {
 		e.otherSyscallCount.Add(1)
 		return 0, errRunNatively
 	}
@@ -123,8 +127,13 @@ func (e *Endpoint) executeSyscall(n *notification) (int, error) {
 	defer closeDescriptors(descriptor)
 	// This check precedes fstat, which on a job-directory file would wait for this very process.
 	family := getIntOption(descriptor, unix.SO_DOMAIN)
-	if family == unix.AF_UNSPEC {
+	switch {
+	case family == unix.AF_UNSPEC && n.number == unix.SYS_IOCTL:
+		return 0, unix.ENOTTY
+	case family == unix.AF_UNSPEC:
 		return 0, unix.ENOTSOCK
+	case n.number == unix.SYS_IOCTL:
+		return 0, n.executeInterfaceIoctl()
 	}
 	fileID, err := getFileID(descriptor)
 	if err != nil {
@@ -135,6 +144,8 @@ func (e *Endpoint) executeSyscall(n *notification) (int, error) {
 	e.mu.Unlock()
 	call := socketCall{n, descriptor}
 	switch {
+	case isSend:
+		return 0, errRunNatively
 	case s != nil:
 		return 0, e.executeOnStream(call, s)
 	case l != nil:
@@ -208,8 +219,12 @@ func (e *Endpoint) executeOnNativeSocket(call socketCall, family int) error {
 	switch {
 	case !isInetStream && call.number == unix.SYS_CONNECT:
 		return e.connectNatively(call, family)
-	case call.number == unix.SYS_SETSOCKOPT && isUDPSocket(call.descriptor) && !isSavedOnUDPSocket(call.getOptionKey()):
-		return unix.ENOPROTOOPT
+	case call.number == unix.SYS_SETSOCKOPT || call.number == unix.SYS_GETSOCKOPT:
+		return e.executeOptionCall(call)
+	case call.number == unix.SYS_GETSOCKNAME || call.number == unix.SYS_GETPEERNAME:
+		return call.executeAddressQuery()
+	case call.number == unix.SYS_BIND && (!isInetStream || family == unix.AF_INET6):
+		return call.bindAsGuest(family)
 	case !isInetStream:
 		return errRunNatively
 	case family == unix.AF_INET6:

@@ -68,6 +68,9 @@ func notify(number int, conditions ...condition) rule {
 
 func listRules(config *Config) []rule {
 	rules := slices.Clone(filterRules)
+	if slices.Contains(config.NotifySyscalls, unix.SYS_CONNECT) {
+		rules = slices.Concat(injectedSocketRules, rules)
+	}
 	if config.IsRestorable {
 		rules = append(rules, restorableRules...)
 	}
