@@ -80,6 +80,13 @@ func (p bufferPolicy) limitTCP(conn syscall.Conn) error {
 		return err
 	}
 	defer closeDescriptors(descriptor)
+	return p.limitDescriptor(descriptor)
+}
+
+func (p bufferPolicy) limitDescriptor(descriptor int) error {
+	if p.limitBytes == 0 {
+		return nil
+	}
 	return errors.Join(p.setSize(descriptor, unix.SO_SNDBUF, p.limitBytes/4), p.setReceiveWindow(descriptor, p.limitBytes/4))
 }
 

@@ -370,7 +370,7 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 // runOnBothTransports runs test with ranks 0 and 1 on one host, and on two. There are three hosts.
 func runOnBothTransports(t *testing.T, test func(t *testing.T, c *cluster)) {
-	for name, hostIndex := range map[string]int{"unix": 0, "tcp": 1} {
+	for name, hostIndex := range map[string]int{"local": 0, "remote": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, newCluster(t, 3, 0, hostIndex))

@@ -94,9 +94,6 @@ func TestOutOfBandByteSurvives(t *testing.T) {
 						t.Errorf("received %q with flags %#x, expected %q", buffer[:count], flags, expected)
 					}
 				}
-				if !hasUnixUrgentData() { // Only TCP can send the byte. Two transitions then bring the ranks together.
-					c.migrate(0, 1)
-				}
 				a.getGuest().mustCall(unix.SYS_SENDTO, a.descriptor, []byte(test.before+"!"), len(test.before)+1, unix.MSG_OOB)
 				a.getGuest().mustCall(unix.SYS_WRITE, a.descriptor, []byte(test.after), len(test.after))
 				var peekError error
@@ -107,10 +104,6 @@ func TestOutOfBandByteSurvives(t *testing.T) {
 				parts := []string{test.before, test.after}
 				if test.isRead {
 					expectReceived("!", unix.MSG_OOB)
-					// AF_UNIX in Linux 6.1 hides the mark of a received byte from a peek, so only the bytes are saved.
-					if b.getGuest().mustCall(unix.SYS_RECVFROM, b.descriptor, make([]byte, 16), 16, unix.MSG_PEEK) > len(test.before) {
-						return func() { expectReceived(test.before+test.after, 0) }
-					}
 				}
 				verify := func() {
 					if test.isRead {

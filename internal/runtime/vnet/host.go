@@ -28,6 +28,7 @@ type Host struct {
 	logger        *slog.Logger
 	buffers       bufferPolicy
 	monitor       *monitor
+	localNetwork  localNetwork
 	drainPeriod   time.Duration
 	installBudget *semaphore.Weighted
 	ctx           context.Context
@@ -78,6 +79,7 @@ func (h *Host) Close() {
 	}
 	h.goroutines.Wait()
 	h.monitor.close()
+	h.localNetwork.close()
 }
 
 func (h *Host) acceptConnections() {

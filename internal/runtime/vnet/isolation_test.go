@@ -60,6 +60,7 @@ func TestInterfaceIoctlsSeeOnlyGuestNamespace(t *testing.T) {
 				g.expectErrno(unix.EPERM, unix.SYS_IOCTL, descriptor, refused, make([]byte, 128))
 			}
 		}
+		g.mustCall(unix.SYS_IOCTL, a.descriptor, unix.SIOCOUTQNSD, encodeInt(0))
 		g.expectErrno(unix.ENOTTY, unix.SYS_IOCTL, g.mustCall(unix.SYS_EVENTFD2, 0, 0), unix.SIOCGIFADDR, formatInterfaceRequest("eth0"))
 	})
 }

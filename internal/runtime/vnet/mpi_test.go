@@ -121,8 +121,8 @@ func BenchmarkMPIOneWayTime(b *testing.B) {
 		spinning := []string{"GANG_TIMING_PAGE="}
 		for name, run := range map[string]func(b *testing.B) string{
 			"mpirun": func(b *testing.B) string { return runPlainMPI(b, mpi, 2, arguments...) },
-			"tcp":    func(b *testing.B) string { return startMPIJob(newNetwork(b, 2, 0, 1), spinning, arguments...).wait() },
-			"unix":   func(b *testing.B) string { return startMPIJob(newNetwork(b, 1, 0, 0), spinning, arguments...).wait() },
+			"remote": func(b *testing.B) string { return startMPIJob(newNetwork(b, 2, 0, 1), spinning, arguments...).wait() },
+			"local":  func(b *testing.B) string { return startMPIJob(newNetwork(b, 1, 0, 0), spinning, arguments...).wait() },
 		} {
 			b.Run(load[0]+"B/"+name, func(b *testing.B) {
 				for b.Loop() {

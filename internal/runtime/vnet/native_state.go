@@ -87,27 +87,36 @@ func restoreNativeSocket(guestPID int, saved *vnetpb.NativeSocket) (*socket, err
 	return &socket{descriptor: descriptor, fileID: fileID}, nil
 }
 
-func createSocketInNamespace(pid, family, socketType, protocol int) (descriptor int, err error) {
-	namespaces := make([]int, 2)
-	for i, path := range []string{"/proc/thread-self/ns/net", fmt.Sprintf("/proc/%d/ns/net", pid)} {
-		if namespaces[i], err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-			return -1, fmt.Errorf("open %s: %w", path, err)
-		}
-		defer closeDescriptors(namespaces[i])
+func createSocketInNamespace(pid, family, socketType, protocol int) (int, error) {
+	namespace, err := unix.Open(fmt.Sprintf("/proc/%d/ns/net", pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("open the network namespace of process %d: %w", pid, err)
 	}
+	defer closeDescriptors(namespace)
+	return createSocketIn(namespace, family, socketType, protocol)
+}
+
+// createSocketIn creates a socket in the network namespace that the descriptor namespace refers to.
+func createSocketIn(namespace, family, socketType, protocol int) (descriptor int, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		runtime.LockOSThread()
-		if err = unix.Setns(namespaces[1], unix.CLONE_NEWNET); err == nil {
+		var ownNamespace int
+		if ownNamespace, err = unix.Open("/proc/thread-self/ns/net", unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
+			runtime.UnlockOSThread()
+			return
+		}
+		defer closeDescriptors(ownNamespace)
+		if err = unix.Setns(namespace, unix.CLONE_NEWNET); err == nil {
 			descriptor, err = unix.Socket(family, socketType|unix.SOCK_CLOEXEC, protocol)
 		}
-		if unix.Setns(namespaces[0], unix.CLONE_NEWNET) == nil { // Otherwise the thread must end.
+		if unix.Setns(ownNamespace, unix.CLONE_NEWNET) == nil { // Otherwise the thread must end.
 			runtime.UnlockOSThread()
 		}
 	}()
 	if <-done; err != nil {
-		return -1, fmt.Errorf("create a socket in the network namespace of process %d: %w", pid, err)
+		return -1, fmt.Errorf("create a socket in another network namespace: %w", err)
 	}
 	return descriptor, nil
 }

@@ -57,7 +57,7 @@ func (e *Endpoint) openSocket(ctx context.Context, request *vnetpb.Request, need
 	for retry := (backoff{}); ; {
 		var result openedSocket
 		var err error
-		if location := e.job.getPlacement()[request.Rank]; e.job.isLocal(location) && int(request.Rank) != e.rank && !needsTCP {
+		if location := e.job.getPlacement()[request.Rank]; e.job.isLocal(location) {
 			result, err = e.job.openLocalSocket(request, admit)
 		} else {
 			result, err = e.job.openRemoteSocket(ctx, location, request)
@@ -77,11 +77,7 @@ func (j *Job) openLocalSocket(request *vnetpb.Request, admit admitFunc) (result 
 		return openedSocket{status: vnetpb.Status_STATUS_NOT_READY}, nil
 	}
 	result.status, err = admit(peer, func(preload inboundData) (*socket, error) {
-		createPair := j.host.createSocketPair
-		if (preload.mark != nil || request.GetReconnect().GetUrgentMark() != nil) && !hasUnixUrgentData() {
-			createPair = j.host.createLoopbackPair
-		}
-		pair, err := createPair()
+		pair, err := j.host.createLocalPair()
 		result.socket, result.preload = pair[0], preload
 		return pair[1], err
 	})
