@@ -59,6 +59,9 @@ func (m *Mitigator) assessLocalRemedy(now time.Time, host *hostState) {
 	}
 	host.attempt = nil
 	isEffective := m.isEffective(host, a)
+	if isEffective && host.episode != nil {
+		host.episode.remedyTime = a.appliedTime.Add(effectDelay)
+	}
 	if a.action.Kind == Repin {
 		m.finishRepin(now, host, a, isEffective)
 	} else {

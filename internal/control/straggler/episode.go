@@ -31,6 +31,8 @@ type episode struct {
 	// onset is when the loss began, and start when it was found. lossTime is the last time at which a
 	// rank of the host lost time, even if the job did not.
 	onset, start, lossTime time.Time
+	// remedyTime is when the last effective re-pin or throttle began to show. The loss before it is no reason to move.
+	remedyTime time.Time
 	// baseline is the job's pace before onset.
 	baseline detection.PaceBaseline
 	// findings is the host's disturbed ranks when it last had a straggler, and worst is the one

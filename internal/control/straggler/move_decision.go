@@ -77,7 +77,7 @@ func (b moveBenefit) isPaidFor(now time.Time, action Action) bool {
 // estimateBenefit returns a zero lossShare unless the host's noise has lasted and is certain enough.
 func (m *Mitigator) estimateBenefit(now time.Time, host *hostState) moveBenefit {
 	if e := host.episode; host.hasStraggler && e.worst.Cause != detection.CauseCommodity && now.Sub(e.start) >= minEpisodeAge {
-		loss := m.detector.MeasureLoss(e.baseline, e.onset)
+		loss := m.detector.MeasureLoss(e.baseline, slices.MaxFunc([]time.Time{e.onset, e.remedyTime}, time.Time.Compare))
 		// The mean since the onset keeps a burst from making weak noise strong.
 		isStrong := min(e.worst.StallShare, e.stall.Seconds()/now.Sub(e.onset).Seconds()) >= strongStallShare
 		isDistinct := isStrong || !m.isTransferring || m.isMovingFrom(host)

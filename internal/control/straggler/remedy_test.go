@@ -86,3 +86,19 @@ func TestNoiseOnAllRanksFromTheirStartIsFound(t *testing.T) {
 	checkStepTime(t, s, onset, 1.05)
 	checkResults(t, s, "migrate effective")
 }
+
+// A finding outlasts its noise by up to a window, and the loss since the onset is still large then.
+func TestEffectiveThrottleIsNotFollowedByAMove(t *testing.T) {
+	for _, noise := range []disturbance{{io: 0.5}, {io: 1}, {cpu: 1}, {steal: 1}, {memory: 1}, {memory: 0.5, outsideCPUs: 2}, {io: 0.5, network: 0.5}} {
+		for seed := range uint64(20) {
+			s := newSimulation(seed, 1+int(seed%2), 1, true)
+			s.getWork = func(int, int) float64 { return 0.03 * float64(1+seed%5) }
+			noise.commodityCPUs, noise.isFromCommodity = 1, true
+			s.disturbHost("host-0", onset, noise)
+			s.run(onset + 8*time.Second)
+			if results := s.listResults(); slices.Contains(results, "throttle effective") && len(s.listActions(Migrate)) > 0 {
+				t.Errorf("noise %+v, seed %d: results are %v and migrations %v, expected no migration", noise, seed, results, s.listActions(Migrate))
+			}
+		}
+	}
+}
