@@ -4,6 +4,9 @@ SHELL := /bin/bash
 GO_DIRECTORY := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/gang/go
 export PATH := $(GO_DIRECTORY)/bin:$(PATH):/usr/local/go/bin
 
+# Property tests use this seed. RAPID_SEED=0 selects a random one.
+export RAPID_SEED ?= 1
+
 # Debian packages that the examples need, and the further ones that tests need.
 EXAMPLE_PACKAGES := build-essential gfortran mpich libmpich-dev util-linux
 PACKAGES := jq curl socat strace tcsh nftables iproute2 e2fsprogs chromium scalapack-mpi-test netpipe-mpich2 libopenmpi-dev python3-mpi4py python3-numpy libhdf5-mpich-dev libnetcdf-mpi-dev libpnetcdf-dev pkgconf

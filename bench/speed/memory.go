@@ -178,7 +178,7 @@ func (r *memoryRun) crashHost(ctx context.Context) error {
 	if _, err := r.cluster.WaitForRestart(ctx, jobName, status.Incarnation); err != nil {
 		return err
 	}
-	nodes := *r.cluster
+	nodes := &testcluster.Cluster{Options: r.cluster.Options}
 	nodes.CPUs = r.cpus
 	return nodes.Revive(ctx)
 }

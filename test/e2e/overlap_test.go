@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -19,6 +20,18 @@ func (f *fixture) restartAndCompare(actual execution, mpi mpitest.Implementation
 	f.expectSameResult(actual, expected)
 }
 
+// startAfterFirstCheckpoint starts a job that runs w's command only after its first commit, and returns that event.
+func (f *fixture) startAfterFirstCheckpoint(w workload, flags ...string) (execution, tc.Event) {
+	f.t.Helper()
+	g := gates(f.t.TempDir())
+	programDirectory := filepath.Dir(w.command[0])
+	w.command = append([]string{"sh", "-c", `until [ -e "$0/start" ]; do sleep 0.1; done; exec "$@"`, string(g)}, w.command...)
+	actual := f.start(jobName, w, append(flags, "--mitigation", "off", "--mount", string(g), "--mount", programDirectory)...)
+	commit := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventCheckpointCommitted, 0))(f.t)
+	g.open(f.t, "start")
+	return actual, commit
+}
+
 func TestRankMovesWhileItsCheckpointIsSaved(t *testing.T) {
 	t.Parallel()
 	options, mpi := defaultOptions, mpitest.FindMPICH(t)
@@ -27,9 +40,7 @@ func TestRankMovesWhileItsCheckpointIsSaved(t *testing.T) {
 	w := newModel(getExamples(t, mpi), 2, 1200)
 	w.command = append(w.command, "--memory-mib", "48", "--dirty-percent", "100", "--sweep-mib", "16", "--history-interval", "0")
 	// The first cut comes before the model. Otherwise the size of its save would depend on how far the model has got.
-	w.command = append([]string{"sh", "-c", `sleep 4; exec "$0" "$@"`}, w.command...)
-	actual := f.start(jobName, w, "--mitigation", "off")
-	first := tc.Must(f.WaitForEvent(f.ctx, jobName, gangpb.EventCheckpointCommitted, 0))(t)
+	actual, first := f.startAfterFirstCheckpoint(w)
 	f.check(actual.WaitForStdout(f.ctx, "step 4 "))
 	checkpointResult := make(chan error, 1)
 	go func() {
@@ -56,8 +67,7 @@ func TestStableMemoryBeyondStagingMemoryIsSavedBeforeThePause(t *testing.T) {
 	w := newModel(getExamples(t, mpi), 1, 1000)
 	w.command = append(w.command, "--memory-mib", "448", "--dirty-percent", "10", "--sweep-mib", "8", "--history-interval", "0")
 	// The first cut comes before the model, which leaves all its memory to the second.
-	w.command = append([]string{"sh", "-c", `sleep 4; exec "$0" "$@"`}, w.command...)
-	actual := f.start(jobName, w, "--mitigation", "off", "--memory-per-rank", "1GiB")
+	actual, _ := f.startAfterFirstCheckpoint(w, "--memory-per-rank", "1GiB")
 	f.check(actual.WaitForStdout(f.ctx, "step 250 "))
 	f.run("checkpoint", jobName)
 	f.restartAndCompare(actual, mpi)

@@ -6,12 +6,15 @@ import (
 	"testing"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
 func TestSurvivorsRollBackFromTheirMemory(t *testing.T) {
 	const rankBytes = 48 << 20
-	mpi, f := listImplementations(t)[0], newFixture(t, defaultOptions)
+	options := defaultOptions
+	options.FailureTimeout = liveness.DefaultTimeout
+	mpi, f := listImplementations(t)[0], newFixture(t, options)
 	w := newModel(getExamples(t, mpi), 4, 400)
 	w.command = append(w.command, "--memory-mib", "48", "--dirty-percent", "25", "--sweep-mib", "4", "--solver-iterations", "4")
 	expected := f.startReference(mpi, w)

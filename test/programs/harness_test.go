@@ -18,7 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 	. "github.com/gang-cluster/gang/internal/testsupport/testcluster" //nolint:staticcheck // Must is in most lines.
 )
@@ -142,29 +141,16 @@ func (s scenario) runDisturbed(ctx context.Context, t *testing.T, cluster *Clust
 	<-driver.stopped
 	result := Must(driver.process.WaitForSuccess())(t)
 	// Any other restart would hide a defect, such as a broken stream.
-	if status := Must(cluster.GetStatus(ctx, jobName))(t); status.Incarnation != expectedIncarnation && countHostFailures(ctx, cluster) == 0 {
+	if status := Must(cluster.GetStatus(ctx, jobName))(t); status.Incarnation != expectedIncarnation {
 		t.Errorf("incarnation is %d, expected %d:\n%s", status.Incarnation, expectedIncarnation, result.Stderr)
 	}
 	return result.Stdout, driver.input.String()
 }
 
-// runOperation repeats an operation that failed because an overloaded machine made a host time out.
+// runOperation runs a gang command, such as "migrate 0", on the job.
 func runOperation(ctx context.Context, cluster *Cluster, operation string) error {
-	for {
-		failureCount := countHostFailures(ctx, cluster)
-		_, err := cluster.Run(ctx, slices.Insert(strings.Fields(operation), 1, jobName)...)
-		if err == nil || countHostFailures(ctx, cluster) <= failureCount {
-			return err
-		}
-		if _, err := cluster.WaitForState(ctx, jobName, "running"); err != nil {
-			return err
-		}
-	}
-}
-
-func countHostFailures(ctx context.Context, cluster *Cluster) int {
-	events, _ := cluster.ListEvents(ctx, "")
-	return len(FilterEvents(events, gangpb.EventHostFailed))
+	_, err := cluster.Run(ctx, slices.Insert(strings.Fields(operation), 1, jobName)...)
+	return err
 }
 
 // stepDriver writes step numbers to a job.

@@ -59,8 +59,8 @@ func (m Manager) Run(ctx context.Context) error {
 		return fmt.Errorf("certificate-lifetime is %v, expected %v to %v", lifetime, minCertificateLifetime, pki.MaxLifetime)
 	}
 	failureTimeout := cmp.Or(time.Duration(m.FailureTimeout), liveness.DefaultTimeout)
-	if failureTimeout < liveness.MinTimeout || failureTimeout > liveness.MaxTimeout {
-		return fmt.Errorf("failure-timeout is %v, expected %v to %v", failureTimeout, liveness.MinTimeout, liveness.MaxTimeout)
+	if err := liveness.ValidateTimeout(failureTimeout); err != nil {
+		return err
 	}
 	return m.run(ctx, func(onReady func()) error {
 		authority, err := m.openAuthority(peers)

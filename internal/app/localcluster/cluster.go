@@ -58,6 +58,9 @@ func (c cluster) listManagers() []node {
 	}
 	for index := range managers {
 		own := []string{"--peer-listen", c.getSecondAddress(index), "--authority-dir", c.getAuthorityDirectory()}
+		if c.Options.FailureTimeout != 0 {
+			own = append(own, "--failure-timeout", c.Options.FailureTimeout.String())
+		}
 		managers[index].arguments = slices.Concat(managers[index].arguments, own, peers)
 	}
 	return managers

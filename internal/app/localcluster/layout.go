@@ -14,9 +14,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/base/atomicfile"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
@@ -43,13 +45,14 @@ const (
 
 // Options are the flags of `gang up`. A zero value selects the stored setting, or the default.
 type Options struct {
-	HostCount        config.Count `json:"hosts"`
-	ManagerCount     config.Count `json:"managers"`
-	HostCPUCount     config.Count `json:"host_cpus"`
-	ReservedCPUCount config.Count `json:"reserved_cpus"`
-	ReservedMemory   config.Size  `json:"reserved_memory"`
-	StagingMemory    config.Size  `json:"staging_memory"`
-	StorageBandwidth config.Size  `json:"storage_bandwidth"`
+	HostCount        config.Count    `json:"hosts"`
+	ManagerCount     config.Count    `json:"managers"`
+	HostCPUCount     config.Count    `json:"host_cpus"`
+	ReservedCPUCount config.Count    `json:"reserved_cpus"`
+	ReservedMemory   config.Size     `json:"reserved_memory"`
+	StagingMemory    config.Size     `json:"staging_memory"`
+	StorageBandwidth config.Size     `json:"storage_bandwidth"`
+	FailureTimeout   config.Duration `json:"failure_timeout,omitzero"`
 }
 
 func (o Options) merge(stored Options) Options {
@@ -61,6 +64,7 @@ func (o Options) merge(stored Options) Options {
 		ReservedMemory:   cmp.Or(o.ReservedMemory, stored.ReservedMemory),
 		StagingMemory:    cmp.Or(o.StagingMemory, stored.StagingMemory),
 		StorageBandwidth: cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
+		FailureTimeout:   cmp.Or(o.FailureTimeout, stored.FailureTimeout),
 	}
 }
 
@@ -75,6 +79,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--host-cpus is %d and --reserved-cpus is %d, expected at most %d", o.HostCPUCount, o.ReservedCPUCount, maxHostCPUCount)
 	case o.HostCPUCount > 0 && o.ReservedCPUCount > o.HostCPUCount:
 		return fmt.Errorf("--reserved-cpus is %d, which exceeds --host-cpus %d", o.ReservedCPUCount, o.HostCPUCount)
+	case o.FailureTimeout != 0:
+		return liveness.ValidateTimeout(time.Duration(o.FailureTimeout))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ package liveness
 
 import (
 	"cmp"
+	"fmt"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +20,14 @@ const (
 	// MaxFactor bounds how far overload or repeated restarts extend the timeout.
 	MaxFactor = 8
 )
+
+// ValidateTimeout checks the operator's failure timeout.
+func ValidateTimeout(timeout time.Duration) error {
+	if timeout < MinTimeout || timeout > MaxTimeout {
+		return fmt.Errorf("failure-timeout is %v, expected %v to %v", timeout, MinTimeout, MaxTimeout)
+	}
+	return nil
+}
 
 // Timeout is a host's failure timeout, which the leader sets. It is safe for concurrent use. A nil or
 // zero Timeout is DefaultTimeout.

@@ -1,21 +1,12 @@
 package scheduler
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 )
-
-func TestMain(m *testing.M) {
-	// A fixed default, which -rapid.seed overrides.
-	if err := flag.Set("rapid.seed", "1"); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
 
 func drawHosts(t *rapid.T) []Host {
 	hosts := make([]Host, rapid.IntRange(0, 45).Draw(t, "host count"))

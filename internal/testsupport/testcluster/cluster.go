@@ -13,9 +13,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/daemon"
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/base/retry"
@@ -38,6 +40,8 @@ type Options struct {
 	HostCPUCount, ReservedCPUCount int
 	// ReservedMemory is a size, such as "2GiB".
 	ReservedMemory string
+	// FailureTimeout is the managers'. If it is 0 and New selects the binary, it is one that load cannot reach.
+	FailureTimeout time.Duration
 	// CPUs, if set, confines all commands and nodes to these CPUs of the machine.
 	CPUs config.CPUList
 	// ExtraArguments are appended to `gang up`.
@@ -58,12 +62,17 @@ func (o Options) listUpArguments() []string {
 	if o.ReservedMemory != "" {
 		arguments = append(arguments, "--reserved-memory", o.ReservedMemory)
 	}
+	if o.FailureTimeout != 0 {
+		arguments = append(arguments, "--failure-timeout", o.FailureTimeout.String())
+	}
 	return append(arguments, o.ExtraArguments...)
 }
 
 // Cluster is a local cluster. Its nodes are named manager-0, manager-1, ... and host-0, host-1, ...
 type Cluster struct {
 	Options
+	// forbidsHostFailures holds from New until the first signal to a node, or Down.
+	forbidsHostFailures atomic.Bool
 }
 
 // BuildBinary builds gang into directory and returns its path. The working directory must be
@@ -92,7 +101,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := errors.Join(binaryErr, directoryErr); err != nil {
 		return nil, err
 	}
-	c := &Cluster{options}
+	c := &Cluster{Options: options}
 	if err := c.Revive(ctx); err != nil {
 		return nil, errors.Join(err, c.Down())
 	}
@@ -109,8 +118,15 @@ func (c *Cluster) Revive(ctx context.Context) error {
 func (c *Cluster) Down() error {
 	ctx, cancel := context.WithTimeout(context.Background(), downTimeout)
 	defer cancel()
+	var failureErr error
+	if c.forbidsHostFailures.Swap(false) {
+		events, err := c.ListEvents(ctx, "")
+		if failures := FilterEvents(events, gangpb.EventHostFailed); err != nil || len(failures) > 0 {
+			failureErr = errors.Join(err, fmt.Errorf("host failures without an injected fault are %+v, expected none", failures))
+		}
+	}
 	_, err := c.Run(ctx, "down", "--data-dir", c.Directory)
-	return err
+	return errors.Join(failureErr, err)
 }
 
 // GetConfigPath returns the value for GANG_CONFIG.
@@ -126,6 +142,7 @@ func (c *Cluster) GetNodePID(node string) (int, error) {
 
 // SignalNode sends signal to a manager or an agent, but not to the agent's VMs.
 func (c *Cluster) SignalNode(node string, signal syscall.Signal) error {
+	c.forbidsHostFailures.Store(false)
 	pid, err := c.GetNodePID(node)
 	if err == nil && pid <= 0 {
 		err = os.ErrProcessDone

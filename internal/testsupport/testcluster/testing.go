@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -15,7 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const eventDumpTimeout = 5 * time.Second
+const (
+	eventDumpTimeout = 5 * time.Second
+	// A killed agent is found at once, whatever the timeout. Only a test that pauses one needs a shorter one.
+	testFailureTimeout = time.Minute
+)
 
 // binaryDirectory holds the binary that the tests of one package share. RunTests sets it.
 var binaryDirectory string
@@ -38,6 +43,12 @@ func RunTests(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(binaryDirectory)
+	// Commands inherit the signals that nohup or a shell's & ignores, but not a handler.
+	for _, number := range []os.Signal{unix.SIGHUP, unix.SIGINT} {
+		if signal.Ignored(number) {
+			signal.Notify(make(chan os.Signal, 1), number)
+		}
+	}
 	return m.Run()
 }
 
@@ -49,7 +60,7 @@ func GetSharedDirectory() string { return binaryDirectory }
 
 // New starts a cluster that stops when the test ends, or skips the test under -short or if the
 // user lacks privileges. The binary is $GANG_TEST_BINARY, or else built once. A failed test keeps
-// the events and node logs, and prints their directory.
+// the events and node logs, and prints their directory. No host may fail unless the test signals a node.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	if testing.Short() {
@@ -59,14 +70,15 @@ func New(t testing.TB, options Options) *Cluster {
 		t.Skipf("a cluster needs root, or access to /dev/fuse: %v", err)
 	}
 	if options.Binary == "" {
-		options.Binary = Must(getTestBinary())(t)
+		options.Binary, options.FailureTimeout = Must(getTestBinary())(t), cmp.Or(options.FailureTimeout, testFailureTimeout)
 	}
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	c, err := Up(t.Context(), options)
 	if err != nil {
-		(&Cluster{options}).keepEvidence(t)
+		(&Cluster{Options: options}).keepEvidence(t)
 		t.Fatal(err)
 	}
+	c.forbidsHostFailures.Store(options.FailureTimeout == testFailureTimeout)
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.keepEvidence(t)
