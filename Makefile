@@ -16,7 +16,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 RACE_PACKAGES := ./api/... ./internal/...
 # It names the tests that were skipped unexpectedly. With STRICT=1, they fail the target.
 CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
-QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-zones test-qemu-topology
+QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages
 
 .PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
 .PHONY: test-regression test-regression-idle
@@ -64,7 +64,11 @@ test-broken-faults: setup ## Require that the fault tests catch each deliberatel
 test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in emulated machines; needs root
 
 test-qemu-zones: build-qemu
-	test/qemu/run test/qemu/check-zones
+	test/qemu/run test/qemu/check-unit-tests build/zone.test
+
+# A guest that has just booted has free huge pages, which a busy machine can lack.
+test-qemu-huge-pages: build-qemu
+	TOPOLOGY=numa test/qemu/run test/qemu/check-unit-tests build/memory.test -test.run 'HugePages|Collapse'
 
 test-qemu-topology: build-qemu
 	TOPOLOGY=numa test/qemu/run test/qemu/check-topology
@@ -77,6 +81,7 @@ test-qemu-systemd: build-qemu
 
 build-qemu: setup-qemu deb examples
 	go test -c -o build/zone.test ./internal/host/zone
+	go test -c -o build/memory.test ./internal/runtime/vm/memory
 	go test -c -tags numa -o build/zone_numa.test ./internal/host/zone
 
 test-race: ## Run the packages' tests under the race detector

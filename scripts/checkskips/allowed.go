@@ -26,6 +26,8 @@ var allowedSkips = []allowedSkip{
 	{`^test/fault TestExport$`, "select with -export", isAnyMachine},
 	{`^test/programs Test`, "needs -full", isAnyMachine},
 	{`^test/e2e Test`, "needs -large-ranks", isAnyMachine},
+	// They need free huge pages. `make test-qemu-huge-pages` runs them on a guest that has some.
+	{`^internal/runtime/vm/memory Test.*(HugePages|Collapse)`, "", isAnyMachine},
 	// A defect of that MPI, with or without gang.
 	{`^guest TestThreadsOfOneRankDoNotBlockEachOther/mpich5-ucx$`, "hangs", isAnyMachine},
 
@@ -33,7 +35,6 @@ var allowedSkips = []allowedSkip{
 	{`^guest TestCommittedLibrariesMatchTheirSources$`, "cc is not", lacksReferenceCompiler},
 	{`^internal/base/transport `, "TCP_RTO_MAX_MS", isKernelOlderThan(6, 15)},
 	{`^internal/runtime/vm/memory `, "", isKernelOlderThan(6, 7)},
-	{`^internal/runtime/vm/memory `, "transparent huge pages", lacksHugePages},
 	{`^internal/runtime/vnet `, "no IPv6", lacksIPv6},
 	// Other work can leave so few CPUs no time for a process with idle priority.
 	{`^test/e2e TestBatchJobThatSlowsARank`, "idle priority", func() bool { return runtime.NumCPU() < 4 }},
@@ -56,11 +57,6 @@ func lacksMicromamba() bool {
 func lacksReferenceCompiler() bool {
 	version, err := exec.Command("cc", "--version").Output()
 	return err == nil && !strings.Contains(string(version), "Debian 12.2.0")
-}
-
-func lacksHugePages() bool {
-	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
-	return err != nil || strings.Contains(string(setting), "[never]")
 }
 
 func lacksIPv6() bool {
