@@ -879,14 +879,17 @@ func (x *OutputDelivery) GetIsStalled() bool {
 type Program struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RankCount uint32                 `protobuf:"varint,1,opt,name=rank_count,json=rankCount" json:"rank_count,omitempty"`
-	// Path of the executable: absolute, or relative to the working directory.
+	// Path of the executable: absolute, or relative to the job's working_directory.
 	Path string `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
 	// The complete argument vector, including argument 0.
 	Arguments []string `protobuf:"bytes,3,rep,name=arguments" json:"arguments,omitempty"`
 	// If not 0, a memory limit below the job's memory_bytes_per_rank, which is what each rank reserves.
 	MemoryBytesPerRank uint64 `protobuf:"varint,60,opt,name=memory_bytes_per_rank,json=memoryBytesPerRank" json:"memory_bytes_per_rank,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The directory in which the program starts: absolute, or relative to the job's working_directory.
+	// It does not affect path.
+	WorkingDirectory string `protobuf:"bytes,61,opt,name=working_directory,json=workingDirectory" json:"working_directory,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -945,6 +948,13 @@ func (x *Program) GetMemoryBytesPerRank() uint64 {
 		return x.MemoryBytesPerRank
 	}
 	return 0
+}
+
+func (x *Program) GetWorkingDirectory() string {
+	if x != nil {
+		return x.WorkingDirectory
+	}
+	return ""
 }
 
 // Owner is the authenticated submitter. Guests run with this user and group ID.
@@ -2425,13 +2435,14 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x06 \x01(\bR\tisStalled\"\x8d\x01\n" +
+	"is_stalled\x18\x06 \x01(\bR\tisStalled\"\xba\x01\n" +
 	"\aProgram\x12\x1d\n" +
 	"\n" +
 	"rank_count\x18\x01 \x01(\rR\trankCount\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1c\n" +
 	"\targuments\x18\x03 \x03(\tR\targuments\x121\n" +
-	"\x15memory_bytes_per_rank\x18< \x01(\x04R\x12memoryBytesPerRank\"?\n" +
+	"\x15memory_bytes_per_rank\x18< \x01(\x04R\x12memoryBytesPerRank\x12+\n" +
+	"\x11working_directory\x18= \x01(\tR\x10workingDirectory\"?\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +

@@ -306,6 +306,9 @@ func addSpecFields(fields table, spec *gangpb.JobSpec) {
 	for _, program := range spec.GetPrograms() {
 		words := append([]string{program.GetPath()}, program.GetArguments()[min(1, len(program.GetArguments())):]...)
 		description := fmt.Sprintf("%d x %s", program.GetRankCount(), shellquote.Join(words...))
+		if directory := program.GetWorkingDirectory(); directory != "" {
+			description += " (in " + shellquote.Join(directory) + ")"
+		}
 		if limit := program.GetMemoryBytesPerRank(); limit > 0 {
 			description += fmt.Sprintf(" (limited to %s)", humanize.IBytes(limit))
 		}

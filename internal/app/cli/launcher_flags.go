@@ -19,6 +19,7 @@ var equivalentFlags = map[string]string{
 	"np": "--ranks", "ntasks": "--ranks", "cpus-per-task": "--cpus-per-rank", "job-name": "--name", "time": "--time-limit",
 	"ppn": "--ranks-per-vm", "npernode": "--ranks-per-vm", "ntasks-per-node": "--ranks-per-vm",
 	"tag-output": "--label", "prepend-rank": "--label", "test-only": "--dry-run",
+	"wdir": "--wdir", "wd": "--wdir", "chdir": "--wdir", "D": "--wdir",
 }
 
 // flagAdvice is for flags of srun and mpirun that have no exact equivalent.
@@ -32,7 +33,6 @@ var flagAdvice = []struct {
 	{[]string{"mem", "mem-per-cpu"}, "use --memory-per-rank"},
 	{[]string{"genv", "genvlist", "genvall", "export"}, "the environment is passed by default; use -x VAR=VALUE to set a variable"},
 	{[]string{"mca"}, "use -x OMPI_MCA_NAME=VALUE"},
-	{[]string{"wdir", "wd", "chdir", "D"}, "use --input DIRECTORY and --output DIRECTORY"},
 	{[]string{"o", "e", "error"}, "redirect the output in the shell, or read it later with `gang logs`"},
 }
 

@@ -49,7 +49,10 @@ func (a *application) newRunCommand() *cobra.Command {
 			"  gang run -n 192 ./ocean : -n 64 ./waves",
 		DisableFlagsInUseLine: true,
 		Args: func(_ *cobra.Command, arguments []string) (err error) {
-			job.Programs, err = splitPrograms(arguments)
+			if job.Programs, err = splitPrograms(arguments); err == nil {
+				// As with mpirun, the first -wdir is no default for the later programs.
+				job.Programs[0].WorkingDirectory, job.WorkingDirectory = job.WorkingDirectory, ""
+			}
 			return err
 		},
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, _ []string) error {
@@ -79,7 +82,7 @@ func (a *application) newRunCommand() *cobra.Command {
 }
 
 // splitPrograms parses the positional arguments of `gang run`. The first program's flags have
-// already been consumed; each later one has its own -n and --memory-per-rank.
+// already been consumed; each later one has its own -n, --wdir and --memory-per-rank.
 func splitPrograms(arguments []string) ([]config.Program, error) {
 	var programs []config.Program
 	for {
@@ -98,7 +101,7 @@ func splitPrograms(arguments []string) ([]config.Program, error) {
 				err = flags.Parse(words)
 			}
 			if err != nil {
-				return nil, fmt.Errorf("program %d: %w (only -n and --memory-per-rank may follow ':')", len(programs)+1, err)
+				return nil, fmt.Errorf("program %d: %w (only -n, --wdir and --memory-per-rank may follow ':')", len(programs)+1, err)
 			}
 			if program.Command = flags.Args(); program.RankCount == 0 {
 				return nil, fmt.Errorf("program %d: -n RANKS must follow ':'", len(programs)+1)

@@ -142,6 +142,11 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 		resolver.mounts.addExplicit(path)
 	}
 	for _, program := range job.Programs {
+		directory := cmp.Or(program.WorkingDirectory, job.WorkingDirectory)
+		if resolver.baseDirectories[0], err = resolveProgramDirectory(inputDirectory, directory, len(job.After) > 0); err != nil {
+			return err
+		}
+		resolver.mounts.addData(resolver.baseDirectories[0])
 		path, err := resolver.resolveProgram(program.Command[0])
 		if err != nil && program.Command[0] == "gang" && s.Executable != "" {
 			path, err = resolver.resolveProgram(s.Executable)
@@ -154,8 +159,9 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 		}
 		resolver.addReferences(path, program.Command[1:], environment)
 		rankCount := uint32(cmp.Or(program.RankCount, job.RankCount))
-		spec.Programs = append(spec.Programs, &gangpb.Program{RankCount: rankCount, Path: path, Arguments: program.Command})
+		spec.Programs = append(spec.Programs, &gangpb.Program{RankCount: rankCount, Path: path, Arguments: program.Command, WorkingDirectory: directory})
 	}
+	resolver.baseDirectories[0] = inputDirectory
 	spec.ReplacedLinks = append(resolver.addReplacedLinks(), resolver.mounts.listKeptInputLinks()...)
 	resolver.addPatternMatches()
 	resolver.mounts.completeSpec(spec)

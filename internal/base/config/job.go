@@ -19,12 +19,15 @@ type Program struct {
 	Command []string
 	// MemoryPerRank, if not 0, replaces the job's.
 	MemoryPerRank Size
+	// WorkingDirectory, if not empty, replaces the job's.
+	WorkingDirectory string
 }
 
 // AddFlags declares the settings in which the programs of a job can differ.
 func (p *Program) AddFlags(flags *pflag.FlagSet) {
 	flags.VarP(&p.RankCount, "ranks", "n", "")
 	flags.Var(&p.MemoryPerRank, "memory-per-rank", "")
+	flags.StringVar(&p.WorkingDirectory, "wdir", "", "")
 }
 
 // Job is a job as the user wrote it, with paths and variables not yet resolved.
@@ -49,6 +52,8 @@ type Job struct {
 	NoQueue         bool
 	// After has the names or IDs of the jobs and ensembles that must succeed first.
 	After []string
+	// WorkingDirectory applies to the programs that have none of their own. A relative one starts at InputDirectory.
+	WorkingDirectory string
 	// OutputOnly has the directories of the input whose contents are not uploaded.
 	OutputOnly []string
 	// The next three are set only by job files.
@@ -79,6 +84,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVarP(&j.Environment, "env", "x", nil, "set `VAR`=VALUE, or pass a VAR that is left out by default (repeatable)")
 	flags.StringVar(&j.InputDirectory, "input", j.InputDirectory, "`directory` that becomes the job directory")
 	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
+	flags.StringVar(&j.WorkingDirectory, "wdir", j.WorkingDirectory, "`directory` in which the program starts, relative to the input directory (also -wdir, --chdir)")
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")

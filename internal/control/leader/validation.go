@@ -89,8 +89,8 @@ func validatePrograms(spec *gangpb.JobSpec) error {
 			return fmt.Errorf("program %d has no path", index)
 		case program.GetRankCount() == 0:
 			return fmt.Errorf("program %q has rank_count 0, expected at least 1", program.GetPath())
-		case containsNUL(program.GetPath()) || slices.ContainsFunc(program.GetArguments(), containsNUL):
-			return fmt.Errorf("program %q has a NUL byte in its path or arguments", program.GetPath())
+		case containsNUL(program.GetPath()) || containsNUL(program.GetWorkingDirectory()) || slices.ContainsFunc(program.GetArguments(), containsNUL):
+			return fmt.Errorf("program %q has a NUL byte in its path, working_directory or arguments", program.GetPath())
 		}
 	}
 	return nil

@@ -97,9 +97,16 @@ func MergeEnvironment(defaults, user []string) []string {
 
 // BuildCommand returns the command that runs program with the submitter's process attributes.
 func BuildCommand(spec *gangpb.JobSpec, program *gangpb.Program, environment []string, files []*os.File) sandbox.Command {
+	directory := program.WorkingDirectory
+	if directory != "" {
+		if !filepath.IsAbs(directory) {
+			directory = spec.WorkingDirectory + "/" + directory // Join would remove a ".." that follows a link.
+		}
+		environment = MergeEnvironment(environment, []string{"PWD=" + filepath.Clean(directory)})
+	}
 	return sandbox.Command{
 		Path: GetProgramPath(spec, program), Arguments: program.Arguments, Environment: addScratchDirectory(environment, spec.WorkingDirectory), Files: files,
-		StackLimitBytes: spec.StackLimitBytes, CoreLimitBytes: spec.CoreLimitBytes, Umask: spec.Umask,
+		StackLimitBytes: spec.StackLimitBytes, CoreLimitBytes: spec.CoreLimitBytes, Umask: spec.Umask, WorkingDirectory: directory,
 	}
 }
 
