@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
@@ -88,9 +89,12 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, series m
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
 	}
-	options := memory.Options{Series: series, Live: true, OmitsPages: true, Quiesce: vm.interruptSystemCalls}
+	options := memory.Options{Series: series, Live: true, OmitsPages: true}
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
+		options.Freeze = func(ctx context.Context, visit func([]memory.Mapping)) error {
+			return vm.runWhileFrozen(ctx, func() error { return visitMappings(p.pid, visit) })
+		}
 		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
 		if err != nil && (procfs.IsProcessGone(err) || !vm.trackers[p.saved.Pid].hasAddressSpace()) {
 			// The process has exited or called execve. Only a new tracker replaces its whole region.
@@ -150,15 +154,27 @@ func (c *capture) addRunningProcess(ctx context.Context, pid int, parentPID, par
 	return nil
 }
 
-// interruptSystemCalls returns once every system call that the guest had begun has ended or been interrupted.
-func (vm *VM) interruptSystemCalls(ctx context.Context) error {
+// visitMappings passes the mappings of a stopped process to visit, unless that is nil.
+func visitMappings(pid int, visit func([]memory.Mapping)) error {
+	if visit == nil {
+		return nil
+	}
+	mappings, err := procfs.ReadMappings(pid)
+	if err == nil {
+		visit(listTrackedMappings(slices.DeleteFunc(mappings, isWorkArea)))
+	}
+	return err
+}
+
+// runWhileFrozen calls function once every system call that the guest had begun has ended or been interrupted.
+func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	vm.freezeMu.Lock()
 	defer vm.freezeMu.Unlock()
 	vm.mu.Lock()
 	isFrozen := vm.tracer != nil
 	vm.mu.Unlock()
 	if isFrozen {
-		return nil
+		return function()
 	}
 	if vm.config.BeginFreeze != nil {
 		vm.config.BeginFreeze()
@@ -168,5 +184,5 @@ func (vm *VM) interruptSystemCalls(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return frozen.resumeLocked()
+	return errors.Join(function(), frozen.resumeLocked())
 }

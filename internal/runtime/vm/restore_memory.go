@@ -15,10 +15,6 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
-// maxReservedMappingSize is the size above which a mapping reserves no swap space. The kernel
-// merges adjacent mappings, and may refuse the sum although it granted each part.
-const maxReservedMappingSize = 4 << 30
-
 // minDiscardedSize is the size from which a changed range is searched for holes, to free their memory.
 const minDiscardedSize = 1 << 20
 
@@ -88,12 +84,16 @@ func (r *Restoration) addMappingChanges(j *injector, p *restorer, kept []sparse.
 		return err
 	}
 	for index, mapping := range p.saved.Mappings {
-		if extent := kept[index]; p.templates != nil && extent.Length > 0 {
-			j.Add("protect memory", unix.SYS_MPROTECT, extent.Offset, extent.Length, uint64(mapping.Protection))
+		switch extent := kept[index]; {
+		case extent.Length == 0:
+		case p.templates != nil:
+			addProtection(j, mapping, extent)
 			addMappingAttributes(j, mapping, extent)
+		case seekMappings(p.loaded.Mappings, extent.Offset)[0].Protection != mapping.Protection:
+			addProtection(j, mapping, extent)
 		}
 	}
-	return r.addMappings(j, p.saved.Mappings, kept)
+	return r.addMappings(j, p.saved.Mappings, kept, decodeExtents(p.saved.PrivatePages))
 }
 
 // listValidPages returns the addresses in kept at which p already has the contents of p.saved.
@@ -223,11 +223,13 @@ func findLoadedExtents(previous, next *vmpb.Process) []sparse.Extent {
 			}
 		}
 	}
+	dropPartlyKeptFiles(next.Mappings, kept)
 	return kept
 }
 
+// haveSameAttributes ignores the protection, which a load can change.
 func haveSameAttributes(a, b *vmpb.Mapping) bool {
-	return a.Protection == b.Protection && a.IsShared == b.IsShared && a.KernelName == b.KernelName && slices.Equal(a.Flags, b.Flags) &&
+	return a.IsShared == b.IsShared && a.KernelName == b.KernelName && slices.Equal(a.Flags, b.Flags) &&
 		a.AnonymousName == b.AnonymousName && isFileReusable(a.File, b.File) && haveSameFilePosition(a, b)
 }
 
@@ -299,77 +301,4 @@ func (r *Restoration) addMemoryLayout(j *injector, p *restorer) error {
 func addLayout(j *injector, saved *vmpb.Process, executable int32) {
 	layout := append(slices.Clone(saved.MemoryLayout), j.PutBytes(saved.AuxiliaryVector), packWord(int32(len(saved.AuxiliaryVector)), executable))
 	j.Add("set the memory layout", unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, j.PutWords(layout...), uint64(8*len(layout)))
-}
-
-// addMappings creates what is not kept of each mapping.
-func (r *Restoration) addMappings(j *injector, mappings []*vmpb.Mapping, kept []sparse.Extent) error {
-	var openFile *vmpb.File
-	var openFlags uint32
-	for index, mapping := range mappings {
-		missing := subtractExtents([]sparse.Extent{getMappingExtent(mapping)}, uniteExtents(kept[index:index+1]))
-		if mapping.KernelName != "" || len(missing) == 0 {
-			continue
-		}
-		if flags := getMappingOpenFlags(mapping); mapping.File != nil && (flags != openFlags || !proto.Equal(mapping.File, openFile)) {
-			if openFile != nil {
-				j.addClose(scratchDescriptor)
-			}
-			if err := r.addOpen(j, mapping.File, flags); err != nil {
-				return err
-			}
-			openFile, openFlags = mapping.File, flags
-		}
-		for _, extent := range missing {
-			addMapping(j, mapping, extent)
-		}
-	}
-	if openFile != nil {
-		j.addClose(scratchDescriptor)
-	}
-	return nil
-}
-
-func getMappingOpenFlags(mapping *vmpb.Mapping) uint32 {
-	if slices.Contains(mapping.Flags, flagMayWrite) {
-		return unix.O_RDWR
-	}
-	return unix.O_RDONLY
-}
-
-// addMapping maps a part of mapping, whose file is open as scratchDescriptor.
-func addMapping(j *injector, mapping *vmpb.Mapping, extent sparse.Extent) {
-	flags, descriptor, offset := uint64(unix.MAP_FIXED|unix.MAP_PRIVATE), ^uint64(0), uint64(0)
-	if mapping.IsShared {
-		flags = unix.MAP_FIXED | unix.MAP_SHARED
-	}
-	if mapping.File == nil {
-		flags |= unix.MAP_ANONYMOUS
-	} else {
-		descriptor, offset = scratchDescriptor, mapping.FileOffset+extent.Offset-mapping.Start
-	}
-	if slices.Contains(mapping.Flags, flagGrowsDown) {
-		flags |= unix.MAP_GROWSDOWN
-	}
-	if slices.Contains(mapping.Flags, flagNoReserve) || extent.Length > maxReservedMappingSize {
-		flags |= unix.MAP_NORESERVE
-	}
-	j.Add("map memory", unix.SYS_MMAP, extent.Offset, extent.Length, uint64(mapping.Protection), flags, descriptor, offset)
-	addMappingAttributes(j, mapping, extent)
-}
-
-// addMappingAttributes sets the advice and the name of a part of mapping.
-func addMappingAttributes(j *injector, mapping *vmpb.Mapping, extent sparse.Extent) {
-	for _, flag := range mapping.Flags {
-		if advice, found := adviceByFlag[flag]; found {
-			call := j.Add("advise on memory", unix.SYS_MADVISE, extent.Offset, extent.Length, advice)
-			if advice != unix.MADV_DONTFORK && advice != unix.MADV_WIPEONFORK {
-				call.AllowFailure() // The others affect only speed, and this kernel may lack them.
-			}
-		}
-	}
-	if mapping.AnonymousName != "" {
-		j.AllowSplit()
-		// A kernel without CONFIG_ANON_VMA_NAME has no names.
-		j.Add("name memory", unix.SYS_PRCTL, unix.PR_SET_VMA, unix.PR_SET_VMA_ANON_NAME, extent.Offset, extent.Length, j.PutBytes([]byte(mapping.AnonymousName))).AllowFailure()
-	}
 }

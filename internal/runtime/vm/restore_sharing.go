@@ -73,10 +73,7 @@ func buildTemplates(mappings []*vmpb.Mapping) (templates []*vmpb.Mapping) {
 	slices.SortStableFunc(mappings, func(a, b *vmpb.Mapping) int { return cmp.Compare(a.Start, b.Start) })
 	for _, mapping := range mappings {
 		if last := len(templates) - 1; last < 0 || templates[last].End <= mapping.Start {
-			templates = append(templates, &vmpb.Mapping{
-				Start: mapping.Start, End: mapping.End, Protection: unix.PROT_READ | unix.PROT_WRITE,
-				File: mapping.File, FileOffset: mapping.FileOffset, Flags: listTemplateFlags(mapping),
-			})
+			templates = append(templates, newTemplate(mapping))
 		} else if matchesTemplate(templates[last], mapping) {
 			templates[last].End = max(templates[last].End, mapping.End)
 			if slices.Contains(mapping.Flags, flagNoReserve) {
@@ -85,6 +82,14 @@ func buildTemplates(mappings []*vmpb.Mapping) (templates []*vmpb.Mapping) {
 		}
 	}
 	return templates
+}
+
+// newTemplate returns a writable private mapping of the same memory, without advice.
+func newTemplate(mapping *vmpb.Mapping) *vmpb.Mapping {
+	return &vmpb.Mapping{
+		Start: mapping.Start, End: mapping.End, Protection: unix.PROT_READ | unix.PROT_WRITE,
+		File: mapping.File, FileOffset: mapping.FileOffset, Flags: listTemplateFlags(mapping),
+	}
 }
 
 // listTemplateFlags returns the flags that only mmap sets.
@@ -117,7 +122,7 @@ func (r *Restoration) mapTemplates(p *restorer, templates []*vmpb.Mapping) error
 		addLayout(j, r.state.Processes[index], scratchDescriptor)
 		j.addClose(scratchDescriptor)
 	}
-	if err := r.addMappings(j, templates, make([]sparse.Extent, len(templates))); err != nil {
+	if err := r.addMappings(j, templates, make([]sparse.Extent, len(templates)), nil); err != nil {
 		return err
 	}
 	return j.flush()

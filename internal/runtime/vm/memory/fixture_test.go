@@ -53,8 +53,13 @@ func newFixture(t testing.TB, mode kernelMode, poolBytes uint64) *fixture {
 	return f
 }
 
-// skipQuiesce suits a child that has no direct I/O in progress.
-func skipQuiesce(context.Context) error { return nil }
+// visitMappings is Options.Freeze for a child that has no system call in progress.
+func (f *fixture) visitMappings(_ context.Context, visit func([]Mapping)) error {
+	if visit != nil {
+		visit(f.listMappings())
+	}
+	return nil
+}
 
 // capture returns an outstanding snapshot and its image.
 func (f *fixture) capture(options Options) (*Snapshot, *sparsetest.Image) {
@@ -83,7 +88,7 @@ func (f *fixture) checkpoint() uint64 {
 
 // startTracking protects all populated anonymous pages, without waiting for samples.
 func (f *fixture) startTracking() {
-	f.accept(f.capture(Options{Live: true, Quiesce: skipQuiesce}))
+	f.accept(f.capture(Options{Live: true, Freeze: f.visitMappings}))
 }
 
 // applyOverlay returns image with the pages that snapshot omitted.

@@ -15,7 +15,7 @@ func TestMigrationOmitsRewrittenMemoryAndKeepsItChanged(t *testing.T) {
 	rewritten := sparse.Extent{Offset: arenaStart, Length: chunkSize}
 	f.fill(rewritten.Offset, rewritten.Length, 2)
 
-	for _, options := range []Options{{OmitsPages: true, Live: true, Quiesce: skipQuiesce}, {OmitsPages: true}} {
+	for _, options := range []Options{{OmitsPages: true, Live: true, Freeze: f.visitMappings}, {OmitsPages: true}} {
 		snapshot, image := f.capture(options)
 		if omitted := snapshot.ListOmittedPages(); !slices.Equal(omitted, []sparse.Extent{rewritten}) {
 			t.Errorf("live=%t: omitted pages are %#x, expected %#x", options.Live, omitted, rewritten)

@@ -125,7 +125,7 @@ func runRandomRounds(f *fixture, random *rand.Rand) {
 		}
 		options := Options{Live: random.IntN(3) == 0, OmitsPages: random.IntN(3) == 0}
 		if random.IntN(4) != 0 {
-			options.Quiesce = skipQuiesce
+			options.Freeze = f.visitMappings
 		}
 		isAccepted := random.IntN(3) != 0
 		runCapture := func() {

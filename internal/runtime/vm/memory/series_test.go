@@ -64,7 +64,7 @@ func TestInterleavedSeriesLoseNoChange(t *testing.T) {
 					all[MigrationSeries].base = all[CheckpointSeries].base
 				}
 				series := Series(random.IntN(int(seriesCount)))
-				options := Options{Series: series, Live: random.IntN(2) == 0, OmitsPages: random.IntN(2) == 0, Quiesce: skipQuiesce}
+				options := Options{Series: series, Live: random.IntN(2) == 0, OmitsPages: random.IntN(2) == 0, Freeze: f.visitMappings}
 				all[series].advance(f, options, random.IntN(4) != 0)
 			}
 		})
@@ -75,7 +75,7 @@ func TestLiveSnapshotOmitsWhatIsRewrittenBeforeItsCopy(t *testing.T) {
 	f := newFixture(t, withTracking, 4*blockSize)
 	f.mapAnonymous(arenaStart, 2*chunkSize)
 	f.fill(arenaStart, 2*chunkSize, 1)
-	snapshot, err := f.tracker.Capture(t.Context(), f.listMappings(), Options{Live: true, OmitsPages: true, Quiesce: skipQuiesce})
+	snapshot, err := f.tracker.Capture(t.Context(), f.listMappings(), Options{Live: true, OmitsPages: true, Freeze: f.visitMappings})
 	check(t, err)
 	f.fill(arenaStart, chunkSize, 2)
 	writer := sparsetest.NewWriter(nil)

@@ -11,6 +11,7 @@
 //     pages, so a discarded or failed capture loses no change.
 //   - The choice of chunks to protect affects speed only.
 //   - A page is protected before it is copied.
+//   - Registration splits no mapping (registration.go).
 //   - A capture leaves copy-on-write pages shared.
 //
 // Lock order: Tracker.mu, then Pool.mu.
@@ -56,11 +57,11 @@ type Options struct {
 	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
 	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
 	Live bool
-	// Quiesce returns once every system call that the process had begun has ended or been
-	// interrupted, as after a freeze and a resume. A Live capture calls it between protecting and
-	// copying, because direct I/O that has pinned a page writes it without a fault. If it is nil, a
-	// Live capture protects nothing, and the next capture copies the same pages again.
-	Quiesce func(context.Context) error
+	// Freeze stops the process, which ends or interrupts its system calls, and resumes it. Meanwhile it
+	// passes the current mappings to visit, unless that is nil. A Live capture calls it to register
+	// mappings, and between protecting and copying, because direct I/O that has pinned a page writes it
+	// without a fault. If it is nil, a Live capture protects nothing, and the next capture copies the same pages again.
+	Freeze func(ctx context.Context, visit func([]Mapping)) error
 	// Sharing is nil only for a process that has no relative. Borrowed pages are not saved.
 	Sharing *Sharing
 	// RunOnTracer, which may be nil, calls its argument on the thread that traces the process. With
@@ -237,20 +238,24 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 	unwritten := pages.protected.intersect(t.registered)
 	t.reduceCleanLocked(func(clean pageSet) pageSet { return clean.intersect(unwritten) })
 	isLastCapture := options.OmitsPages && !options.Live
-	if isLastCapture || options.Live && options.Quiesce == nil {
+	if isLastCapture || options.Live && options.Freeze == nil {
 		return pages, nil
 	}
-	written, err := t.renewProtectionLocked(space, mappings, pages, options.Live)
+	if !options.Live {
+		t.registerMappingsLocked(mappings, pages)
+	} else if err := t.registerLiveMappingsLocked(ctx, mappings, pages, options); err != nil {
+		return pageStates{}, err
+	}
+	written, err := t.renewProtectionLocked(space, pages, options.Live)
 	if err != nil || !options.Live {
 		return pages, err
 	}
 	pages.populated = pages.populated.union(written.subtract(borrowed))
-	return pages, options.Quiesce(ctx)
+	return pages, options.Freeze(ctx, nil)
 }
 
 // renewProtectionLocked returns the pages that it protected.
-func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping, pages pageStates, isLive bool) (pageSet, error) {
-	t.registerMappingsLocked(mappings, pages)
+func (t *Tracker) renewProtectionLocked(space *addressSpace, pages pageStates, isLive bool) (pageSet, error) {
 	pages.populated = pages.populated.intersect(t.registered)
 	decision := t.policy.decide(pages, space, isLive)
 	for _, extent := range decision.unprotect.intersect(t.registered) {
@@ -263,23 +268,4 @@ func (t *Tracker) renewProtectionLocked(space *addressSpace, mappings []Mapping,
 	}
 	t.markChangedLocked(written)
 	return written, nil
-}
-
-// registerMappingsLocked registers the anonymous mappings that are new, moved or replaced. A private
-// file mapping is never tracked: after MADV_DONTNEED, its pages would look unchanged.
-func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
-	unregistered := pages.populated.subtract(pages.registered.intersect(t.registered))
-	var kept, added pageSet
-	for _, mapping := range mappings {
-		extent := mapping.getExtent()
-		switch {
-		case mapping.FileBacked || mapping.IsShared:
-		case !unregistered.overlaps(extent):
-			kept.add(extent)
-		case extent.Length >= minTrackedBytes && t.userfaultfd.register(extent) == nil:
-			added.add(extent)
-		}
-	}
-	t.registered = t.registered.intersect(kept).union(added)
-	t.markChangedLocked(added) // Before Linux 6.13, a moved page keeps its protection bit.
 }

@@ -163,7 +163,7 @@ func TestSparseReservationCostsOnlyItsPopulatedPages(t *testing.T) {
 		_, _ = f.trySyscall(unix.SYS_MADVISE, arenaStart, usedBytes, unix.MADV_NOHUGEPAGE)
 		f.runSyscall(unix.SYS_MPROTECT, arenaStart+usedBytes, 8<<40-usedBytes, unix.PROT_NONE)
 		f.store(StoreRequest{Start: arenaStart, End: arenaStart + usedBytes, RunBytes: pageSize, StrideBytes: usedBytes / 4, Value: 1})
-		snapshot, _ := f.capture(Options{Live: true, Quiesce: skipQuiesce})
+		snapshot, _ := f.capture(Options{Live: true, Freeze: f.visitMappings})
 		if snapshot.GetChangedBytes() != 4*pageSize {
 			t.Errorf("snapshot has %d changed bytes, expected 4 pages", snapshot.GetChangedBytes())
 		}
@@ -266,7 +266,10 @@ func TestLiveCaptureDoesNotMissDirectReadInProgress(t *testing.T) {
 	check(t, f.client.Call("ChildService.Open", directory+"/input", &descriptor))
 	read := f.client.Go("ChildService.Syscall", [7]uintptr{unix.SYS_READ, uintptr(descriptor), arenaStart, pageSize}, new(uintptr), nil)
 	<-file.started
-	f.accept(f.capture(Options{Live: true, Quiesce: func(context.Context) error {
+	f.accept(f.capture(Options{Live: true, Freeze: func(ctx context.Context, visit func([]Mapping)) error {
+		if visit != nil {
+			return f.visitMappings(ctx, visit)
+		}
 		close(file.release)
 		return (<-read.Done).Error
 	}}))

@@ -1,0 +1,58 @@
+package memory
+
+import "context"
+
+// The kernel keeps registered and unregistered memory in separate mappings, and mremap fails across
+// two. So the tracker registers only whole mappings, as listed while the process is stopped, and
+// adjacent ones together, which mprotect or madvise may have split from one and may merge again.
+
+// planRegistrationLocked returns the anonymous mappings that are new, moved or replaced, and the other
+// ones. A private file mapping is never tracked: after MADV_DONTNEED, its pages would look unchanged.
+func (t *Tracker) planRegistrationLocked(mappings []Mapping, pages pageStates) (missing []Mapping, kept pageSet) {
+	var anonymous, tracked pageSet
+	for _, mapping := range mappings {
+		if mapping.isAnonymous() {
+			anonymous.add(mapping.getExtent())
+		}
+	}
+	for _, run := range anonymous {
+		if run.Length >= minTrackedBytes && pages.populated.overlaps(run) {
+			tracked.add(run)
+		}
+	}
+	unregistered := pages.populated.subtract(pages.registered.intersect(t.registered))
+	for _, mapping := range mappings {
+		switch extent := mapping.getExtent(); {
+		case !mapping.isAnonymous():
+		case t.registered.overlaps(extent) && !unregistered.overlaps(extent):
+			kept.add(extent)
+		case tracked.overlaps(extent):
+			missing = append(missing, mapping)
+		}
+	}
+	return missing, kept
+}
+
+func (m Mapping) isAnonymous() bool { return !m.FileBacked && !m.IsShared }
+
+// registerMappingsLocked takes the current mappings of a stopped process. pages may be older.
+func (t *Tracker) registerMappingsLocked(mappings []Mapping, pages pageStates) {
+	missing, kept := t.planRegistrationLocked(mappings, pages)
+	var added pageSet
+	for _, mapping := range missing {
+		if t.userfaultfd.register(mapping.getExtent()) == nil {
+			added.add(mapping.getExtent())
+		}
+	}
+	t.registered = t.registered.intersect(kept).union(added)
+	t.markChangedLocked(added) // Before Linux 6.13, a moved page keeps its protection bit.
+}
+
+// registerLiveMappingsLocked freezes the running process only if mappings has one to register.
+func (t *Tracker) registerLiveMappingsLocked(ctx context.Context, mappings []Mapping, pages pageStates, options Options) error {
+	missing, kept := t.planRegistrationLocked(mappings, pages)
+	if t.registered = t.registered.intersect(kept); len(missing) == 0 {
+		return nil
+	}
+	return options.Freeze(ctx, func(current []Mapping) { t.registerMappingsLocked(current, pages) })
+}
