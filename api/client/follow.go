@@ -23,10 +23,9 @@ func (c *Client) FollowJob(ctx context.Context, idOrName string, onChange func(*
 	return c.followJobUntil(ctx, idOrName, onChange, func(job *gangpb.Job) bool { return job.GetState().IsFinal() })
 }
 
-// RequestDelivery has the effect of SubmitOptions.IsUnattended on a job that is not yet ending. The job's
-// input must have come from its working directory.
+// RequestDelivery has the effect of SubmitOptions.IsUnattended on a job that is not yet ending.
 func (c *Client) RequestDelivery(ctx context.Context, job *gangpb.Job) error {
-	identities, err := delivery.MarkOutputDirectory(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())
+	identities, err := delivery.MarkOutputDirectory(job.GetSpec())
 	if err == nil {
 		_, err = c.UpdateJob(ctx, &gangpb.UpdateJobRequest{Job: job.GetId(), OutputIdentities: identities})
 	}

@@ -81,7 +81,7 @@ func (c *Client) downloadWithLease(ctx context.Context, job *gangpb.Job, downloa
 	if job, err = c.GetJob(ctx, &gangpb.JobRequest{Job: job.GetId()}); err != nil {
 		return err
 	}
-	options := delivery.BuildApplyOptions(job)
+	options := delivery.BuildApplyOptions(job, download.directory)
 	if download.log != nil {
 		if !job.GetState().IsFinal() || job.IsDelivered() || download.log.IsWritten(job) {
 			return nil

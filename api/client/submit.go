@@ -27,10 +27,8 @@ import (
 )
 
 const (
-	// maxRecordedLinkCount keeps a job's record small.
-	maxRecordedLinkCount = 1024
-	uploadChunkBytes     = 1 << 20
-	cleanupTimeout       = 3 * time.Second
+	uploadChunkBytes = 1 << 20
+	cleanupTimeout   = 3 * time.Second
 )
 
 // SubmitOptions are the optional settings of SubmitJob.
@@ -41,7 +39,7 @@ type SubmitOptions struct {
 	// this client. The spec must have ForwardStdin.
 	Stdin *io.SectionReader
 	// OutputOnly lists directories, relative to the input directory, that are uploaded without their contents.
-	// So is the output directory, if the input has it only through a link.
+	// So is the output directory, if it is in another root.
 	OutputOnly []string
 	// IsUnattended creates and marks the output directory, so that a host that sees it writes the output.
 	IsUnattended bool
@@ -51,16 +49,14 @@ type SubmitOptions struct {
 	DryRun bool
 }
 
-// SubmitJob creates a job and uploads its input, without the client's credentials and the
+// SubmitJob creates a job and uploads its input directory, spec.Roots and what their symbolic links lead to, without the client's credentials and the
 // cluster's data directory. It returns once the input is on two hosts. After an error it removes
 // the job, if a manager can be reached.
 func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions) (*gangpb.Job, error) {
 	if options.InputDirectory == "" {
 		options.InputDirectory = spec.GetWorkingDirectory()
 	}
-	// A link to a program that merely lies beside a mounted file is uploaded as a copy.
-	mounts := slices.DeleteFunc(slices.Clone(spec.GetMounts()), func(mount string) bool { return slices.Contains(spec.GetFileDirectories(), mount) })
-	packOptions := transfer.PackOptions{Exclude: c.listPrivatePaths(), Mounts: mounts, KeptLinks: spec.GetReplacedLinks(), Stdin: options.Stdin, OnProgress: options.OnProgress}
+	packOptions := transfer.PackOptions{Exclude: c.listPrivatePaths(), WorkingDirectory: spec.GetWorkingDirectory(), Stdin: options.Stdin, OnProgress: options.OnProgress}
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
 	}
@@ -68,24 +64,19 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if packOptions.OutputOnly, err = listOutputOnlyPaths(spec, options); err != nil {
 		return nil, err
 	}
+	if spec, err = c.addRoots(ctx, spec, options, &packOptions); err != nil {
+		return nil, err
+	}
 	if options.DryRun {
-		if err := transfer.CheckInput(ctx, options.InputDirectory, packOptions); err != nil {
-			return nil, err
-		}
+		err = transfer.CheckInput(ctx, options.InputDirectory, packOptions)
 	} else {
-		if spec, err = c.addSharedInputs(ctx, spec, options.InputDirectory, &packOptions); err != nil {
-			return nil, err
-		}
-		links, err := transfer.ListDirectoryLinks(ctx, options.InputDirectory, packOptions)
-		if err != nil {
-			return nil, err
-		}
-		if len(links) <= maxRecordedLinkCount {
-			spec.InputLinks = &gangpb.DirectoryLinks{Hashes: links}
-		}
+		spec, err = c.addSharedInputs(ctx, spec, options.InputDirectory, &packOptions)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if options.IsUnattended && !options.DryRun && spec.GetOutputDirectory() != "" {
-		if spec.OutputIdentities, err = delivery.MarkOutputDirectory(spec.GetOutputDirectory(), options.InputDirectory); err != nil {
+		if spec.OutputIdentities, err = delivery.MarkOutputDirectory(spec); err != nil {
 			return nil, err
 		}
 	}

@@ -270,9 +270,11 @@ type CreateJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// In order of preference. Their addresses are in job.addresses.
-	UploadHosts   []string `protobuf:"bytes,2,rep,name=upload_hosts,json=uploadHosts" json:"upload_hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UploadHosts []string `protobuf:"bytes,2,rep,name=upload_hosts,json=uploadHosts" json:"upload_hosts,omitempty"`
+	// For a dry run: the paths of the roots of the dependencies whose output has not been fetched.
+	DependencyRoots []string `protobuf:"bytes,20,rep,name=dependency_roots,json=dependencyRoots" json:"dependency_roots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateJobResponse) Reset() {
@@ -315,6 +317,13 @@ func (x *CreateJobResponse) GetJob() *Job {
 func (x *CreateJobResponse) GetUploadHosts() []string {
 	if x != nil {
 		return x.UploadHosts
+	}
+	return nil
+}
+
+func (x *CreateJobResponse) GetDependencyRoots() []string {
+	if x != nil {
+		return x.DependencyRoots
 	}
 	return nil
 }
@@ -982,10 +991,11 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"V\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x81\x01\n" +
 	"\x11CreateJobResponse\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12!\n" +
-	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\"]\n" +
+	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\x12)\n" +
+	"\x10dependency_roots\x18\x14 \x03(\tR\x0fdependencyRoots\"]\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12=\n" +

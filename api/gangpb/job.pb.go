@@ -238,14 +238,14 @@ type JobSpec struct {
 	// Set for a member of an ensemble.
 	Ensemble *Ensemble `protobuf:"bytes,61,opt,name=ensemble" json:"ensemble,omitempty"`
 	// If set, a host that sees output_directory writes the output when the job ends. The first entry
-	// is output_directory, and the others are directories that its links lead to.
+	// is output_directory, and the others are directories of roots.
 	OutputIdentities []*DirectoryIdentity `protobuf:"bytes,62,rep,name=output_identities,json=outputIdentities" json:"output_identities,omitempty"`
 	// This many consecutive ranks share a VM, which MPI sees as a node. The last VM may have fewer. 0 means 1.
 	RanksPerVm uint32 `protobuf:"varint,70,opt,name=ranks_per_vm,json=ranksPerVm" json:"ranks_per_vm,omitempty"`
 	// The digests of the input files that are stored once for all jobs of the owner. The client library
 	// sets them. A JOB_KIND_SHARED_INPUT has only its own.
 	SharedInputs [][]byte `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs" json:"shared_inputs,omitempty"`
-	// The only links through which the output is written. If it is unset, a host may name any link.
+	// Set by the third release. The only links through which the output is written. If it is unset, a host may name any link.
 	InputLinks *DirectoryLinks `protobuf:"bytes,127,opt,name=input_links,json=inputLinks" json:"input_links,omitempty"`
 	// What ranks need to reach the mounts and the job directory by other paths. Parents come first.
 	PathEntries []*PathEntry `protobuf:"bytes,140,rep,name=path_entries,json=pathEntries" json:"path_entries,omitempty"`
@@ -257,6 +257,8 @@ type JobSpec struct {
 	CopiedFiles []string `protobuf:"bytes,143,rep,name=copied_files,json=copiedFiles" json:"copied_files,omitempty"`
 	// Absolute paths of the input's links that are uploaded as links: those that the job replaces, and those to scripts that need their real path.
 	ReplacedLinks []string `protobuf:"bytes,144,rep,name=replaced_links,json=replacedLinks" json:"replaced_links,omitempty"`
+	// What the job may change besides working_directory. The client library adds what symbolic links lead to.
+	Roots         []*Root `protobuf:"bytes,160,rep,name=roots" json:"roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +510,67 @@ func (x *JobSpec) GetReplacedLinks() []string {
 	return nil
 }
 
+func (x *JobSpec) GetRoots() []*Root {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+// Root is a directory or regular file that is part of a job's state, at its true path.
+type Root struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute. In a record it has no symbolic links.
+	Path          string `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	IsFile        bool   `protobuf:"varint,2,opt,name=is_file,json=isFile" json:"is_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Root) Reset() {
+	*x = Root{}
+	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Root) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Root) ProtoMessage() {}
+
+func (x *Root) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Root.ProtoReflect.Descriptor instead.
+func (*Root) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Root) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Root) GetIsFile() bool {
+	if x != nil {
+		return x.IsFile
+	}
+	return false
+}
+
 // PathEntry is a symbolic link or an empty directory that a VM has at an absolute path, unless something else is there.
 type PathEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +583,7 @@ type PathEntry struct {
 
 func (x *PathEntry) Reset() {
 	*x = PathEntry{}
-	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +595,7 @@ func (x *PathEntry) String() string {
 func (*PathEntry) ProtoMessage() {}
 
 func (x *PathEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +608,7 @@ func (x *PathEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathEntry.ProtoReflect.Descriptor instead.
 func (*PathEntry) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PathEntry) GetPath() string {
@@ -573,7 +636,7 @@ type DirectoryLinks struct {
 
 func (x *DirectoryLinks) Reset() {
 	*x = DirectoryLinks{}
-	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +648,7 @@ func (x *DirectoryLinks) String() string {
 func (*DirectoryLinks) ProtoMessage() {}
 
 func (x *DirectoryLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +661,7 @@ func (x *DirectoryLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLinks.ProtoReflect.Descriptor instead.
 func (*DirectoryLinks) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DirectoryLinks) GetHashes() []uint64 {
@@ -620,7 +683,7 @@ type Dependency struct {
 
 func (x *Dependency) Reset() {
 	*x = Dependency{}
-	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +695,7 @@ func (x *Dependency) String() string {
 func (*Dependency) ProtoMessage() {}
 
 func (x *Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +708,7 @@ func (x *Dependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
 func (*Dependency) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Dependency) GetJob() string {
@@ -674,7 +737,7 @@ type Ensemble struct {
 
 func (x *Ensemble) Reset() {
 	*x = Ensemble{}
-	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +749,7 @@ func (x *Ensemble) String() string {
 func (*Ensemble) ProtoMessage() {}
 
 func (x *Ensemble) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +762,7 @@ func (x *Ensemble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ensemble.ProtoReflect.Descriptor instead.
 func (*Ensemble) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ensemble) GetId() string {
@@ -737,7 +800,7 @@ type DirectoryIdentity struct {
 
 func (x *DirectoryIdentity) Reset() {
 	*x = DirectoryIdentity{}
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +812,7 @@ func (x *DirectoryIdentity) String() string {
 func (*DirectoryIdentity) ProtoMessage() {}
 
 func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +825,7 @@ func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryIdentity.ProtoReflect.Descriptor instead.
 func (*DirectoryIdentity) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryIdentity) GetToken() string {
@@ -806,7 +869,7 @@ type OutputDelivery struct {
 
 func (x *OutputDelivery) Reset() {
 	*x = OutputDelivery{}
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +881,7 @@ func (x *OutputDelivery) String() string {
 func (*OutputDelivery) ProtoMessage() {}
 
 func (x *OutputDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +894,7 @@ func (x *OutputDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputDelivery.ProtoReflect.Descriptor instead.
 func (*OutputDelivery) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutputDelivery) GetState() DeliveryState {
@@ -894,7 +957,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +969,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +982,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Program) GetRankCount() uint32 {
@@ -969,7 +1032,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1044,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1057,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Owner) GetName() string {
@@ -1090,7 +1153,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1165,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1178,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Job) GetId() string {
@@ -1376,7 +1439,7 @@ type RankPlacement struct {
 
 func (x *RankPlacement) Reset() {
 	*x = RankPlacement{}
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1451,7 @@ func (x *RankPlacement) String() string {
 func (*RankPlacement) ProtoMessage() {}
 
 func (x *RankPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1464,7 @@ func (x *RankPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankPlacement.ProtoReflect.Descriptor instead.
 func (*RankPlacement) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RankPlacement) GetHost() string {
@@ -1439,7 +1502,7 @@ type HostAddress struct {
 
 func (x *HostAddress) Reset() {
 	*x = HostAddress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1514,7 @@ func (x *HostAddress) String() string {
 func (*HostAddress) ProtoMessage() {}
 
 func (x *HostAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1527,7 @@ func (x *HostAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostAddress.ProtoReflect.Descriptor instead.
 func (*HostAddress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostAddress) GetControl() string {
@@ -1503,7 +1566,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1578,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1591,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Migration) GetOperation() uint64 {
@@ -1577,7 +1640,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1652,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1665,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JobResult) GetState() JobState {
@@ -1658,7 +1721,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1733,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1746,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -1731,7 +1794,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1806,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1819,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -1861,7 +1924,7 @@ type SavedImage struct {
 
 func (x *SavedImage) Reset() {
 	*x = SavedImage{}
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1936,7 @@ func (x *SavedImage) String() string {
 func (*SavedImage) ProtoMessage() {}
 
 func (x *SavedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1949,7 @@ func (x *SavedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
 func (*SavedImage) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedImage) GetReference() []byte {
@@ -1936,7 +1999,7 @@ type SharedInput struct {
 
 func (x *SharedInput) Reset() {
 	*x = SharedInput{}
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2011,7 @@ func (x *SharedInput) String() string {
 func (*SharedInput) ProtoMessage() {}
 
 func (x *SharedInput) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2024,7 @@ func (x *SharedInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedInput.ProtoReflect.Descriptor instead.
 func (*SharedInput) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SharedInput) GetJobId() string {
@@ -1989,7 +2052,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2064,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2077,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Holder) GetHost() string {
@@ -2053,7 +2116,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2128,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2141,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobProgress) GetStepTime() *durationpb.Duration {
@@ -2157,7 +2220,7 @@ type TimeAccount struct {
 
 func (x *TimeAccount) Reset() {
 	*x = TimeAccount{}
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2232,7 @@ func (x *TimeAccount) String() string {
 func (*TimeAccount) ProtoMessage() {}
 
 func (x *TimeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2245,7 @@ func (x *TimeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
 func (*TimeAccount) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TimeAccount) GetProductiveSeconds() float64 {
@@ -2271,7 +2334,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2346,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2359,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2373,7 +2436,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd9\n" +
 	"\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
@@ -2410,7 +2473,11 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10file_directories\x18\x8d\x01 \x03(\tR\x0ffileDirectories\x12*\n" +
 	"\x10data_directories\x18\x8e\x01 \x03(\tR\x0fdataDirectories\x12\"\n" +
 	"\fcopied_files\x18\x8f\x01 \x03(\tR\vcopiedFiles\x12&\n" +
-	"\x0ereplaced_links\x18\x90\x01 \x03(\tR\rreplacedLinks\"F\n" +
+	"\x0ereplaced_links\x18\x90\x01 \x03(\tR\rreplacedLinks\x12$\n" +
+	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\"3\n" +
+	"\x04Root\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
+	"\ais_file\x18\x02 \x01(\bR\x06isFile\"F\n" +
 	"\tPathEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12%\n" +
 	"\x0esymlink_target\x18\x02 \x01(\tR\rsymlinkTarget\"(\n" +
@@ -2622,104 +2689,106 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_gangpb_job_proto_goTypes = []any{
 	(DeliveryState)(0),            // 0: gang.v1.DeliveryState
 	(JobKind)(0),                  // 1: gang.v1.JobKind
 	(JobState)(0),                 // 2: gang.v1.JobState
 	(*JobSpec)(nil),               // 3: gang.v1.JobSpec
-	(*PathEntry)(nil),             // 4: gang.v1.PathEntry
-	(*DirectoryLinks)(nil),        // 5: gang.v1.DirectoryLinks
-	(*Dependency)(nil),            // 6: gang.v1.Dependency
-	(*Ensemble)(nil),              // 7: gang.v1.Ensemble
-	(*DirectoryIdentity)(nil),     // 8: gang.v1.DirectoryIdentity
-	(*OutputDelivery)(nil),        // 9: gang.v1.OutputDelivery
-	(*Program)(nil),               // 10: gang.v1.Program
-	(*Owner)(nil),                 // 11: gang.v1.Owner
-	(*Job)(nil),                   // 12: gang.v1.Job
-	(*RankPlacement)(nil),         // 13: gang.v1.RankPlacement
-	(*HostAddress)(nil),           // 14: gang.v1.HostAddress
-	(*Migration)(nil),             // 15: gang.v1.Migration
-	(*JobResult)(nil),             // 16: gang.v1.JobResult
-	(*Generation)(nil),            // 17: gang.v1.Generation
-	(*Checkpoint)(nil),            // 18: gang.v1.Checkpoint
-	(*SavedImage)(nil),            // 19: gang.v1.SavedImage
-	(*SharedInput)(nil),           // 20: gang.v1.SharedInput
-	(*Holder)(nil),                // 21: gang.v1.Holder
-	(*JobProgress)(nil),           // 22: gang.v1.JobProgress
-	(*TimeAccount)(nil),           // 23: gang.v1.TimeAccount
-	(*Event)(nil),                 // 24: gang.v1.Event
-	nil,                           // 25: gang.v1.Job.AddressesEntry
-	nil,                           // 26: gang.v1.Event.NumbersEntry
-	nil,                           // 27: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*WarningSignal)(nil),         // 29: gang.v1.WarningSignal
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
-	(*Cause)(nil),                 // 31: gang.v1.Cause
-	(*JobSignal)(nil),             // 32: gang.v1.JobSignal
-	(*StepHistory)(nil),           // 33: gang.v1.StepHistory
+	(*Root)(nil),                  // 4: gang.v1.Root
+	(*PathEntry)(nil),             // 5: gang.v1.PathEntry
+	(*DirectoryLinks)(nil),        // 6: gang.v1.DirectoryLinks
+	(*Dependency)(nil),            // 7: gang.v1.Dependency
+	(*Ensemble)(nil),              // 8: gang.v1.Ensemble
+	(*DirectoryIdentity)(nil),     // 9: gang.v1.DirectoryIdentity
+	(*OutputDelivery)(nil),        // 10: gang.v1.OutputDelivery
+	(*Program)(nil),               // 11: gang.v1.Program
+	(*Owner)(nil),                 // 12: gang.v1.Owner
+	(*Job)(nil),                   // 13: gang.v1.Job
+	(*RankPlacement)(nil),         // 14: gang.v1.RankPlacement
+	(*HostAddress)(nil),           // 15: gang.v1.HostAddress
+	(*Migration)(nil),             // 16: gang.v1.Migration
+	(*JobResult)(nil),             // 17: gang.v1.JobResult
+	(*Generation)(nil),            // 18: gang.v1.Generation
+	(*Checkpoint)(nil),            // 19: gang.v1.Checkpoint
+	(*SavedImage)(nil),            // 20: gang.v1.SavedImage
+	(*SharedInput)(nil),           // 21: gang.v1.SharedInput
+	(*Holder)(nil),                // 22: gang.v1.Holder
+	(*JobProgress)(nil),           // 23: gang.v1.JobProgress
+	(*TimeAccount)(nil),           // 24: gang.v1.TimeAccount
+	(*Event)(nil),                 // 25: gang.v1.Event
+	nil,                           // 26: gang.v1.Job.AddressesEntry
+	nil,                           // 27: gang.v1.Event.NumbersEntry
+	nil,                           // 28: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*WarningSignal)(nil),         // 30: gang.v1.WarningSignal
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 32: gang.v1.Cause
+	(*JobSignal)(nil),             // 33: gang.v1.JobSignal
+	(*StepHistory)(nil),           // 34: gang.v1.StepHistory
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	1,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
-	10, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	28, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	28, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	29, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
-	6,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
-	7,  // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
-	8,  // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
-	5,  // 8: gang.v1.JobSpec.input_links:type_name -> gang.v1.DirectoryLinks
-	4,  // 9: gang.v1.JobSpec.path_entries:type_name -> gang.v1.PathEntry
-	0,  // 10: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	3,  // 11: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	11, // 12: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	2,  // 13: gang.v1.Job.state:type_name -> gang.v1.JobState
-	13, // 14: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	18, // 15: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	15, // 16: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	30, // 17: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	30, // 18: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	30, // 19: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	16, // 20: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	22, // 21: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	25, // 22: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	23, // 23: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	30, // 24: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	18, // 25: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	31, // 26: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	32, // 27: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	30, // 28: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	9,  // 29: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	20, // 30: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	33, // 31: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	2,  // 32: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	31, // 33: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	17, // 34: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	19, // 35: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	19, // 36: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	19, // 37: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	19, // 38: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	19, // 39: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	30, // 40: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	30, // 41: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	28, // 42: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	23, // 43: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	21, // 44: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	19, // 45: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	28, // 46: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	28, // 47: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	28, // 48: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	23, // 49: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	30, // 50: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	26, // 51: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	27, // 52: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	31, // 53: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	14, // 54: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	11, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
+	29, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	29, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	30, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	7,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
+	8,  // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
+	9,  // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
+	6,  // 8: gang.v1.JobSpec.input_links:type_name -> gang.v1.DirectoryLinks
+	5,  // 9: gang.v1.JobSpec.path_entries:type_name -> gang.v1.PathEntry
+	4,  // 10: gang.v1.JobSpec.roots:type_name -> gang.v1.Root
+	0,  // 11: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	3,  // 12: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	12, // 13: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	2,  // 14: gang.v1.Job.state:type_name -> gang.v1.JobState
+	14, // 15: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	19, // 16: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	16, // 17: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	31, // 18: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	31, // 19: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	31, // 20: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	17, // 21: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	23, // 22: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	26, // 23: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	24, // 24: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	31, // 25: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	19, // 26: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	32, // 27: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	33, // 28: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	31, // 29: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	10, // 30: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	21, // 31: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	34, // 32: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	2,  // 33: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	32, // 34: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	18, // 35: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	20, // 36: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	20, // 37: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	20, // 38: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	20, // 39: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	20, // 40: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	31, // 41: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	31, // 42: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	29, // 43: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	24, // 44: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	22, // 45: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 46: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	29, // 47: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	29, // 48: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	29, // 49: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	24, // 50: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	31, // 51: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	27, // 52: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	28, // 53: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	32, // 54: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	15, // 55: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -2736,7 +2805,7 @@ func file_api_gangpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

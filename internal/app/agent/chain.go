@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"syscall"
 
 	"google.golang.org/grpc/codes"
@@ -35,11 +36,11 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 			defer output.Close()
 			return read(output)
 		}
-		overlays[index] = jobfs.Overlay{ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory}
+		overlays[index] = jobfs.Overlay{ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory, WorkingDirectory: path.Clean(earlier.Spec.GetWorkingDirectory())}
 	}
-	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil}
+	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory)}
 	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.OverlayInput(ctx, input, overlays, w, options) })
-	if errors.Is(err, transfer.ErrInputTooLarge) {
+	if errors.Is(err, transfer.ErrInputTooLarge) || errors.Is(err, jobfs.ErrInputLost) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if err != nil {

@@ -91,7 +91,7 @@ func (s *jobDataService) PutFile(stream grpc.ClientStreamingServer[gangpb.PutFil
 		return err
 	}
 	err = s.worker.UseDirectory(ctx, &gangpb.JobIncarnation{JobId: job.Id, Incarnation: header.Incarnation}, func(mountPath string, beginCommit func() error) error {
-		return delivery.PutFile(ctx, mountPath, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data}, beginCommit)
+		return delivery.PutFile(ctx, mountPath, job.Spec, header, &uploadReader[*gangpb.PutFileRequest]{receive: stream.Recv, data: header.Data}, beginCommit)
 	})
 	if err != nil {
 		return err

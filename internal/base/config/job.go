@@ -54,6 +54,8 @@ type Job struct {
 	After []string
 	// WorkingDirectory applies to the programs that have none of their own. A relative one starts at InputDirectory.
 	WorkingDirectory string
+	// WrittenPaths has the directories and files that the job may change besides its input directory.
+	WrittenPaths []string
 	// OutputOnly has the directories of the input whose contents are not uploaded.
 	OutputOnly []string
 	// The next three are set only by job files.
@@ -86,6 +88,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&j.OutputDirectory, "output", j.OutputDirectory, "`directory` that receives the files that the job changed")
 	flags.StringVar(&j.WorkingDirectory, "wdir", j.WorkingDirectory, "`directory` in which the program starts, relative to the input directory (also -wdir, --chdir)")
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
+	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
 	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")

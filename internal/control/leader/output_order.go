@@ -19,6 +19,9 @@ func listOutputPaths(spec *gangpb.JobSpec) []string {
 	for _, identity := range spec.GetOutputIdentities() {
 		paths = append(paths, identity.GetRealPath())
 	}
+	for _, root := range spec.GetRoots() {
+		paths = append(paths, root.GetPath())
+	}
 	return slices.DeleteFunc(paths, func(name string) bool { return !path.IsAbs(name) })
 }
 

@@ -71,7 +71,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		return nil, err
 	}
 	if request.GetDryRun() {
-		return &gangpb.CreateJobResponse{Job: record.GetJob()}, nil
+		return &gangpb.CreateJobResponse{Job: record.GetJob(), DependencyRoots: c.listDependencyRoots(spec)}, nil
 	}
 	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)

@@ -170,6 +170,9 @@ func validateGuestStrings(spec *gangpb.JobSpec) error {
 	if len(spec.GetMounts()) > MaxMountCount {
 		return fmt.Errorf("it has %d mounts, above the limit of %d", len(spec.GetMounts()), MaxMountCount)
 	}
+	if err := validateRoots(spec); err != nil {
+		return err
+	}
 	for _, entry := range spec.GetPathEntries() {
 		if !path.IsAbs(entry.GetPath()) || containsNUL(entry.GetPath()+entry.GetSymlinkTarget()) {
 			return fmt.Errorf("path entry %q is not an absolute path", entry.GetPath())

@@ -67,7 +67,7 @@ func abbreviateSpecs(views []*gangpb.Job) {
 		}
 		program.Arguments = []string{program.GetPath(), "..."}
 		spec.PathEntries, spec.FileDirectories, spec.DataDirectories, spec.CopiedFiles, spec.ReplacedLinks = nil, nil, nil, nil, nil
-		spec.Programs, spec.Mounts, spec.After, spec.OutputIdentities = []*gangpb.Program{program}, nil, nil, nil
+		spec.Programs, spec.Mounts, spec.Roots, spec.After, spec.OutputIdentities = []*gangpb.Program{program}, nil, nil, nil, nil
 		spec.WorkingDirectory, spec.OutputDirectory = truncateText(spec.GetWorkingDirectory(), maxReasonLength), truncateText(spec.GetOutputDirectory(), maxReasonLength)
 		view.Spec = spec
 	}

@@ -36,7 +36,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		CopiedFiles:       job.Spec.CopiedFiles,
 		AwaitsStreams:     true,
 		TemporaryBytes:    job.Spec.MemoryBytesPerRank,
-		Mounts:            []sandbox.Mount{{Source: source, Target: job.Spec.WorkingDirectory, Writable: true}},
+		Mounts:            listRootMounts(job.Spec, source),
 	}
 	for _, entry := range job.Spec.PathEntries {
 		config.PathEntries = append(config.PathEntries, sandbox.PathEntry{Path: entry.GetPath(), SymlinkTarget: entry.GetSymlinkTarget()})
@@ -58,7 +58,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 			}
 			path = resolved // On this host it is a link that leads out of directory.
 		}
-		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) {
+		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) && !isInRoot(job.Spec, resolved) {
 			// A guest has no capabilities, but root may name any path, such as one in a user's home under sudo.
 			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: config.UID != 0})
 		}

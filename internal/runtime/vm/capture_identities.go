@@ -38,7 +38,7 @@ func readDescriptorIdentity(pid int, number int32) (fileview.Identity, error) {
 
 // readPathIdentity returns false for a path that is missing, or leads through the job directory.
 func (vm *VM) readPathIdentity(root handle, path string) (fileview.Identity, bool) {
-	if job := vm.config.JobDirectory; job != "" && strings.HasPrefix(path, filepath.Clean(job)+"/") {
+	if vm.paths.leadsThroughJobDirectory(path, vm.config.JobDirectory) {
 		return fileview.Identity{}, false
 	}
 	file, err := root.openBelow(path, unix.O_PATH, 0)

@@ -14,11 +14,12 @@ import (
 
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 // JobFile is a file of the job directory that a restore opens.
 type JobFile struct {
-	// Path is relative to Config.JobDirectory, and empty for that directory.
+	// Path is relative to the file system of Config.JobDirectory, and empty for that directory.
 	Path  string
 	Inode uint64
 	// RequiredAccess has the R_OK and W_OK bits of the open mode, and X_OK for a running program.
@@ -26,13 +27,16 @@ type JobFile struct {
 	// FileType has the S_IFMT bits of a file that may no longer exist: a directory, a named pipe,
 	// a file that is opened with O_PATH, or one that is mapped in a precopy.
 	FileType uint32
-	// Ancestors holds the inodes above a directory, from its parent on and without the root.
+	// Ancestors holds the inodes above a directory, from its parent on and without Config.JobDirectory.
 	Ancestors []uint64
 	// Size is the current size, and IsResized means that it has changed since the previous Load.
 	Size      uint64
 	IsResized bool
 	IsMapped  bool
 }
+
+// jobDirectoryInode is the inode number of the top of a FUSE file system.
+const jobDirectoryInode = 1
 
 // accessBits maps the access mode of open to the bits of access.
 var accessBits = map[uint32]uint32{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
@@ -48,19 +52,44 @@ func newJobFileKey(file *vmpb.File, flags uint32) jobFileKey {
 	return jobFileKey{path: string(file.Path), inode: file.Inode, accessMode: flags & unix.O_ACCMODE}
 }
 
+// addJobRoots classifies the mounts of further parts of the job directory.
+func (c pathClassifier) addJobRoots(config Config) pathClassifier {
+	for _, mount := range config.Sandbox.Mounts {
+		if mount.Subpath != "" {
+			c[filepath.Clean(mount.Target)] = classJob
+		}
+	}
+	return c
+}
+
+// leadsThroughJobDirectory reports whether path is in a root, or below a mount point there. It is false for jobDirectory itself.
+func (c pathClassifier) leadsThroughJobDirectory(path, jobDirectory string) bool {
+	if path == filepath.Clean(jobDirectory) {
+		path = filepath.Dir(path)
+	}
+	for ; len(path) > 1; path = filepath.Dir(path) {
+		if c[path] == classJob {
+			return true
+		}
+	}
+	return false
+}
+
 // describeJobFile sends no request to the file system, because the kernel resolves ".." itself.
 func describeJobFile(reference fileReference, path, mountPoint string) (*vmpb.File, error) {
 	file := &vmpb.File{Kind: vmpb.File_KIND_JOB, Path: []byte(path), Inode: reference.key.inode, FileType: reference.mode & unix.S_IFMT}
 	if file.FileType != unix.S_IFDIR {
 		return file, nil
 	}
-	for ancestor := reference.procPath; len(file.Ancestors) < strings.Count(path[len(mountPoint):], "/")-1; {
+	for ancestor, depth := reference.procPath, strings.Count(path[len(mountPoint):], "/"); depth > 0; depth-- {
 		ancestor += "/.."
 		var stat unix.Statx_t
 		if err := unix.Statx(unix.AT_FDCWD, ancestor, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat); err != nil {
 			return nil, &os.PathError{Op: "statx", Path: ancestor, Err: err}
 		}
-		file.Ancestors = append(file.Ancestors, stat.Ino)
+		if stat.Ino != jobDirectoryInode {
+			file.Ancestors = append(file.Ancestors, stat.Ino)
+		}
 	}
 	return file, nil
 }
@@ -96,13 +125,20 @@ func listFileUses(state *vmpb.State, kind vmpb.File_Kind) (uses []fileUse) {
 	return uses
 }
 
+func getJobPath(directory, guestPath string) string {
+	if guestPath == directory {
+		return ""
+	}
+	return dirformat.GetJobPath(directory, guestPath)
+}
+
 // listJobFiles returns the files of the job directory that the restore opens, with their saved paths.
 func listJobFiles(state *vmpb.State, directory string) map[jobFileKey]JobFile {
 	files := map[jobFileKey]JobFile{}
 	add := func(use fileUse, fileType uint32) {
 		key := newJobFileKey(use.file, use.flags)
 		files[key] = JobFile{
-			Path: strings.TrimPrefix(strings.TrimPrefix(key.path, directory), "/"), Inode: key.inode, Ancestors: use.file.Ancestors,
+			Path: getJobPath(directory, key.path), Inode: key.inode, Ancestors: use.file.Ancestors,
 			RequiredAccess: files[key].RequiredAccess | use.requiredAccess, FileType: cmp.Or(fileType, files[key].FileType), Size: math.MaxInt64,
 		}
 	}
@@ -155,7 +191,7 @@ func (r *Restoration) resolveJobFiles(ctx context.Context) error {
 	}
 	var batch ptrace.Batch
 	for index, file := range files {
-		path := filepath.Join(directory, file.Path)
+		path := dirformat.GetTruePath(directory, file.Path)
 		r.files.jobPaths[keys[index]], r.files.jobSizes[file.Inode] = path, file.Size
 		if file.IsResized { // A mapping that the previous Load made would end at the size that the kernel saw then.
 			batch.AllowSplit()

@@ -184,7 +184,7 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 	config.Watchdog.AddSandbox(box.GetInitPID())
 	return &VM{
 		view:   fileview.View{ReleaseTracees: config.Watchdog.ReleaseTracees},
-		config: config, sandbox: box, paths: newPathClassifier(config), exited: make(chan struct{}),
+		config: config, sandbox: box, paths: newPathClassifier(config).addJobRoots(config), exited: make(chan struct{}),
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}

@@ -18,15 +18,16 @@ import (
 const (
 	// A directory's token is in tokenAttribute or, if it cannot have that, in the file tokenFileName.
 	// It is never removed, because all jobs that write there share it.
-	tokenAttribute = "user.gang.directory"
-	tokenFileName  = ".gang-directory"
-	maxTokenLength = 64
-	maxLinkCount   = 64
+	tokenAttribute     = "user.gang.directory"
+	tokenFileName      = ".gang-directory"
+	maxTokenLength     = 64
+	maxMarkedRootCount = 64
 )
 
-// MarkOutputDirectory creates outputDirectory, and returns the value for JobSpec.OutputIdentities. That
-// includes the directories on other file systems to which both it and inputDirectory have a link.
-func MarkOutputDirectory(outputDirectory, inputDirectory string) ([]*gangpb.DirectoryIdentity, error) {
+// MarkOutputDirectory creates the output directory of spec, and returns the value for its OutputIdentities. That
+// includes the directories of the roots on other file systems.
+func MarkOutputDirectory(spec *gangpb.JobSpec) ([]*gangpb.DirectoryIdentity, error) {
+	outputDirectory := spec.GetOutputDirectory()
 	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
 		return nil, err
 	}
@@ -36,16 +37,19 @@ func MarkOutputDirectory(outputDirectory, inputDirectory string) ([]*gangpb.Dire
 	}
 	identity.RealPath, _ = filepath.EvalSymlinks(outputDirectory) // Without it, outputs are ordered by their given paths.
 	identities := []*gangpb.DirectoryIdentity{identity}
-	// A link that stays unmarked only leaves the output to a client.
-	_ = fs.WalkDir(os.DirFS(inputDirectory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if link := filepath.Join(outputDirectory, name); err == nil && entry.Type() == fs.ModeSymlink && len(identities) <= maxLinkCount && !isSameFileSystem(link, outputDirectory) {
-			if identity, err := markDirectory(link); err == nil {
-				identity.RealPath, _ = filepath.EvalSymlinks(link)
-				identities = append(identities, identity)
-			}
+	isSeen := map[string]bool{}
+	for _, root := range ListRoots(spec) {
+		directory := root.GetDirectory()
+		if isSeen[directory] || len(identities) > maxMarkedRootCount || unix.Access(root.Path, unix.W_OK) != nil || isSameFileSystem(directory, outputDirectory) {
+			continue
 		}
-		return nil
-	})
+		isSeen[directory] = true
+		// A root that stays unmarked only leaves the output to a client.
+		if identity, err := markDirectory(directory); err == nil {
+			identity.RealPath = directory
+			identities = append(identities, identity)
+		}
+	}
 	return identities, nil
 }
 

@@ -1,10 +1,12 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,12 +23,25 @@ func AcquireLease(ctx context.Context, job *gangpb.Job, directory string, onProg
 	return transfer.AcquireLease(ctx, directory, fmt.Sprintf("%x", digest[:12]), onProgress)
 }
 
-// BuildApplyOptions returns the options with which this process writes the output of job.
-func BuildApplyOptions(job *gangpb.Job) transfer.ApplyOptions {
+// ListRoots returns the roots of spec.
+func ListRoots(spec *gangpb.JobSpec) (roots []transfer.Root) {
+	for _, root := range spec.GetRoots() {
+		roots = append(roots, transfer.Root{Path: root.GetPath(), IsFile: root.GetIsFile()})
+	}
+	return roots
+}
+
+// BuildApplyOptions returns the options with which this process writes the output of job to directory. Only a transfer to the
+// job's own output directory writes the other roots at their true paths, so the lease of that directory covers them.
+func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions {
 	options := transfer.ApplyOptions{
-		SubmitTime: job.GetSubmitTime().AsTime(),
-		IsFinal:    job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED,
-		IsOwner:    int(job.GetOwner().GetUid()) == os.Geteuid() && int(job.GetOwner().GetGid()) == os.Getegid(),
+		WorkingDirectory: filepath.Clean(job.GetSpec().GetWorkingDirectory()),
+		SubmitTime:       job.GetSubmitTime().AsTime(),
+		IsFinal:          job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED,
+		IsOwner:          int(job.GetOwner().GetUid()) == os.Geteuid() && int(job.GetOwner().GetGid()) == os.Getegid(),
+	}
+	if isSameDirectory(directory, cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())) {
+		options.Roots = ListRoots(job.GetSpec())
 	}
 	if endTime := job.GetUnconfirmedOutputTime(); endTime != nil {
 		options.KeepsOutputBefore = endTime.AsTime().Add(maxClockOffset)
@@ -40,4 +55,10 @@ func BuildApplyOptions(job *gangpb.Job) transfer.ApplyOptions {
 		options.KeepsOutputAfter = job.GetCheckpoint().GetCutTime().AsTime()
 	}
 	return options
+}
+
+func isSameDirectory(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }

@@ -34,7 +34,7 @@ func newJob(t *testing.T) *gangpb.Job {
 	}
 	spec := &gangpb.JobSpec{OutputDirectory: filepath.Join(parent, "results")}
 	var err error
-	spec.OutputIdentities, err = MarkOutputDirectory(spec.OutputDirectory, t.TempDir())
+	spec.OutputIdentities, err = MarkOutputDirectory(spec)
 	check(t, err)
 	check(t, os.Chown(spec.OutputDirectory, int(owner.Uid), int(owner.Gid)))
 	return &gangpb.Job{Owner: owner, Spec: spec}
@@ -91,7 +91,7 @@ func TestAnotherDirectoryAtThePathIsRefused(t *testing.T) {
 	expectRefusal(t, job, "no such file")
 	check(t, os.Mkdir(directory, 0o777))
 	expectRefusal(t, job, "is not the directory")
-	_, err := MarkOutputDirectory(directory, t.TempDir())
+	_, err := MarkOutputDirectory(job.Spec)
 	check(t, err)
 	expectRefusal(t, job, "is not the directory")
 }
@@ -100,7 +100,7 @@ func TestPutFileStaysWithinTheDirectory(t *testing.T) {
 	directory, outside := t.TempDir(), t.TempDir()
 	check(t, os.Symlink(outside, filepath.Join(directory, "link")))
 	for name, sizeBytes := range map[string]uint64{"link/file": 4, "../file": 4, "truncated": 5} {
-		if err := PutFile(t.Context(), directory, &gangpb.PutFileRequest{Path: []byte(name), SizeBytes: sizeBytes}, strings.NewReader("text"), func() error { return nil }); err == nil {
+		if err := PutFile(t.Context(), directory, &gangpb.JobSpec{WorkingDirectory: directory}, &gangpb.PutFileRequest{Path: []byte(name), SizeBytes: sizeBytes}, strings.NewReader("text"), func() error { return nil }); err == nil {
 			t.Errorf("%s was written", name)
 		}
 	}
@@ -112,7 +112,7 @@ func TestPutFileStaysWithinTheDirectory(t *testing.T) {
 func TestPutFileAppearsOnlyIfItsCommitIsAdmitted(t *testing.T) {
 	for refusal, expectedCount := range map[error]int{nil: 1, os.ErrClosed: 0} {
 		directory := t.TempDir()
-		err := PutFile(t.Context(), directory, &gangpb.PutFileRequest{Path: []byte("empty")}, strings.NewReader(""), func() error { return refusal })
+		err := PutFile(t.Context(), directory, &gangpb.JobSpec{WorkingDirectory: directory}, &gangpb.PutFileRequest{Path: []byte("empty")}, strings.NewReader(""), func() error { return refusal })
 		if entries, _ := os.ReadDir(directory); !errors.Is(err, refusal) || len(entries) != expectedCount {
 			t.Errorf("error is %v and the directory has %v, expected %v and %d entries", err, entries, refusal, expectedCount)
 		}

@@ -96,15 +96,15 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 	if _, err := protodelim.MarshalTo(os.Stdout, &gangpb.DownloadOutputRequest{RestoredInputs: restoredInputs}); err != nil {
 		return summary, err
 	}
-	options := BuildApplyOptions(job)
+	options := BuildApplyOptions(job, directory)
 	options.MayLackGroups = true
-	options.CheckLink = func(link string) error {
-		if !isSameFileSystem(link, directory) {
-			if err := checkIdentity(link, identities); err != nil {
+	options.CheckDirectory = func(other string) error {
+		if !isSameFileSystem(other, directory) {
+			if err := checkIdentity(other, identities); err != nil {
 				return err
 			}
 		}
-		return checkRootOwnership(link)
+		return checkRootOwnership(other)
 	}
 	return lease.ApplyChanges(ctx, stdin, options)
 }

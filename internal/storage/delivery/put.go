@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,9 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
@@ -21,12 +26,15 @@ const commitMarker = "\n"
 // PutFile atomically creates or replaces the file that header describes below mountPath. A child process
 // does so, because the process that serves a job directory must not access it. The file appears only if beginCommit,
 // which follows the last read of contents, succeeds.
-func PutFile(ctx context.Context, mountPath string, header *gangpb.PutFileRequest, contents io.Reader, beginCommit func() error) error {
+func PutFile(ctx context.Context, mountPath string, spec *gangpb.JobSpec, header *gangpb.PutFileRequest, contents io.Reader, beginCommit func() error) error {
 	argument, err := encodeArgument(&gangpb.PutFileRequest{Incarnation: header.GetIncarnation(), Path: header.GetPath(), Mode: header.GetMode(), SizeBytes: header.GetSizeBytes()})
 	if err != nil {
 		return err
 	}
 	_, err = runChild(ctx, []string{fileWriterName, argument, mountPath}, nil, func(w io.Writer) error {
+		if _, err := protodelim.MarshalTo(w, &gangpb.JobSpec{WorkingDirectory: spec.GetWorkingDirectory(), Roots: spec.GetRoots(), PathEntries: spec.GetPathEntries()}); err != nil {
+			return err
+		}
 		if _, err := io.CopyN(w, contents, int64(header.GetSizeBytes())); err != nil {
 			return err
 		}
@@ -44,6 +52,10 @@ func runFileWriter(arguments []string) error {
 	if err := decodeArgument(arguments[0], header); err != nil {
 		return err
 	}
+	stdin, spec := bufio.NewReader(os.Stdin), &gangpb.JobSpec{}
+	if err := unlimitedMessages.UnmarshalFrom(stdin, spec); err != nil {
+		return err
+	}
 	// The root keeps the job's symbolic links from leading to the host's files.
 	root, err := os.OpenRoot(arguments[1])
 	if err != nil {
@@ -58,13 +70,17 @@ func runFileWriter(arguments []string) error {
 			_ = root.Remove(name)
 		}
 	}
-	name, temporaryName := string(header.GetPath()), prefix+rand.Text()
+	name, err := resolveDestination(root, spec, string(header.GetPath()))
+	if err != nil {
+		return err
+	}
+	temporaryName := prefix + rand.Text()
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	if _, err = io.CopyN(file, os.Stdin, int64(header.GetSizeBytes())); err == nil {
-		_, err = io.CopyN(io.Discard, os.Stdin, int64(len(commitMarker)))
+	if _, err = io.CopyN(file, stdin, int64(header.GetSizeBytes())); err == nil {
+		_, err = io.CopyN(io.Discard, stdin, int64(len(commitMarker)))
 	}
 	if err = errors.Join(err, file.Chmod(fs.FileMode(header.GetMode()).Perm()), file.Close()); err == nil {
 		err = root.MkdirAll(path.Dir(name), 0o755)
@@ -76,4 +92,24 @@ func runFileWriter(arguments []string) error {
 		_ = root.Remove(temporaryName)
 	}
 	return err
+}
+
+// resolveDestination returns the job path of name, with the links in its directory resolved as a guest resolves them.
+func resolveDestination(root *os.Root, spec *gangpb.JobSpec, name string) (string, error) {
+	workingDirectory := path.Clean(spec.GetWorkingDirectory())
+	directory := pathname.Resolver{ReadLink: func(link string) (string, error) {
+		for _, entry := range spec.GetPathEntries() {
+			if entry.GetPath() == link && entry.GetSymlinkTarget() != "" {
+				return entry.GetSymlinkTarget(), nil
+			}
+		}
+		return root.Readlink(dirformat.GetJobPath(workingDirectory, link))
+	}}.Resolve(workingDirectory + "/" + path.Dir(name))
+	if !pathname.IsWithin(directory, workingDirectory) &&
+		!slices.ContainsFunc(spec.GetRoots(), func(other *gangpb.Root) bool {
+			return !other.GetIsFile() && pathname.IsWithin(directory, other.GetPath())
+		}) {
+		return "", fmt.Errorf("%s leads to a directory that the job cannot change", path.Dir(name))
+	}
+	return path.Join(dirformat.GetJobPath(workingDirectory, directory), path.Base(name)), nil
 }

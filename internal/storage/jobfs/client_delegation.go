@@ -42,6 +42,9 @@ func (c *connection) createLeased(request *jobfspb.Request) *jobfspb.Attributes 
 	c.leases.nextInode++
 	c.leases.spareInodeCount--
 	attributes := &jobfspb.Attributes{Inode: create.Inode, Mode: create.Mode, LinkCount: 1, Version: 1, AccessTime: now, ModificationTime: now, ChangeTime: now}
+	if directory.attributes.Mode&unix.S_ISGID != 0 {
+		attributes.GroupId = directory.attributes.GroupId
+	}
 	c.leases.inodes[create.Inode] = &leasedInode{attributes: attributes, isExclusive: true}
 	directory.entries[name] = create.Inode
 	directory.attributes = copyModified(directory.attributes, now)
@@ -80,7 +83,7 @@ func (c *connection) resizeLeased(mount, inode, size uint64, requiredAccess uint
 
 func copyModified(previous *jobfspb.Attributes, now int64) *jobfspb.Attributes {
 	return &jobfspb.Attributes{
-		Inode: previous.Inode, Mode: previous.Mode, LinkCount: previous.LinkCount, Size: previous.Size, Version: previous.Version,
+		Inode: previous.Inode, Mode: previous.Mode, GroupId: previous.GroupId, LinkCount: previous.LinkCount, Size: previous.Size, Version: previous.Version,
 		AccessTime: previous.AccessTime, ModificationTime: now, ChangeTime: now,
 	}
 }

@@ -160,7 +160,7 @@ func (c *connection) recordWriteLocked(file *localFile, write fileWrite, id, pre
 			version++
 		}
 		leased.attributes = &jobfspb.Attributes{
-			Inode: previous.Inode, Mode: previous.Mode, LinkCount: previous.LinkCount, AccessTime: previous.AccessTime,
+			Inode: previous.Inode, Mode: previous.Mode, GroupId: previous.GroupId, LinkCount: previous.LinkCount, AccessTime: previous.AccessTime,
 			Size: max(previous.Size, written.end), Version: version, ModificationTime: write.time, ChangeTime: write.time,
 		}
 	}

@@ -76,7 +76,10 @@ func check(err error) {
 // testJob is a server with one client for each host.
 type testJob struct {
 	directory string
-	image     *sparsetest.Image
+	// workingDirectory and roots are those of the job's spec.
+	workingDirectory string
+	roots            []transfer.Root
+	image            *sparsetest.Image
 	// volumeImages belong to image.
 	volumeImages []*sparsetest.Image
 	server       *Server
@@ -94,6 +97,7 @@ type testJob struct {
 }
 
 func packAndImport(directory string, options transfer.PackOptions) *sparsetest.Image {
+	options.Roots = must(transfer.FindRoots(context.Background(), directory, transfer.RootRequest{}, options)).Roots
 	var stream bytes.Buffer
 	check(transfer.PackInput(context.Background(), directory, &stream, options))
 	writer := sparsetest.NewWriter(nil)
@@ -101,10 +105,14 @@ func packAndImport(directory string, options transfer.PackOptions) *sparsetest.I
 	return writer.Finish()
 }
 
-func exportAndApply(image sparse.Reader, outputDirectory string) transfer.Summary {
+func exportAndApply(image sparse.Reader, outputDirectory string, roots ...transfer.Root) transfer.Summary {
 	var stream bytes.Buffer
 	check(ExportChanges(context.Background(), image, &stream))
-	return must(transfer.ApplyChanges(context.Background(), &stream, outputDirectory))
+	return must(transfer.ApplyChanges(context.Background(), &stream, outputDirectory, roots...))
+}
+
+func (j *testJob) applyOutput(outputDirectory string) transfer.Summary {
+	return exportAndApply(j.mergeImages(), outputDirectory, j.roots...)
 }
 
 func startJob(t testing.TB, inputDirectory string) *testJob {
@@ -113,6 +121,7 @@ func startJob(t testing.TB, inputDirectory string) *testJob {
 		t.Skip("mounting needs root and /dev/fuse")
 	}
 	j := &testJob{directory: t.TempDir(), image: packAndImport(inputDirectory, transfer.PackOptions{}), failures: make(chan error, 64), fatalErrors: make(chan error, 64)}
+	j.workingDirectory, j.roots = inputDirectory, must(transfer.FindRoots(context.Background(), inputDirectory, transfer.RootRequest{}, transfer.PackOptions{})).Roots
 	j.startServer()
 	j.watchdog = time.AfterFunc(hangTimeout, func() {
 		t.Errorf("the server received no request for %s", hangTimeout)

@@ -39,6 +39,9 @@ type pathContents struct {
 	source *fileSource
 	// isDirect means that the new job names the author as a dependency.
 	isDirect bool
+	// lostInput is set if entry is nil because lostBy, a member of an ensemble of the second release, kept no original of that file.
+	lostInput *jobfspb.Entry
+	lostBy    string
 }
 
 // pathChange is jobfspb.InheritedChange in memory.
@@ -46,6 +49,7 @@ type pathChange struct {
 	pathContents
 	modeAuthor, timeAuthor uint64
 	mode                   uint32
+	groupID                *uint32
 	modificationTime       int64
 	baseFingerprints       []uint64
 }
@@ -58,7 +62,7 @@ func newChainHistory() *chainHistory {
 func decodePathChange(saved *jobfspb.InheritedChange) *pathChange {
 	return &pathChange{
 		pathContents: pathContents{contentsAuthor: saved.ContentsAuthor}, baseFingerprints: saved.BaseFingerprints,
-		modeAuthor: saved.ModeAuthor, mode: saved.Mode, timeAuthor: saved.TimeAuthor, modificationTime: saved.ModificationTime,
+		modeAuthor: saved.ModeAuthor, mode: saved.Mode, groupID: saved.GroupId, timeAuthor: saved.TimeAuthor, modificationTime: saved.ModificationTime,
 	}
 }
 
@@ -68,7 +72,7 @@ func (h *chainHistory) encodeInto(manifest *jobfspb.InputManifest) {
 		c := h.paths[name]
 		manifest.InheritedChanges = append(manifest.InheritedChanges, &jobfspb.InheritedChange{
 			Path: []byte(name), ContentsAuthor: c.contentsAuthor, IsRemoved: c.isRemoved(), BaseFingerprints: c.baseFingerprints,
-			ModeAuthor: c.modeAuthor, Mode: c.mode, TimeAuthor: c.timeAuthor, ModificationTime: c.modificationTime,
+			ModeAuthor: c.modeAuthor, Mode: c.mode, GroupId: c.groupID, TimeAuthor: c.timeAuthor, ModificationTime: c.modificationTime,
 		})
 	}
 }
@@ -116,13 +120,16 @@ func (h *chainHistory) beginChange(name string, input *jobfspb.Entry) *pathChang
 	return h.paths[name]
 }
 
-// setAttributes records the attributes that differ from those of input, which may be nil, or from the recorded ones.
-func (c *pathChange) setAttributes(author uint64, input *jobfspb.Entry, mode uint32, modificationTime int64) {
-	if input == nil || mode != input.Mode || c.modeAuthor != 0 && mode != c.mode {
-		c.modeAuthor, c.mode = author, mode
+// setAttributes records the attributes of changed that differ from those of input, which may be nil, or from the recorded ones.
+func (c *pathChange) setAttributes(author uint64, input, changed *jobfspb.Entry) {
+	hasMode := func(mode uint32, groupID *uint32) bool {
+		return mode == changed.Mode && (groupID == changed.GroupId || groupID != nil && changed.GroupId != nil && *groupID == *changed.GroupId)
 	}
-	if input == nil || modificationTime != input.ModificationTime || c.timeAuthor != 0 && modificationTime != c.modificationTime {
-		c.timeAuthor, c.modificationTime = author, modificationTime
+	if input == nil || !hasMode(input.Mode, input.GroupId) || c.modeAuthor != 0 && !hasMode(c.mode, c.groupID) {
+		c.modeAuthor, c.mode, c.groupID = author, changed.Mode, changed.GroupId
+	}
+	if input == nil || changed.ModificationTime != input.ModificationTime || c.timeAuthor != 0 && changed.ModificationTime != c.modificationTime {
+		c.timeAuthor, c.modificationTime = author, changed.ModificationTime
 	}
 }
 
@@ -155,7 +162,11 @@ func (h *chainHistory) mergeChange(existing, added *pathChange, next *chainHisto
 	}
 	switch {
 	case added.contentsAuthor == existing.contentsAuthor:
-		existing.isDirect = existing.isDirect || added.isDirect
+		isDirect := existing.isDirect || added.isDirect
+		if existing.lostInput != nil {
+			existing.pathContents = added.pathContents
+		}
+		existing.isDirect = isDirect
 	case h.isAncestor[added.contentsAuthor]:
 	case next.isAncestor[existing.contentsAuthor], dirformat.IsDirectory(existing.entry.GetMode()) && dirformat.IsDirectory(added.entry.GetMode()):
 		existing.pathContents = added.pathContents
@@ -167,7 +178,7 @@ func (h *chainHistory) mergeChange(existing, added *pathChange, next *chainHisto
 		return
 	}
 	if !h.isAncestor[added.modeAuthor] {
-		existing.modeAuthor, existing.mode = added.modeAuthor, added.mode
+		existing.modeAuthor, existing.mode, existing.groupID = added.modeAuthor, added.mode, added.groupID
 	}
 	if !h.isAncestor[added.timeAuthor] && (next.isAncestor[existing.timeAuthor] || added.modificationTime > existing.modificationTime) {
 		existing.timeAuthor, existing.modificationTime = added.timeAuthor, added.modificationTime

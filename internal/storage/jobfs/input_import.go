@@ -106,7 +106,7 @@ func buildInputTree(entries []*jobfspb.Entry, now int64) (*tree, map[string]*ino
 	}
 	// Adding an entry changes its directory's time, so the times are set last.
 	for _, entry := range entries {
-		nodes[string(entry.Path)].modificationTime = entry.ModificationTime
+		nodes[string(entry.Path)].modificationTime, nodes[string(entry.Path)].groupID = entry.ModificationTime, entry.GroupId
 		if name, followed := string(entry.Path), string(entry.FollowedPath); followed != name && nodes[followed] == nodes[name] {
 			t.addFollower(nodes[path.Dir(name)].children.byName[path.Base(name)], entryKey{nodes[path.Dir(followed)].number, path.Base(followed)})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -22,6 +23,8 @@ type layer struct {
 	tree     *tree
 	manifest *jobfspb.InputManifest
 	inputs   map[string]*jobfspb.Entry
+	// hasCopiedLinks means that transfer.IsCopiedLink is true for an input.
+	hasCopiedLinks bool
 	// sources is indexed by the offset of the contents, so hard links share an element.
 	sources map[uint64]*fileSource
 }
@@ -55,22 +58,31 @@ func readLayer(ctx context.Context, image sparse.Reader, index int) (*layer, err
 		return nil, fmt.Errorf("load input manifest: %w", err)
 	}
 	for _, entry := range l.manifest.Entries {
-		l.inputs[string(entry.Path)] = entry
+		l.inputs[string(entry.Path)], l.hasCopiedLinks = entry, l.hasCopiedLinks || transfer.IsCopiedLink(entry)
 	}
 	return l, nil
 }
 
-// findInode returns nil if the layer has no such path. isInput means that the path still has the input's contents.
-func (l *layer) findInode(name string) (node *inode, isInput bool) {
-	node, isInput = l.tree.inodes[rootInode], l.inputs[name] != nil
+// findLink returns nil if the layer has no such path, and for ".". isInput means that the path has never been renamed, removed or replaced.
+func (l *layer) findLink(name string) (entry *link, isInput bool) {
+	node, isInput := l.tree.inodes[rootInode], l.inputs[name] != nil
 	for component := range strings.SplitSeq(name, "/") {
 		if node.children == nil || node.children.byName[component] == nil {
 			return nil, false
 		}
-		entry := node.children.byName[component]
+		entry = node.children.byName[component]
 		node, isInput = entry.child, isInput && entry.isInput
 	}
-	return node, isInput && node.version == 0
+	return entry, isInput
+}
+
+// findInode returns nil if the layer has no such path. isInput means that the path still has the input's contents.
+func (l *layer) findInode(name string) (node *inode, isInput bool) {
+	entry, isInput := l.findLink(name)
+	if entry == nil {
+		return nil, false
+	}
+	return entry.child, isInput && entry.child.version == 0
 }
 
 // findSource returns nil unless name is a regular file.
@@ -98,45 +110,6 @@ func (l *layer) computeAuthor(subdirectory string) uint64 {
 	return xxh3.HashString(l.manifest.Id+"/"+subdirectory) | 1
 }
 
-// buildHistory returns the changes of the job's ancestors, followed by its own below subdirectory.
-func (l *layer) buildHistory(subdirectory string) *chainHistory {
-	if len(l.manifest.Ancestors) == 0 {
-		l.upgradeManifest()
-	}
-	history := newChainHistory()
-	for _, author := range l.manifest.Ancestors {
-		history.isAncestor[author] = true
-	}
-	for _, saved := range l.manifest.InheritedChanges {
-		name, change := string(saved.Path), decodePathChange(saved)
-		if input := l.inputs[name]; input != nil && saved.ContentsAuthor != 0 && !saved.IsRemoved {
-			change.entry = newInheritedEntry(input, name)
-			switch _, isInput := l.findInode(name); {
-			case !dirformat.IsRegular(input.Mode):
-			case subdirectory != "" && input.OriginalOffset != 0:
-				change.source = l.getOriginalSource(input)
-			case isInput:
-				change.source = l.findSource(name)
-			default:
-				// The contents are gone. Without a subdirectory, the job's own change follows.
-				change.entry = nil
-			}
-		}
-		history.paths[name] = change
-	}
-	for _, input := range l.manifest.Entries {
-		if subdirectory != "" && input.OriginalOffset != 0 {
-			source := l.getOriginalSource(input)
-			source.linkedInputs = append(source.linkedInputs, input)
-		} else if node, isInput := l.findInode(string(input.Path)); subdirectory == "" && isInput && dirformat.IsRegular(node.mode) && len(node.links) > 1 {
-			source := l.getSourceAt(getFileExtent(node))
-			source.linkedInputs = append(source.linkedInputs, input)
-		}
-	}
-	l.addOwnChanges(history, subdirectory)
-	return history
-}
-
 func (l *layer) getOriginalSource(input *jobfspb.Entry) *fileSource {
 	return l.getSourceAt(sparse.Extent{Offset: input.OriginalOffset, Length: input.Size})
 }
@@ -159,37 +132,5 @@ func (l *layer) upgradeManifest() {
 	}
 	if len(manifest.InheritedChanges) > 0 {
 		manifest.Ancestors = []uint64{author}
-	}
-}
-
-func (l *layer) addOwnChanges(history *chainHistory, subdirectory string) {
-	author, changes := l.computeAuthor(subdirectory), findChanges(l.tree, l.manifest, changeOptions{}).changes
-	history.isAncestor[author] = true
-	inputs := l.inputs
-	if subdirectory != "" {
-		inputs, changes.Removals, changes.Updates = nil, nil, nil
-	}
-	for _, input := range changes.Removals {
-		history.beginChange(string(input.Path), input).pathContents = pathContents{contentsAuthor: author, isDirect: true}
-	}
-	for _, update := range changes.Updates {
-		history.beginChange(string(update.Input.Path), update.Input).setAttributes(author, update.Input, update.Mode, update.ModificationTime)
-	}
-	for _, entry := range changes.Entries {
-		name := path.Join(subdirectory, string(entry.Path))
-		change := history.beginChange(name, inputs[name])
-		change.pathContents = pathContents{contentsAuthor: author, isDirect: true, entry: newInheritedEntry(entry, name), source: l.findSource(string(entry.Path))}
-		if source := change.source; source != nil && len(source.linkedInputs) > 0 {
-			change.entry.ContentDigest = source.linkedInputs[0].ContentDigest
-		}
-		change.setAttributes(author, inputs[name], entry.Mode, entry.ModificationTime)
-	}
-}
-
-// newInheritedEntry describes entry as the transfer of an output leaves it at name in an output directory.
-func newInheritedEntry(entry *jobfspb.Entry, name string) *jobfspb.Entry {
-	return &jobfspb.Entry{
-		Path: []byte(name), Mode: entry.Mode, Size: entry.Size, ModificationTime: entry.ModificationTime, ContentDigest: entry.ContentDigest,
-		SymlinkTarget: entry.SymlinkTarget, SourceSymlinkTarget: entry.SymlinkTarget, IsInherited: true,
 	}
 }

@@ -3,6 +3,7 @@ package jobfs
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -17,23 +18,34 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
+// ErrInputLost reports that no job has the version of a file that a successor must start from.
+var ErrInputLost = errors.New("an inherited input is lost")
+
 // Overlay is the final job directory of a job that another one runs after.
 type Overlay struct {
 	// ReadImage calls read with the directory's image, which need only be open during that call.
 	ReadImage func(read func(sparse.Reader) error) error
-	// Subdirectory, if set, is the name below which the job's own changes appear.
+	// Subdirectory, if set, is the name below which the job's own changes of its working directory appear.
 	Subdirectory string
+	// WorkingDirectory is the job's.
+	WorkingDirectory string
 }
 
 // OverlayOptions configures OverlayInput.
 type OverlayOptions struct {
 	// KeepsOriginals stores a second copy of each inherited file. A job needs that to be an Overlay with a Subdirectory.
 	KeepsOriginals bool
+	// WorkingDirectory is that of the new job.
+	WorkingDirectory string
 }
 
 // OverlayInput writes a new input image: input, with the changes of the overlays' jobs and of all jobs
 // that those ran after. It has one overlay in memory at a time. The base of w is empty.
 func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, w sparse.Writer, options OverlayOptions) error {
+	upload, err := readLayer(ctx, input, uploadIndex)
+	if err != nil {
+		return err
+	}
 	history := newChainHistory()
 	for index, overlay := range overlays {
 		err := overlay.ReadImage(func(image sparse.Reader) error {
@@ -41,17 +53,16 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 			if err != nil {
 				return err
 			}
-			return history.mergeHistory(source.buildHistory(overlay.Subdirectory))
+			return history.mergeHistory(succession{source, upload, overlay, options.WorkingDirectory}.buildHistory())
 		})
 		if err != nil {
 			return err
 		}
 	}
-	upload, err := readLayer(ctx, input, uploadIndex)
-	if err != nil {
+	merged := newMergedInput(upload)
+	if err := merged.restoreLostInputs(history); err != nil {
 		return err
 	}
-	merged := newMergedInput(upload)
 	merged.applyHistory(history)
 	writer, err := newOverlayWriter(merged, history, w, options)
 	if err != nil {
@@ -121,6 +132,24 @@ func (m *mergedInput) setPath(entry *jobfspb.Entry, source *fileSource) bool {
 	return true
 }
 
+// restoreLostInputs takes from the upload each file whose original a member lacks. Any other version would be a stale input.
+func (m *mergedInput) restoreLostInputs(history *chainHistory) error {
+	for _, name := range slices.Sorted(maps.Keys(history.paths)) {
+		change := history.paths[name]
+		if change.lostInput == nil {
+			continue
+		}
+		upload := m.findPath(name)
+		if upload == nil || computeFingerprint(upload.entry) != computeFingerprint(change.lostInput) {
+			return fmt.Errorf("%w: %s inherited and changed %q, and an earlier release kept no original; write the output of the job that created that file to the input directory, and submit this job again",
+				ErrInputLost, change.lostBy, name)
+		}
+		upload.entry.IsInherited = true
+		change.entry, change.source = upload.entry, upload.source
+	}
+	return nil
+}
+
 // applyHistory changes the upload as the job's ancestors changed their directories.
 func (m *mergedInput) applyHistory(history *chainHistory) {
 	names := slices.Sorted(maps.Keys(history.paths))
@@ -135,7 +164,7 @@ func (m *mergedInput) applyHistory(history *chainHistory) {
 			continue
 		}
 		if change.modeAuthor != 0 && change.mode&unix.S_IFMT == existing.entry.Mode&unix.S_IFMT {
-			existing.entry.Mode = change.mode
+			existing.entry.Mode, existing.entry.GroupId = change.mode, change.groupID
 		}
 		if change.timeAuthor != 0 {
 			existing.entry.ModificationTime = change.modificationTime
@@ -214,7 +243,7 @@ func newOverlayWriter(input *mergedInput, history *chainHistory, image sparse.Wr
 		} else {
 			entry.HardLinkTarget, w.linkTargets[entry] = first.Path, first
 		}
-		if options.KeepsOriginals && entry.IsInherited && first.OriginalOffset == 0 {
+		if options.KeepsOriginals && entry.IsInherited && !dirformat.IsOutside(string(entry.Path)) && first.OriginalOffset == 0 {
 			first.OriginalOffset = originalOffset
 			// The offset identifies the file, so an empty one takes a page too.
 			originalOffset += (first.Size + sparse.PageSize) &^ (sparse.PageSize - 1)

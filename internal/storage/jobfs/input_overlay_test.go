@@ -12,7 +12,7 @@ import (
 )
 
 func (j *testJob) getOverlay(subdirectory string) Overlay {
-	return Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(j.mergeImages()) }, Subdirectory: subdirectory}
+	return Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(j.mergeImages()) }, Subdirectory: subdirectory, WorkingDirectory: j.workingDirectory}
 }
 
 // runAfter runs script in a job whose input is directory with overlays, and returns the job and its mount.
@@ -20,7 +20,7 @@ func runAfter(t *testing.T, directory, script string, overlays ...Overlay) (*tes
 	t.Helper()
 	job := startJob(t, directory)
 	writer := sparsetest.NewWriter(nil)
-	check(OverlayInput(t.Context(), job.image, overlays, writer, OverlayOptions{KeepsOriginals: true}))
+	check(OverlayInput(t.Context(), job.image, overlays, writer, OverlayOptions{KeepsOriginals: true, WorkingDirectory: directory}))
 	job.image = writer.Finish()
 	job.restart()
 	mount := job.mount(0, 0)
@@ -60,11 +60,11 @@ func TestOverlayKeepsAnInputThatDiffersFromTheRemovedOne(t *testing.T) {
 func TestOutputOnlyDirectoryIsUploadedEmptyAndWrittenBack(t *testing.T) {
 	outside := createFiles(t.TempDir(), map[string]string{"old": "large"})
 	directory := createFiles(t.TempDir(), map[string]string{"results": "-> " + outside})
-	job := startJob(t, t.TempDir())
+	job := startJob(t, directory)
 	job.image = packAndImport(directory, transfer.PackOptions{OutputOnly: []string{filepath.Join(directory, "results")}})
 	job.restart()
 	job.runScript(t, job.mount(0, 0), "umask 022; test ! -e results/old && printf new >results/new")
-	exportAndApply(job.mergeImages(), directory)
+	job.applyOutput(directory)
 	expectTree(t, outside, map[string]string{"old": `644 "large"`, "new": `644 "new"`})
 }
 

@@ -26,7 +26,7 @@ func (m *Mount) convertAttributes(attributes *jobfspb.Attributes) fuse.Attr {
 	converted := fuse.Attr{
 		Ino: attributes.GetInode(), Mode: attributes.GetMode(), Nlink: attributes.GetLinkCount(),
 		Size: attributes.GetSize(), Blocks: (attributes.GetSize() + 511) / 512, Blksize: preferredTransferSize,
-		Owner: fuse.Owner{Uid: m.config.UID, Gid: m.config.GID},
+		Owner: fuse.Owner{Uid: m.config.UID, Gid: m.getGroupID(attributes)},
 	}
 	converted.Atime, converted.Atimensec = splitTime(attributes.GetAccessTime())
 	converted.Mtime, converted.Mtimensec = splitTime(attributes.GetModificationTime())
@@ -127,13 +127,14 @@ func (m *Mount) checkAccess(request fusedev.Request, message []byte) {
 
 func (m *Mount) setAttributes(request fusedev.Request, message []byte) {
 	input, _ := fusedev.Decode[fuse.SetAttrIn](message)
-	uid, changesUID := input.GetUID()
-	gid, changesGID := input.GetGID()
-	if changesUID && uid != m.config.UID || changesGID && gid != m.config.GID {
+	if uid, changesUID := input.GetUID(); changesUID && uid != m.config.UID {
 		request.ReplyStatus(unix.EPERM)
 		return
 	}
 	change := &jobfspb.SetAttributes{}
+	if gid, changesGID := input.GetGID(); changesGID && len(listGroupRanges()) > 0 {
+		change.GroupId, change.IsForeignGroup = &gid, !m.isGroupMember(request.Pid, gid)
+	}
 	if mode, ok := input.GetMode(); ok {
 		change.Mode = &mode
 	}
@@ -149,7 +150,7 @@ func (m *Mount) setAttributes(request fusedev.Request, message []byte) {
 	if modificationTime, ok := input.GetMTime(); ok {
 		change.ModificationTime = dirformat.EncodeTime(modificationTime)
 	}
-	if change.Size != nil && change.Mode == nil && change.AccessTime == nil && m.mayUseDelegation() { // The time of a truncation is now.
+	if change.Size != nil && change.Mode == nil && change.GroupId == nil && change.AccessTime == nil && m.mayUseDelegation() { // The time of a truncation is now.
 		if attributes := m.connection.resizeLeased(m.id, request.NodeId, *change.Size, change.RequiredAccess); attributes != nil {
 			fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(attributes)})
 			return

@@ -96,7 +96,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 	if isInput || input != nil && isReplacedInPlace(input, node) {
 		delete(f.removedInputs, name)
 	}
-	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
+	entry := &jobfspb.Entry{Path: []byte(name), Mode: node.mode, GroupId: node.groupID, ModificationTime: node.modificationTime, SymlinkTarget: node.symlinkTarget}
 	entry.IsRestoredInput = isInput && f.isRestored[name] && (node.children != nil || node.version == 0)
 	if node.children == nil {
 		entry.ReplacedInput = input
@@ -107,7 +107,7 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 		f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, dirformat.MaxPathLength))
 	case node.children != nil:
 		if isInput {
-			entry.SourceSymlinkTarget = input.SourceSymlinkTarget
+			entry.SourceSymlinkTarget, entry.IsInputDirectory = input.SourceSymlinkTarget, true
 		}
 		f.visitDirectory(entry, node, isInput)
 		// A change of a directory's entries sets both of its times.
@@ -169,5 +169,5 @@ func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
 }
 
 func (f *changeFinder) addUpdate(input *jobfspb.Entry, node *inode) {
-	f.changes.Updates = append(f.changes.Updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, ModificationTime: node.modificationTime})
+	f.changes.Updates = append(f.changes.Updates, &jobfspb.Record_Update{Input: input, Mode: node.mode, GroupId: node.groupID, ModificationTime: node.modificationTime})
 }

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -133,20 +132,6 @@ func TestInputOmitsTheFilesOfAKilledTransfer(t *testing.T) {
 	var input bytes.Buffer
 	check(transfer.PackInput(t.Context(), directory, &input, transfer.PackOptions{}))
 	expectEqual(t, "the input has a file of a transfer", strings.Contains(input.String(), ".gang-"), false)
-}
-
-func TestOutputFollowsOnlyTheLinksThatTheSubmitterListed(t *testing.T) {
-	outside := t.TempDir()
-	directory := createFiles(t.TempDir(), map[string]string{"scratch": "-> " + outside})
-	job := startJob(t, directory)
-	job.runScript(t, job.mount(0, 0), "umask 022; printf 1 >scratch/result")
-	var hashes []uint64
-	options := transfer.ApplyOptions{IsFinal: true, IsInputLink: func(hash uint64) bool { return slices.Contains(hashes, hash) }}
-	must(applyWithLease(job.mergeImages(), directory, options, nil))
-	expectTree(t, outside, map[string]string{})
-	hashes = must(transfer.ListDirectoryLinks(t.Context(), directory, transfer.PackOptions{}))
-	must(applyWithLease(job.mergeImages(), directory, options, nil))
-	expectTree(t, outside, map[string]string{"result": `644 "1"`})
 }
 
 func TestRecordOfAnEarlierReleaseRestoresInputs(t *testing.T) {

@@ -64,6 +64,7 @@ func (s *Server) applyDelegatedCreation(c *call, create *jobfspb.Create) error {
 	}
 	parent.sharing.countCreation(c.session)
 	node := s.tree.createNumberedInode(create.Inode, create.Mode, nil, create.Time)
+	node.inheritGroup(parent)
 	s.tree.addLink(parent, string(create.Name), node, create.Time)
 	markContentsChanged(c, node, 0, 0, create.Time)
 	s.grantLease(c, node, jobfspb.Lease_LEASE_EXCLUSIVE)

@@ -190,6 +190,9 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
+	if change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
+		return guestError(unix.EPERM)
+	}
 	if !c.request.OneWay { // Otherwise the client has an exclusive lease, and has updated its own cache.
 		if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {
 			return err
@@ -202,9 +205,12 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	}
 	if change.Mode != nil {
 		node.mode = node.mode&unix.S_IFMT | *change.Mode&^unix.S_IFMT
-		if node.children != nil {
-			node.version++
-		}
+	}
+	if change.GroupId != nil {
+		node.groupID = change.GroupId
+	}
+	if node.children != nil && (change.Mode != nil || change.GroupId != nil) {
+		node.version++
 	}
 	if change.AccessTime != nil {
 		node.accessTime = *change.AccessTime

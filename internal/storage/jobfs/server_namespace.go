@@ -20,6 +20,11 @@ func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*lin
 		return nil, guestError(unix.ENOENT)
 	case parent.children == nil:
 		return nil, guestError(unix.ENOTDIR)
+	case isRootsDirectory(parent, string(name)):
+		// The mounts of the other roots do not depend on the working directory's mode.
+		if c.request.GetLookup() == nil {
+			return nil, guestError(unix.EPERM)
+		}
 	case !isPermitted(parent.mode, requiredAccess, c.mount.isSuperuser):
 		return nil, guestError(unix.EACCES)
 	case len(name) > dirformat.MaxNameLength:
@@ -104,6 +109,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	}
 	now := time.Now().UnixNano()
 	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
+	node.inheritGroup(c.node)
 	s.tree.addLink(c.node, string(create.Name), node, now)
 	s.updateFollowers(c.node, create.Name, now)
 	if dirformat.IsRegular(node.mode) {
@@ -269,7 +275,7 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 		addEntry("..", c.node.getParent(), parentCookie)
 	}
 	for entry := range c.node.children.iterateAfter(lastCookie) {
-		if entry.cookie > cookieLimit || !addEntry(entry.name, entry.child, entry.cookie) {
+		if entry.cookie > cookieLimit || !isRootsDirectory(c.node, entry.name) && !addEntry(entry.name, entry.child, entry.cookie) {
 			break
 		}
 	}

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -18,10 +19,24 @@ import (
 
 func (j *testJob) runScript(t *testing.T, mount testMount, script string) {
 	t.Helper()
-	if output, err := mount.runShell(script).CombinedOutput(); err != nil {
+	command := mount.runShell(script)
+	if len(j.roots) > 0 {
+		command = j.runAtTruePaths(mount, script)
+	}
+	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("script %q: %v\n%s", script, err, output)
 	}
 	j.checkpoint(mount)
+}
+
+// runAtTruePaths runs script with the mounts of a VM.
+func (j *testJob) runAtTruePaths(mount testMount, script string) *exec.Cmd {
+	setup := ""
+	for _, root := range j.roots {
+		setup += fmt.Sprintf("mount -c --bind %q %q; ", mount.getPath(dirformat.RootsDirectory+root.Path), root.Path)
+	}
+	setup += fmt.Sprintf("mount -c --bind %q %q; cd %[2]q; ", mount.config.Path, j.workingDirectory)
+	return exec.Command("unshare", "--mount", "sh", "-ec", setup+script)
 }
 
 func TestInputSymlinks(t *testing.T) {
@@ -38,9 +53,12 @@ func TestInputSymlinks(t *testing.T) {
 	job.restart()
 	mount := job.mount(0, 0)
 	expectTree(t, mount.config.Path, map[string]string{
-		"file": `644 "text"`, "relative": "-> file", "absolute": "-> file", "dangling": "-> missing", "cycle": "-> cycle",
-		"fifo": "pipe 644", "null": "-> /dev/null", "grid1": `644 "grid"`, "grid2": `644 "grid"`,
-		"forcing": "directory 755", "forcing/wind": `644 "wind"`, "forcing/loop": "-> .",
+		"file": `644 "text"`, "relative": "-> file", "absolute": "-> " + input + "/file", "dangling": "-> missing", "cycle": "-> cycle",
+		"fifo": "pipe 644", "null": "-> /dev/null", "grid1": "-> " + outside + "/grid", "grid2": "-> " + outside + "/grid",
+		"forcing": "-> " + outside + "/forcing", "key": "-> cluster/key",
+	})
+	expectTree(t, mount.getPath(dirformat.RootsDirectory+outside), map[string]string{
+		"grid": `644 "grid"`, "forcing": "directory 755", "forcing/wind": `644 "wind"`, "forcing/loop": "-> .",
 	})
 	var status unix.Stat_t
 	check(unix.Stat(mount.getPath("file"), &status))
@@ -90,36 +108,6 @@ func TestOutputKeepsVersionThatChangedDuringJob(t *testing.T) {
 	expectTree(t, directory, map[string]string{"results": `644 "012"`, "results.replaced": `644 "0 from another job"`, "log": `644 "01"`})
 }
 
-func TestOutputFollowsOnlyUnchangedInputLinksToDirectories(t *testing.T) {
-	outside := createFiles(t.TempDir(), map[string]string{
-		"grid": "grid", "results/old": "old", "results/restart": "old", "forcing/wind": "wind", "private/key": "key",
-	})
-	directory := createFiles(t.TempDir(), map[string]string{
-		"grid": "-> " + outside + "/grid", "results": "-> " + outside + "/results", "forcing": "-> " + outside + "/forcing",
-		"file": "old", "alias": "-> file",
-	})
-	job := startJob(t, directory)
-	mount := job.mount(0, 0)
-	job.runScript(t, mount, "printf 1 >results/temporary; ln -s "+outside+"/private link")
-	exportAndApply(job.mergeImages(), directory)
-	job.runScript(t, mount, `printf + >>grid; printf new >alias; printf new | tee results/new >results/restart; ln results/new copy
-		rm -r results/old results/temporary forcing link; mkdir forcing link foreign; printf new | tee forcing/wind foreign/key >link/key`)
-	createFiles(directory, map[string]string{"foreign": "-> " + outside + "/private"})
-	for range 2 {
-		exportAndApply(job.mergeImages(), directory)
-		expectTree(t, outside, map[string]string{
-			"grid": `644 "grid"`, "forcing": "directory 755", "forcing/wind": `644 "wind"`, "private": "directory 755", "private/key": `644 "key"`,
-			"results": "directory 755", "results/old": `644 "old"`, "results/new": `644 "new"`, "results/restart": `644 "new"`,
-		})
-		expectTree(t, directory, map[string]string{
-			"grid": `644 "grid+"`, "results": "-> " + outside + "/results", "file": `644 "new"`, "alias": "-> file", "copy": `644 "new"`,
-			"forcing": "directory 755", "forcing/wind": `644 "new"`,
-			"link": "directory 755", "link/key": `644 "new"`,
-			"foreign": "-> " + outside + "/private", "foreign.job-output": "directory 755", "foreign.job-output/key": `644 "new"`,
-		})
-	}
-}
-
 func TestTruncatedOutputKeepsRenamedInput(t *testing.T) {
 	directory := createFiles(t.TempDir(), map[string]string{"old": "contents"})
 	job := startJob(t, directory)
@@ -135,34 +123,4 @@ func TestTruncatedOutputKeepsRenamedInput(t *testing.T) {
 		}
 		expectEqual(t, "only the old name and a complete new file exist", len(actual) == 1 && actual["old"] == `644 "contents"`, true)
 	}
-}
-
-func TestLinkToAFileInALinkedDirectoryFollowsItsReplacements(t *testing.T) {
-	outside := createFiles(t.TempDir(), map[string]string{"restart": "0"})
-	links := map[string]string{"scratch": "-> " + outside, "restart": "-> " + outside + "/restart"}
-	directory := createFiles(t.TempDir(), links)
-	job := startJob(t, directory)
-	for index, script := range []string{
-		"printf 1 >new; mv new scratch/restart", "rm scratch/restart; printf 2 >scratch/restart", "printf 3 >new; rm scratch/restart; ln new scratch/restart; rm new",
-		"printf 4 >restart",
-	} {
-		writer, reader := job.mount(0, 0), job.mount(1, 1)
-		for _, mount := range []testMount{writer, reader} {
-			expectEqual(t, "contents before "+script, string(must(readPath(mount.getPath("restart")))), strconv.Itoa(index))
-		}
-		check(writer.runShell("umask 022; " + script).Run())
-		for _, mount := range []testMount{writer, reader} {
-			expectEqual(t, "contents after "+script, string(must(readPath(mount.getPath("restart")))), strconv.Itoa(index+1))
-		}
-		job.checkpoint(writer, reader)
-		job.restart()
-	}
-	successor, _ := runAfter(t, directory, "printf 5 >>restart", job.getOverlay(""))
-	for _, finished := range []*testJob{job, successor} {
-		expectEqual(t, "warning count", len(exportAndApply(finished.mergeImages(), directory).Warnings), 0)
-	}
-	expectTree(t, directory, links)
-	expectTree(t, outside, map[string]string{"restart": `644 "45"`})
-	// A link that the job replaces follows nothing.
-	job.runScript(t, job.mount(0, 0), "printf own >new; mv new restart; printf 6 >new; mv new scratch/restart; grep own restart")
 }

@@ -28,7 +28,9 @@ type inode struct {
 	number uint64
 	mode   uint32
 	size   uint64
-	// version counts the changes of a regular file's contents or of a directory's permissions.
+	// groupID is jobfspb.Attributes.GroupId. Inodes share the value, which never changes.
+	groupID *uint32
+	// version counts the changes of a regular file's contents or of a directory's permissions or group.
 	version                                  uint64
 	accessTime, modificationTime, changeTime int64
 	symlinkTarget                            []byte
@@ -103,6 +105,21 @@ func (t *tree) createNumberedInode(number uint64, mode uint32, symlinkTarget []b
 	return node
 }
 
+// inheritGroup applies the set-group-ID bit of the directory in which n is created.
+func (n *inode) inheritGroup(parent *inode) {
+	if parent.mode&unix.S_ISGID == 0 {
+		return
+	}
+	if n.groupID = parent.groupID; n.children != nil {
+		n.mode |= unix.S_ISGID
+	}
+}
+
+// isRootsDirectory reports whether name in parent is dirformat.RootsDirectory, which a job cannot list or change.
+func isRootsDirectory(parent *inode, name string) bool {
+	return parent.number == rootInode && name == dirformat.RootsDirectory
+}
+
 func (t *tree) allocateSlot() uint32 {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot := t.freeSlots[last]
@@ -168,7 +185,7 @@ func (t *tree) replaceChild(entry *link, child *inode, now int64) {
 }
 
 func (l *link) attachChild(child *inode) {
-	if child.children != nil {
+	if child.children != nil && !isRootsDirectory(l.parent, l.name) {
 		l.parent.children.subdirectoryCount++
 	}
 	l.child, child.links = child, append(child.links, l)
@@ -176,7 +193,7 @@ func (l *link) attachChild(child *inode) {
 
 func (l *link) detachChild() *inode {
 	child := l.child
-	if child.children != nil {
+	if child.children != nil && !isRootsDirectory(l.parent, l.name) {
 		l.parent.children.subdirectoryCount--
 	}
 	l.child, child.links = nil, slices.DeleteFunc(child.links, func(other *link) bool { return other == l })
@@ -253,13 +270,21 @@ func (n *inode) getPath() string {
 	return path
 }
 
+// getJobPath is getPath, and "." for the top directory.
+func (n *inode) getJobPath() string {
+	if n.number == rootInode {
+		return "."
+	}
+	return n.getPath()
+}
+
 func (n *inode) getAttributes() *jobfspb.Attributes {
 	linkCount := uint32(len(n.links))
 	if n.children != nil && !n.isUnlinked() {
 		linkCount = 2 + n.children.subdirectoryCount
 	}
 	return &jobfspb.Attributes{
-		Inode: n.number, Mode: n.mode, Size: n.size, LinkCount: linkCount, Version: n.version, SymlinkTarget: n.symlinkTarget,
+		Inode: n.number, Mode: n.mode, GroupId: n.groupID, Size: n.size, LinkCount: linkCount, Version: n.version, SymlinkTarget: n.symlinkTarget,
 		AccessTime: n.accessTime, ModificationTime: n.modificationTime, ChangeTime: n.changeTime,
 	}
 }

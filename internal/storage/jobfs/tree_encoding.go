@@ -82,7 +82,7 @@ func (t *tree) decodeInode(record *jobfspb.Inode) error {
 		return fmt.Errorf("inode %d with slot %d and size %d is out of range or duplicated", number, record.Slot, attributes.GetSize())
 	}
 	node := &inode{
-		number: number, mode: attributes.Mode, size: attributes.Size, version: attributes.Version,
+		number: number, mode: attributes.Mode, groupID: attributes.GroupId, size: attributes.Size, version: attributes.Version,
 		accessTime: attributes.AccessTime, modificationTime: attributes.ModificationTime, changeTime: attributes.ChangeTime,
 		symlinkTarget: attributes.SymlinkTarget, slot: record.Slot, record: record,
 	}

@@ -2,6 +2,8 @@ package jobfs
 
 import "github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 
+// Only stored jobs of the third release have followers.
+//
 // A follower is a hard link that stands for the user's symbolic link to a file in a linked directory. It gets each
 // file that takes that file's name. Unlike a symbolic link, it does not depend on the directory's name in the job.
 

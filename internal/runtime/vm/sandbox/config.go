@@ -27,6 +27,8 @@ var (
 type Mount struct {
 	Source, Target string
 	Writable       bool
+	// Subpath, if set, selects the path below Source that is mounted. It is resolved without symbolic links, because a job controls that tree.
+	Subpath string
 	// AsGuest must be set if a user chose Source. It is then resolved with the guest's permissions,
 	// not the caller's, and refused if it lies inside a hidden path.
 	AsGuest bool

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/idmap"
 )
 
 // initCapabilities are the capabilities of the init in the sandbox's user namespace.
@@ -34,6 +37,8 @@ type identity struct {
 	hostUID, hostGID   int
 	idCount            int
 	canSetGroups       bool
+	// groupRanges is empty unless canSetGroups is set.
+	groupRanges idmap.Ranges
 }
 
 // selectIdentity maps uid and gid to themselves or, for a caller that has only one identity to
@@ -59,32 +64,27 @@ func selectIdentity(uid, gid uint32) (identity, error) {
 	if os.Geteuid() == 0 && uid == 0 && gid == 0 && len(fields) == 3 && fields[2] == strconv.Itoa(allIDCount) {
 		selected.idCount = allIDCount
 	}
-	return selected, nil
-}
-
-// selectGroups returns the supplementary groups that the guest can have: those that the caller's user namespace maps.
-func (i identity) selectGroups(gids []uint32) (selected []uint32, err error) {
-	if !i.canSetGroups || len(gids) == 0 {
-		return nil, nil
-	}
-	gidMap, err := os.ReadFile("/proc/self/gid_map")
-	for line := range strings.Lines(string(gidMap)) {
-		var first, outerFirst, count int
-		if _, err := fmt.Sscan(line, &first, &outerFirst, &count); err != nil {
-			return nil, fmt.Errorf("parse line %q of gid_map: %w", line, err)
-		}
-		for _, gid := range gids {
-			if int(gid) >= first && int(gid) < first+count {
-				selected = append(selected, gid)
-			}
-		}
+	if selected.canSetGroups {
+		selected.groupRanges, err = idmap.ReadGroupRanges()
 	}
 	return selected, err
 }
 
+// selectGroups returns the supplementary groups that the guest can have: those that the caller's user namespace maps.
+func (i identity) selectGroups(gids []uint32) ([]uint32, error) {
+	return slices.DeleteFunc(slices.Clone(gids), func(gid uint32) bool { return !i.groupRanges.Contains(gid) }), nil
+}
+
+// configureMappings maps every group that the caller has, so that files show theirs. The guest has no capability to join one.
 func (i identity) configureMappings(attributes *syscall.SysProcAttr) {
 	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestUID, HostID: i.hostUID, Size: i.idCount}}
-	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestGID, HostID: i.hostGID, Size: i.idCount}}
+	attributes.GidMappings = nil
+	for _, mapped := range i.groupRanges {
+		attributes.GidMappings = append(attributes.GidMappings, syscall.SysProcIDMap{ContainerID: int(mapped.First), HostID: int(mapped.First), Size: int(mapped.Count)})
+	}
+	if len(attributes.GidMappings) == 0 {
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: i.guestGID, HostID: i.hostGID, Size: i.idCount}}
+	}
 	attributes.GidMappingsEnableSetgroups = i.canSetGroups
 }
 

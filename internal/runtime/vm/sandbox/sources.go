@@ -156,6 +156,13 @@ func openMount(mount Mount, hiddenPaths []hiddenPath, isOwn bool) (tree, error) 
 		return tree{}, fmt.Errorf("open mount source %s: %w", mount.Source, err)
 	}
 	defer unix.Close(descriptor)
+	if mount.Subpath != "" {
+		how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+		if descriptor, err = unix.Openat2(descriptor, mount.Subpath, how); err != nil {
+			return tree{}, fmt.Errorf("open %s in mount source %s: %w", mount.Subpath, mount.Source, err)
+		}
+		defer unix.Close(descriptor)
+	}
 	link := "/proc/self/fd/" + strconv.Itoa(descriptor)
 	source, err := os.Readlink(link)
 	if err != nil {

@@ -85,6 +85,8 @@ type Attributes struct {
 	// permissions. 0 for an unmodified input.
 	Version       uint64 `protobuf:"fixed64,8,opt,name=version,proto3" json:"version,omitempty"`
 	SymlinkTarget []byte `protobuf:"bytes,9,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
+	// Unset means the primary group of the job's owner.
+	GroupId       *uint32 `protobuf:"varint,20,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *Attributes) GetSymlinkTarget() []byte {
 		return x.SymlinkTarget
 	}
 	return nil
+}
+
+func (x *Attributes) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
+	}
+	return 0
 }
 
 // Link is a directory entry, stored with the inode that it names.
@@ -724,7 +733,7 @@ func (x *Tree) GetLastInode() uint64 {
 // Entry describes a path of the input or output directory.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Relative and slash-separated. The directory itself is ".".
+	// Relative and slash-separated. The working directory is ".", and the other roots are below dirformat.RootsDirectory.
 	Path             []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Mode             uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	Size             uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
@@ -733,7 +742,7 @@ type Entry struct {
 	// An earlier path in the same stream that names the same regular file.
 	HardLinkTarget []byte `protobuf:"bytes,6,opt,name=hard_link_target,json=hardLinkTarget,proto3" json:"hard_link_target,omitempty"`
 	// For an input, or an output directory that is still the input: the target of the symbolic link at
-	// this path on the user's machine, if there is one.
+	// this path on the user's machine, if there is one. Only the first three releases uploaded a link as another type.
 	SourceSymlinkTarget []byte `protobuf:"bytes,7,opt,name=source_symlink_target,json=sourceSymlinkTarget,proto3" json:"source_symlink_target,omitempty"`
 	// For an input file: the digest of the contents that were uploaded. Empty in older images.
 	ContentDigest []byte `protobuf:"bytes,8,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
@@ -743,9 +752,15 @@ type Entry struct {
 	IsRestoredInput bool `protobuf:"varint,10,opt,name=is_restored_input,json=isRestoredInput,proto3" json:"is_restored_input,omitempty"`
 	// For an output file: an unchanged input that is a hard link of it.
 	LinkedInput *Entry `protobuf:"bytes,11,opt,name=linked_input,json=linkedInput,proto3" json:"linked_input,omitempty"`
-	// For an input that is the user's link to a file in a linked directory: that file's path. The two are hard links
+	// Only from the third release. For an input that is the user's link to a file in a linked directory: that file's path. The two are hard links
 	// of each other, also after the job replaces that file.
 	FollowedPath []byte `protobuf:"bytes,12,opt,name=followed_path,json=followedPath,proto3" json:"followed_path,omitempty"`
+	// Unset means the group that a new file gets.
+	GroupId *uint32 `protobuf:"varint,13,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	// For an input that is a symbolic link to a directory: the job path of that directory.
+	ResolvedPath []byte `protobuf:"bytes,14,opt,name=resolved_path,json=resolvedPath,proto3" json:"resolved_path,omitempty"`
+	// For an output directory: it is an input, and is listed for the sake of its contents.
+	IsInputDirectory bool `protobuf:"varint,15,opt,name=is_input_directory,json=isInputDirectory,proto3" json:"is_input_directory,omitempty"`
 	// For an input: it is the output of a job that this one runs after.
 	IsInherited bool `protobuf:"varint,60,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	// For an inherited file of a member of an ensemble: the offset in the image of a copy that the job cannot change.
@@ -868,6 +883,27 @@ func (x *Entry) GetFollowedPath() []byte {
 		return x.FollowedPath
 	}
 	return nil
+}
+
+func (x *Entry) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
+	}
+	return 0
+}
+
+func (x *Entry) GetResolvedPath() []byte {
+	if x != nil {
+		return x.ResolvedPath
+	}
+	return nil
+}
+
+func (x *Entry) GetIsInputDirectory() bool {
+	if x != nil {
+		return x.IsInputDirectory
+	}
+	return false
 }
 
 func (x *Entry) GetIsInherited() bool {
@@ -994,8 +1030,10 @@ type InheritedChange struct {
 	ModificationTime int64  `protobuf:"varint,7,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
 	// Fingerprints of the versions that the ancestors changed. A removal or an attribute applies only to an upload with one of them.
 	BaseFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=base_fingerprints,json=baseFingerprints,proto3" json:"base_fingerprints,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Belongs to mode_author.
+	GroupId       *uint32 `protobuf:"varint,9,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InheritedChange) Reset() {
@@ -1084,6 +1122,13 @@ func (x *InheritedChange) GetBaseFingerprints() []uint64 {
 	return nil
 }
 
+func (x *InheritedChange) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
+	}
+	return 0
+}
+
 type VolumeIndex_Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *ObjectKey             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1150,7 +1195,7 @@ var File_internal_storage_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
 const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\n" +
 	"*internal/storage/jobfs/jobfspb/image.proto\x12\n" +
-	"gang.jobfs\"\x99\x02\n" +
+	"gang.jobfs\"\xc6\x02\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1164,7 +1209,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vchange_time\x18\a \x01(\x10R\n" +
 	"changeTime\x12\x18\n" +
 	"\aversion\x18\b \x01(\x06R\aversion\x12%\n" +
-	"\x0esymlink_target\x18\t \x01(\fR\rsymlinkTarget\"\xbf\x01\n" +
+	"\x0esymlink_target\x18\t \x01(\fR\rsymlinkTarget\x12\x1e\n" +
+	"\bgroup_id\x18\x14 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
+	"\t_group_id\"\xbf\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
@@ -1216,7 +1263,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xcc\x04\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xcc\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1230,10 +1277,14 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x11is_restored_input\x18\n" +
 	" \x01(\bR\x0fisRestoredInput\x124\n" +
 	"\flinked_input\x18\v \x01(\v2\x11.gang.jobfs.EntryR\vlinkedInput\x12#\n" +
-	"\rfollowed_path\x18\f \x01(\fR\ffollowedPath\x12!\n" +
+	"\rfollowed_path\x18\f \x01(\fR\ffollowedPath\x12\x1e\n" +
+	"\bgroup_id\x18\r \x01(\rH\x00R\agroupId\x88\x01\x01\x12#\n" +
+	"\rresolved_path\x18\x0e \x01(\fR\fresolvedPath\x12,\n" +
+	"\x12is_input_directory\x18\x0f \x01(\bR\x10isInputDirectory\x12!\n" +
 	"\fis_inherited\x18< \x01(\bR\visInherited\x12'\n" +
 	"\x0foriginal_offset\x18= \x01(\x04R\x0eoriginalOffset\x12!\n" +
-	"\fshared_input\x18F \x01(\rR\vsharedInput\"\x9d\x02\n" +
+	"\fshared_input\x18F \x01(\rR\vsharedInputB\v\n" +
+	"\t_group_id\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
@@ -1241,7 +1292,7 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"importTime\x12@\n" +
 	"\x12inherited_removals\x18< \x03(\v2\x11.gang.jobfs.EntryR\x11inheritedRemovals\x12\x1c\n" +
 	"\tancestors\x18= \x03(\x06R\tancestors\x12H\n" +
-	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
+	"\x11inherited_changes\x18> \x03(\v2\x1b.gang.jobfs.InheritedChangeR\x10inheritedChangesJ\x04\b\x04\x10\x05\"\xca\x02\n" +
 	"\x0fInheritedChange\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0fcontents_author\x18\x02 \x01(\x06R\x0econtentsAuthor\x12\x1d\n" +
@@ -1253,7 +1304,9 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\vtime_author\x18\x06 \x01(\x06R\n" +
 	"timeAuthor\x12+\n" +
 	"\x11modification_time\x18\a \x01(\x03R\x10modificationTime\x12+\n" +
-	"\x11base_fingerprints\x18\b \x03(\x06R\x10baseFingerprintsB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
+	"\x11base_fingerprints\x18\b \x03(\x06R\x10baseFingerprints\x12\x1e\n" +
+	"\bgroup_id\x18\t \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
+	"\t_group_idB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
 
 var (
 	file_internal_storage_jobfs_jobfspb_image_proto_rawDescOnce sync.Once
@@ -1312,6 +1365,9 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 	if File_internal_storage_jobfs_jobfspb_image_proto != nil {
 		return
 	}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1202,7 +1202,10 @@ type SetAttributes struct {
 	AccessTime       *int64                 `protobuf:"varint,3,opt,name=access_time,json=accessTime,proto3,oneof" json:"access_time,omitempty"`
 	ModificationTime *int64                 `protobuf:"varint,4,opt,name=modification_time,json=modificationTime,proto3,oneof" json:"modification_time,omitempty"`
 	// R_OK, W_OK and X_OK bits that the caller needs.
-	RequiredAccess uint32 `protobuf:"varint,5,opt,name=required_access,json=requiredAccess,proto3" json:"required_access,omitempty"`
+	RequiredAccess uint32  `protobuf:"varint,5,opt,name=required_access,json=requiredAccess,proto3" json:"required_access,omitempty"`
+	GroupId        *uint32 `protobuf:"varint,20,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	// The caller is not in that group, which the inode must therefore have already.
+	IsForeignGroup bool `protobuf:"varint,21,opt,name=is_foreign_group,json=isForeignGroup,proto3" json:"is_foreign_group,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1270,6 +1273,20 @@ func (x *SetAttributes) GetRequiredAccess() uint32 {
 		return x.RequiredAccess
 	}
 	return 0
+}
+
+func (x *SetAttributes) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
+	}
+	return 0
+}
+
+func (x *SetAttributes) GetIsForeignGroup() bool {
+	if x != nil {
+		return x.IsForeignGroup
+	}
+	return false
 }
 
 type Open struct {
@@ -2633,18 +2650,21 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\fis_restoring\x18\x04 \x01(\bR\visRestoring\"'\n" +
 	"\x06Detach\x12\x1d\n" +
 	"\n" +
-	"keep_state\x18\x01 \x01(\bR\tkeepState\"\xfa\x01\n" +
+	"keep_state\x18\x01 \x01(\bR\tkeepState\"\xd1\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x17\n" +
 	"\x04size\x18\x02 \x01(\x04H\x01R\x04size\x88\x01\x01\x12$\n" +
 	"\vaccess_time\x18\x03 \x01(\x03H\x02R\n" +
 	"accessTime\x88\x01\x01\x120\n" +
 	"\x11modification_time\x18\x04 \x01(\x03H\x03R\x10modificationTime\x88\x01\x01\x12'\n" +
-	"\x0frequired_access\x18\x05 \x01(\rR\x0erequiredAccessB\a\n" +
+	"\x0frequired_access\x18\x05 \x01(\rR\x0erequiredAccess\x12\x1e\n" +
+	"\bgroup_id\x18\x14 \x01(\rH\x04R\agroupId\x88\x01\x01\x12(\n" +
+	"\x10is_foreign_group\x18\x15 \x01(\bR\x0eisForeignGroupB\a\n" +
 	"\x05_modeB\a\n" +
 	"\x05_sizeB\x0e\n" +
 	"\f_access_timeB\x14\n" +
-	"\x12_modification_time\"K\n" +
+	"\x12_modification_timeB\v\n" +
+	"\t_group_id\"K\n" +
 	"\x04Open\x12'\n" +
 	"\x0frequired_access\x18\x01 \x01(\rR\x0erequiredAccess\x12\x1a\n" +
 	"\btruncate\x18\x02 \x01(\bR\btruncate\"\xce\x01\n" +

@@ -256,8 +256,10 @@ type OutputRecord struct {
 	// The marks that cannot be extended attributes.
 	Marks   []*OutputRecord_Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
 	Updates []*Record_Update     `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
-	// The links to directories through which output was written.
+	// For a job of the first three releases: the links to directories through which output was written.
 	FollowedLinks []*Entry `protobuf:"bytes,4,rep,name=followed_links,json=followedLinks,proto3" json:"followed_links,omitempty"`
+	// The roots in which output was written. Local paths in them are absolute.
+	WrittenRoots  [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *OutputRecord) GetUpdates() []*Record_Update {
 func (x *OutputRecord) GetFollowedLinks() []*Entry {
 	if x != nil {
 		return x.FollowedLinks
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetWrittenRoots() [][]byte {
+	if x != nil {
+		return x.WrittenRoots
 	}
 	return nil
 }
@@ -382,12 +391,13 @@ func (x *Record_Header) GetStdinSize() uint64 {
 	return 0
 }
 
-// Update changes the mode or modification time of an input whose contents are unchanged.
+// Update changes the mode, group or modification time of an input whose contents are unchanged.
 type Record_Update struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Input            *Entry                 `protobuf:"bytes,1,opt,name=input,proto3" json:"input,omitempty"`
 	Mode             uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	ModificationTime int64                  `protobuf:"varint,3,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
+	GroupId          *uint32                `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -439,6 +449,13 @@ func (x *Record_Update) GetMode() uint32 {
 func (x *Record_Update) GetModificationTime() int64 {
 	if x != nil {
 		return x.ModificationTime
+	}
+	return 0
+}
+
+func (x *Record_Update) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
 	}
 	return 0
 }
@@ -501,7 +518,7 @@ var File_internal_storage_jobfs_jobfspb_transfer_proto protoreflect.FileDescript
 const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\n" +
 	"-internal/storage/jobfs/jobfspb/transfer.proto\x12\n" +
-	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\xde\x05\n" +
+	"gang.jobfs\x1a*internal/storage/jobfs/jobfspb/image.proto\"\x8c\x06\n" +
 	"\x06Record\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.gang.jobfs.Record.HeaderH\x00R\x06header\x12)\n" +
 	"\x05entry\x18\x02 \x01(\v2\x11.gang.jobfs.EntryH\x00R\x05entry\x12-\n" +
@@ -521,17 +538,20 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\binput_id\x18\x02 \x01(\tR\ainputId\x12\"\n" +
 	"\n" +
 	"stdin_size\x18\x04 \x01(\x04H\x00R\tstdinSize\x88\x01\x01B\r\n" +
-	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1ar\n" +
+	"\v_stdin_sizeJ\x04\b\x03\x10\x04\x1a\x9f\x01\n" +
 	"\x06Update\x12'\n" +
 	"\x05input\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\x05input\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12+\n" +
-	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTimeB\x06\n" +
-	"\x04kind\"\xbd\x02\n" +
+	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
+	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
+	"\t_group_idB\x06\n" +
+	"\x04kind\"\xe2\x02\n" +
 	"\fOutputRecord\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
 	"\aupdates\x18\x03 \x03(\v2\x19.gang.jobfs.Record.UpdateR\aupdates\x128\n" +
-	"\x0efollowed_links\x18\x04 \x03(\v2\x11.gang.jobfs.EntryR\rfollowedLinks\x1aK\n" +
+	"\x0efollowed_links\x18\x04 \x03(\v2\x11.gang.jobfs.EntryR\rfollowedLinks\x12#\n" +
+	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06originB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"
@@ -595,6 +615,7 @@ func file_internal_storage_jobfs_jobfspb_transfer_proto_init() {
 		(*Record_NewerVersion)(nil),
 	}
 	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_transfer_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

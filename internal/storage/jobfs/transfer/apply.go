@@ -43,11 +43,12 @@ type Summary struct {
 // It overwrites only the job's input, its earlier output, and files with the new contents. Any other
 // version of a file is kept with the suffix ".replaced".
 //
-// It follows only links to directories that were part of the job's input and are unchanged, and
-// removes no input below them. A link to a file that the job wrote is replaced by that file. If the
-// job wrote below any other link, or a path has an incompatible type, the output goes to the same name
-// with the suffix ".job-output". A path that the job removed is removed only if it is still the job's
-// input or earlier output, and a directory only if it is then empty.
+// It writes only in that directory and in options.Roots, and follows no symbolic link in them. If a path has
+// an incompatible type, the output goes to the same name with the suffix ".job-output". A path that the job
+// removed is removed only if it is still the job's input or earlier output, and a directory only if it is then empty.
+//
+// A job of the first three releases had copies in place of its links. For it, ApplyChanges follows the input's
+// unchanged links to directories, and removes no input below them. A file that it wrote replaces a link.
 func (l *Lease) ApplyChanges(ctx context.Context, r io.Reader, options ApplyOptions) (Summary, error) {
 	stream := NewStreamReader(ctx, progressReader{r, l})
 	changes, err := stream.ReadListing(maxOutputRecordCount)
@@ -58,7 +59,7 @@ func (l *Lease) ApplyChanges(ctx context.Context, r io.Reader, options ApplyOpti
 }
 
 // ApplyChanges is Lease.ApplyChanges for a stream whose job is unknown. It creates outputDirectory if necessary.
-func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Summary, error) {
+func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string, roots ...Root) (Summary, error) {
 	stream := NewStreamReader(ctx, r)
 	changes, err := stream.ReadListing(maxOutputRecordCount)
 	if err == nil {
@@ -72,14 +73,18 @@ func ApplyChanges(ctx context.Context, r io.Reader, outputDirectory string) (Sum
 		return Summary{}, err
 	}
 	defer lease.Release()
-	return lease.applyListing(stream, changes, ApplyOptions{})
+	return lease.applyListing(stream, changes, ApplyOptions{Roots: roots})
 }
 
 // ApplyOptions describe the job of a transfer, and restrict what it writes.
 type ApplyOptions struct {
-	// CheckLink, if set, must accept the path of each link to a directory that the job wrote into, or nothing is written.
-	CheckLink func(hostPath string) error
-	// IsInputLink, if set, reports whether ListDirectoryLinks returned hash for the job's input. No other link is followed.
+	// WorkingDirectory is the job's. The links that enter or leave it are adapted to the output directory.
+	WorkingDirectory string
+	// Roots are written at their true paths. The output for any other root goes to "outside.job-output" in the output directory.
+	Roots []Root
+	// CheckDirectory, if set, must accept each directory that is written besides the output directory, or nothing is written.
+	CheckDirectory func(hostPath string) error
+	// IsInputLink, if set, reports whether a job of the third release had the link with this hash in its input. No other link is followed.
 	IsInputLink func(hash uint64) bool
 	// MayLackGroups means that the user may have groups that this process lacks. A directory that its group can write is then never bypassed.
 	MayLackGroups bool
@@ -99,7 +104,7 @@ type ApplyOptions struct {
 func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options ApplyOptions) (_ Summary, err error) {
 	a := &applier{
 		options: options, lease: l, root: l.root, stream: stream, changes: changes,
-		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{},
+		localPaths: map[string]string{".": "."}, isWritten: map[string]bool{}, isLinkTarget: map[string]bool{}, inputLinks: map[string]origin{}, attachedRoots: map[string]bool{},
 		finalModes: map[string]fs.FileMode{}, finalTimes: map[string]int64{}, unsyncedPaths: map[string]bool{}, buffer: make([]byte, digestBufferBytes),
 	}
 	a.syncs.SetLimit(maxConcurrentSyncCount)
@@ -113,7 +118,8 @@ func (l *Lease) applyListing(stream *StreamReader, changes *Listing, options App
 }
 
 // applier applies one stream. A job path names something in the job directory, and a local path
-// something in the output directory.
+// something in the output directory or, if it is absolute, in another root. attachRoots converts the listing's job
+// paths in those roots.
 type applier struct {
 	options ApplyOptions
 	lease   *Lease
@@ -122,6 +128,8 @@ type applier struct {
 	root    *outputRoot
 	changes *Listing
 	summary Summary
+	// attachedRoots has the true paths of the roots that are written there.
+	attachedRoots map[string]bool
 	// localPaths maps the job path of each entry written so far to its local path.
 	localPaths map[string]string
 	// isWritten has the values of localPaths as keys.
@@ -168,6 +176,10 @@ func (a *applier) applyStream() error {
 	for _, warning := range a.changes.Warnings {
 		a.addWarning(warning)
 	}
+	a.relocateLinks()
+	if err := a.attachRoots(); err != nil {
+		return err
+	}
 	// This precedes all writes, so the stream cannot create a link and then write through it.
 	for _, entry := range slices.Concat(a.changes.Entries, a.listEarlierLinks()) {
 		if err := a.attachLink(entry); err != nil {
@@ -204,22 +216,6 @@ func (a *applier) applyStream() error {
 	return a.applyUpdates()
 }
 
-// attachLink follows the local link at the path of entry from now on, if the job's input had it as a link to a directory.
-func (a *applier) attachLink(entry *jobfspb.Entry) error {
-	name := string(entry.Path)
-	if !isDirectoryLink(entry) || !a.hasLinkTarget(name, entry.SourceSymlinkTarget) || a.options.IsInputLink != nil && !a.options.IsInputLink(hashDirectoryLink(entry)) {
-		return nil
-	}
-	if a.options.CheckLink != nil {
-		if err := a.options.CheckLink(a.root.getHostPath(name)); err != nil {
-			return err
-		}
-	}
-	a.root.attachLink(name)
-	a.record.followedLinks[name] = &jobfspb.Entry{Path: entry.Path, Mode: entry.Mode, SourceSymlinkTarget: entry.SourceSymlinkTarget}
-	return nil
-}
-
 // addWarning reports a change of the job that was not applied at its path.
 func (a *applier) addWarning(warning string) {
 	a.summary.IsPartial = true
@@ -238,6 +234,13 @@ func (a *applier) appendWarning(warning string) {
 func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	if a.options.LaterChanges.isSuperseded(string(entry.Path)) {
 		return a.skipEntry(entry)
+	}
+	if name := string(entry.Path); a.attachedRoots[name] && dirformat.IsDirectory(entry.Mode) {
+		existing, err := a.root.Lstat(name)
+		if err != nil {
+			return err
+		}
+		return a.writeDirectory(entry, name, existing)
 	}
 	localPath, existing, err := a.selectLocalPath(entry)
 	if err != nil {
@@ -283,6 +286,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 		return err
 	}
 	if !dirformat.IsRegular(entry.Mode) {
+		a.setGroup(temporaryPath, entry)
 		_ = a.root.setModificationTime(temporaryPath, entry.ModificationTime) // Not every file system has times for links.
 	}
 	kind, err := a.installEntry(entry, temporaryPath, localPath)
@@ -299,17 +303,11 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 // linkInput reports whether it has made temporaryPath a hard link of input, which may be nil.
 func (a *applier) linkInput(input *jobfspb.Entry, temporaryPath string) bool {
 	name := string(input.GetPath())
-	if !isValidPath(input.GetPath()) || a.isWritten[name] || a.root.isBelowLink(name) {
+	if !isValidLocalPath(input.GetPath()) || a.isWritten[name] || a.root.isBelowLink(name) {
 		return false
 	}
 	info := a.statWithoutLinks(name)
-	return info != nil && info.Mode().IsRegular() && a.isUnchangedInput(input, name, info) && a.root.linkWithinRoot(name, temporaryPath) == nil
-}
-
-// isRestoredLink reports whether entry is an input's link to a directory, which an earlier transfer has removed.
-func (a *applier) isRestoredLink(entry *jobfspb.Entry) bool {
-	target := a.record.displacedInputs[string(entry.Path)].GetSourceSymlinkTarget()
-	return len(target) > 0 && string(target) == string(entry.SourceSymlinkTarget) && !a.root.isBelowLink(string(entry.Path))
+	return info != nil && info.Mode().IsRegular() && a.isUnchangedInput(input, name, info) && a.root.createHardLink(name, temporaryPath) == nil
 }
 
 func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) (err error) {
@@ -338,12 +336,15 @@ func (a *applier) writeDirectory(entry *jobfspb.Entry, localPath string, existin
 		if existing, err = a.root.Lstat(localPath); err != nil {
 			return err
 		}
+		a.setGroup(localPath, entry)
 		if err := a.root.Chmod(localPath, a.getDirectoryMode(entry, existing)|ownerPermissions); err != nil {
 			return err
 		}
 	default:
 		if a.makeWritable(localPath, existing); a.readOrigin(localPath, existing) != originCreated {
 			kind = originExisting
+		} else {
+			a.setGroup(localPath, entry)
 		}
 		a.removeTemporaryFiles(localPath)
 	}
@@ -392,5 +393,6 @@ func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath s
 		return err
 	}
 	a.summary.WrittenBytes += entry.Size
+	a.setGroup(temporaryPath, entry)
 	return file.Chmod(a.getPermissions(entry.Mode))
 }

@@ -26,6 +26,25 @@ func (a *applier) getPermissions(mode uint32) fs.FileMode {
 	return permissions
 }
 
+// setGroup gives localPath the group of entry. If the user may not, it takes from entry's mode what that grants only to the group.
+func (a *applier) setGroup(localPath string, entry *jobfspb.Entry) {
+	if entry.GroupId == nil || a.root.setGroup(localPath, *entry.GroupId) == nil {
+		return
+	}
+	if groupBits := entry.Mode & 0o070 &^ (entry.Mode << 3); groupBits != 0 {
+		a.appendWarning(fmt.Sprintf("%q cannot have group %d, so its group has only the permissions of other users", entry.Path, *entry.GroupId))
+		entry.Mode &^= groupBits
+	}
+	if !dirformat.IsDirectory(entry.Mode) {
+		entry.Mode &^= unix.S_ISGID
+	}
+}
+
+// changesGroup reports whether update gives its input another group.
+func changesGroup(update *jobfspb.Record_Update) bool {
+	return update.GroupId != nil && (update.Input.GroupId == nil || *update.GroupId != *update.Input.GroupId)
+}
+
 func (a *applier) setMode(localPath string, mode fs.FileMode) error {
 	if err := a.lease.checkValidity(); err != nil {
 		return err
@@ -64,7 +83,7 @@ func (a *applier) listReversions() (reversions []*jobfspb.Record_Update) {
 		info := a.statWithoutLinks(name)
 		if info != nil && slices.ContainsFunc(updates, func(update *jobfspb.Record_Update) bool { return fs.FileMode(update.Mode).Perm() == info.Mode().Perm() }) {
 			input := updates[0].Input
-			reversions = append(reversions, &jobfspb.Record_Update{Input: input, Mode: input.Mode, ModificationTime: input.ModificationTime})
+			reversions = append(reversions, &jobfspb.Record_Update{Input: input, Mode: input.Mode, GroupId: input.GroupId, ModificationTime: input.ModificationTime})
 		}
 	}
 	return reversions
@@ -93,9 +112,15 @@ func (a *applier) applyUpdate(update *jobfspb.Record_Update) error {
 		return err
 	}
 	input, localPath := update.Input, string(update.Input.Path)
-	var setsMode, setsTime bool
+	var setsMode, setsTime, setsGroup bool
 	for _, applied := range append(slices.Clone(a.record.updates[localPath]), update) {
 		setsMode, setsTime = setsMode || applied.Mode != input.Mode, setsTime || applied.ModificationTime != input.ModificationTime
+		setsGroup = setsGroup || changesGroup(applied)
+	}
+	if setsGroup {
+		changed := &jobfspb.Entry{Path: input.Path, Mode: update.Mode, GroupId: update.GroupId}
+		a.setGroup(localPath, changed)
+		update, setsMode = &jobfspb.Record_Update{Mode: changed.Mode, ModificationTime: update.ModificationTime}, true
 	}
 	if dirformat.IsDirectory(input.Mode) {
 		if setsMode {

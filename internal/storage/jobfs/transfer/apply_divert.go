@@ -74,7 +74,9 @@ func (a *applier) isProtectedByStickyBit(localPath string, info fs.FileInfo) boo
 // divertDirectory creates the directory that receives the output for an unwritable one, and returns its path.
 func (a *applier) divertDirectory(localDirectory string) (diverted string, err error) {
 	diverted = localDirectory + divertedSuffix
-	if parent := path.Dir(localDirectory); a.isUnwritable(parent) {
+	if localDirectory == "/" {
+		diverted = outsideDirectory
+	} else if parent := path.Dir(localDirectory); !a.root.contains(parent) || a.isUnwritable(parent) {
 		if parent, err = a.divertDirectory(parent); err != nil {
 			return "", err
 		}

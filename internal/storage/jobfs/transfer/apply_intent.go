@@ -38,7 +38,7 @@ func (a *applier) recordIntent() error {
 		}
 	}
 	for _, update := range a.changes.Updates {
-		if input := update.Input; (update.Mode != input.Mode || update.ModificationTime != input.ModificationTime) && a.statWithoutLinks(string(input.Path)) != nil {
+		if input := update.Input; (update.Mode != input.Mode || changesGroup(update) || update.ModificationTime != input.ModificationTime) && a.statWithoutLinks(string(input.Path)) != nil {
 			a.record.addUpdate(update)
 		}
 	}

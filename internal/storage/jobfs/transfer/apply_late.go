@@ -12,7 +12,7 @@ import (
 )
 
 // LaterChanges is what a job's successors have written to its output directory before its own output arrives.
-// The zero value is empty. Its maps are indexed by the job's paths.
+// The zero value is empty. Its maps are indexed by local paths.
 type LaterChanges struct {
 	// isRemoved has the inherited paths that a successor removed or, if false, replaced.
 	isRemoved map[string]bool
@@ -29,24 +29,31 @@ func (l *LaterChanges) AddSuccessor(ctx context.Context, r io.Reader, successorD
 	if l.isRemoved == nil {
 		*l = LaterChanges{isRemoved: map[string]bool{}, isWritten: map[string]bool{}, updates: map[string]*jobfspb.Record_Update{}}
 	}
-	convertPath := func(entry *jobfspb.Entry) (string, bool) {
-		return getPathWithin(outputDirectory, path.Join(successorDirectory, string(entry.Path)))
+	// A path may be both in the output directory and in another root.
+	listLocalPaths := func(entry *jobfspb.Entry) []string {
+		truePath := Relocation{To: successorDirectory}.RelocatePath(string(entry.Path))
+		if name, isWithin := getPathWithin(outputDirectory, truePath); isWithin {
+			return []string{truePath, name}
+		}
+		return []string{truePath}
 	}
 	for _, input := range changes.Removals {
-		if name, isWithin := convertPath(input); isWithin && input.IsInherited {
-			l.isRemoved[name] = true
-			delete(l.isWritten, name)
+		for _, name := range listLocalPaths(input) {
+			if input.IsInherited {
+				l.isRemoved[name] = true
+				delete(l.isWritten, name)
+			}
 		}
 	}
 	for _, entry := range changes.Entries {
-		if name, isWithin := convertPath(entry); isWithin {
+		for _, name := range listLocalPaths(entry) {
 			if l.isWritten[name] = true; entry.ReplacedInput.GetIsInherited() {
 				l.isRemoved[name] = false
 			}
 		}
 	}
 	for _, update := range changes.Updates {
-		if name, isWithin := convertPath(update.Input); isWithin {
+		for _, name := range listLocalPaths(update.Input) {
 			l.updates[name] = update
 		}
 	}
@@ -55,7 +62,7 @@ func (l *LaterChanges) AddSuccessor(ctx context.Context, r io.Reader, successorD
 
 // isSuperseded reports whether a successor has replaced or removed name or a directory above it.
 func (l *LaterChanges) isSuperseded(name string) bool {
-	for ; len(l.isRemoved) > 0 && name != "."; name = path.Dir(name) {
+	for ; len(l.isRemoved) > 0 && name != "." && name != "/"; name = path.Dir(name) {
 		if _, isChanged := l.isRemoved[name]; isChanged {
 			return true
 		}
@@ -70,7 +77,7 @@ func (a *applier) mergeLaterChanges() {
 	for _, entry := range changes.Entries {
 		name := string(entry.Path)
 		if update := later.updates[name]; update != nil && update.Input.IsInherited && dirformat.IsDirectory(update.Mode) == dirformat.IsDirectory(entry.Mode) {
-			entry.Mode, entry.ModificationTime = entry.Mode&^0o7777|update.Mode&0o7777, update.ModificationTime
+			entry.Mode, entry.GroupId, entry.ModificationTime = entry.Mode&^0o7777|update.Mode&0o7777, update.GroupId, update.ModificationTime
 		}
 		if later.isRemoved[name] && string(entry.ReplacedInput.GetPath()) == name {
 			removals = append(removals, entry.ReplacedInput)

@@ -24,7 +24,7 @@ type removal struct {
 
 // statWithoutLinks returns nil if localPath does not exist or is below a symbolic link.
 func (a *applier) statWithoutLinks(localPath string) fs.FileInfo {
-	if parent := path.Dir(localPath); parent != "." {
+	if parent := path.Dir(localPath); parent != "." && (!path.IsAbs(localPath) || a.root.roots[localPath] == nil) && localPath != "/" {
 		if info := a.statWithoutLinks(parent); info == nil || !info.IsDir() {
 			return nil
 		}
@@ -47,7 +47,7 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 	for _, input := range a.changes.Removals {
 		isRemoved[string(input.Path)] = true
 	}
-	removals := slices.DeleteFunc(a.findObsoleteOutput(nil, ".", modes), func(obsolete removal) bool {
+	removals := slices.DeleteFunc(a.findObsoleteRootOutput(modes), func(obsolete removal) bool {
 		// A job that resumed from an earlier checkpoint need not change the input again.
 		mustStay := obsolete.hasReplacedInput && !isRemoved[obsolete.localPath]
 		if mustStay {
@@ -59,7 +59,7 @@ func (a *applier) planRemovals() (conflicts, others []removal) {
 		removals = append(removals, removal{localPath: string(input.Path), input: input})
 	}
 	for _, candidate := range removals {
-		// The root is always listed, so this ends.
+		// "." and "/" are always listed, so this ends.
 		listedPath := candidate.localPath
 		for modes[listedPath] == 0 {
 			listedPath = path.Dir(listedPath)

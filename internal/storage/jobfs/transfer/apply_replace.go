@@ -60,7 +60,7 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 		case needsBackup:
 			err = a.replaceWithBackup(temporaryPath, localPath, existing)
 		default:
-			if existing.Mode().Type() == fs.ModeSymlink && dirformat.IsRegular(entry.Mode) && !a.readOrigin(localPath, existing).isOutput() {
+			if existing.Mode().Type() == fs.ModeSymlink && dirformat.IsRegular(entry.Mode) && dirformat.IsRegular(entry.ReplacedInput.GetMode()) && !a.readOrigin(localPath, existing).isOutput() {
 				a.addWarning(fmt.Sprintf("replaced the symbolic link %q with the file that the job wrote; the link's target is unchanged", localPath))
 			}
 			err = a.replaceVersion(temporaryPath, localPath, existing)
@@ -73,7 +73,7 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 
 // replaceWithBackup makes the backup as a hard link if it can, so that only the fenced rename changes localPath.
 func (a *applier) replaceWithBackup(temporaryPath, localPath string, expected fs.FileInfo) error {
-	if a.createBackup(localPath, localPath, a.root.linkWithinRoot) == nil {
+	if a.createBackup(localPath, localPath, a.root.createHardLink) == nil {
 		return a.replaceVersion(temporaryPath, localPath, expected)
 	}
 	if err := a.lease.checkValidity(); err != nil {
@@ -106,8 +106,8 @@ func (a *applier) replaceVersion(temporaryPath, localPath string, expected fs.Fi
 // and keeps the old version until it is certain that nobody has written to it.
 func (a *applier) replaceWithoutExchange(temporaryPath, localPath string, expected fs.FileInfo) error {
 	lockPath := path.Join(path.Dir(localPath), fmt.Sprintf("%slock-%016x", TemporaryPrefix, xxh3.HashString(path.Base(localPath))))
-	err := a.root.linkWithinRoot(localPath, lockPath)
-	for deadline := time.Now().Add(leaseTimeout); errors.Is(err, fs.ErrExist); err = a.root.linkWithinRoot(localPath, lockPath) {
+	err := a.root.createHardLink(localPath, lockPath)
+	for deadline := time.Now().Add(leaseTimeout); errors.Is(err, fs.ErrExist); err = a.root.createHardLink(localPath, lockPath) {
 		if err := errors.Join(a.lease.checkValidity(), sleepWithContext(a.stream.ctx, leasePollInterval)); err != nil {
 			return err
 		}
@@ -126,7 +126,7 @@ func (a *applier) replaceWithoutExchange(temporaryPath, localPath string, expect
 	if err := a.root.Rename(temporaryPath, localPath); err != nil || locked == nil || a.hasVersion(lockPath, locked) {
 		return err
 	}
-	return ignoreAbsence(a.createBackup(lockPath, localPath, a.root.linkWithinRoot))
+	return ignoreAbsence(a.createBackup(lockPath, localPath, a.root.createHardLink))
 }
 
 // createBackup gives sourcePath the first unused backup name of localPath, with a function that overwrites nothing.

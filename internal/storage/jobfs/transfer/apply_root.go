@@ -9,12 +9,13 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// outputRoot confines file operations to the output directory and to the linked directories that
-// were attached to it. It has the methods of os.Root, for which an attached link is a directory.
+// outputRoot confines file operations to the output directory and to the directories that were attached
+// to it. It has the methods of os.Root, for which an attached link is a directory.
 type outputRoot struct {
 	// roots is indexed by local path. "." is the output directory.
 	roots map[string]*os.Root
@@ -39,23 +40,47 @@ func (o *outputRoot) attachLink(localPath string) {
 	}
 }
 
-// resolve returns the innermost root that contains localPath, and the path within it.
+// attachDirectory makes the absolute paths in directory valid local paths.
+func (o *outputRoot) attachDirectory(directory string) error {
+	if o.roots[directory] != nil {
+		return nil
+	}
+	root, err := os.OpenRoot(directory)
+	if err == nil {
+		o.roots[directory] = root
+	}
+	return err
+}
+
+// resolve returns the innermost root that contains localPath, and the path within it. If none does, the
+// result is an absolute path, which the output directory refuses.
 func (o *outputRoot) resolve(localPath string) (*os.Root, string) {
 	prefix := localPath
-	for o.roots[prefix] == nil {
-		prefix = path.Dir(prefix)
+	for ; o.roots[prefix] == nil; prefix = path.Dir(prefix) {
+		if prefix == "/" {
+			return o.top, localPath
+		}
 	}
 	name, _ := getPathWithin(prefix, localPath)
 	return o.roots[prefix], name
 }
 
-func (o *outputRoot) getHostPath(localPath string) string {
-	return filepath.Join(o.roots["."].Name(), localPath)
+func (o *outputRoot) contains(localPath string) bool {
+	_, name := o.resolve(localPath)
+	return !path.IsAbs(name)
 }
 
+func (o *outputRoot) getHostPath(localPath string) string {
+	if path.IsAbs(localPath) {
+		return localPath
+	}
+	return filepath.Join(o.top.Name(), localPath)
+}
+
+// isBelowLink reports whether localPath is in an attached link.
 func (o *outputRoot) isBelowLink(localPath string) bool {
 	root, _ := o.resolve(localPath)
-	return root != o.roots["."]
+	return root != o.top && !path.IsAbs(localPath)
 }
 
 func (o *outputRoot) Close() (err error) {
@@ -94,6 +119,15 @@ func (o *outputRoot) Chmod(localPath string, mode fs.FileMode) error {
 	return root.Chmod(name, mode)
 }
 
+// setGroup does not follow a symbolic link, and succeeds if localPath has the group already.
+func (o *outputRoot) setGroup(localPath string, groupID uint32) error {
+	root, name := o.resolve(localPath)
+	if info, err := root.Lstat(name); err != nil || info.Sys().(*syscall.Stat_t).Gid == groupID {
+		return err
+	}
+	return root.Lchown(name, -1, int(groupID))
+}
+
 // useDescriptor calls use with a descriptor of localPath.
 func (o *outputRoot) useDescriptor(localPath string, flags int, use func(descriptor int) error) error {
 	file, err := o.OpenFile(localPath, flags, 0)
@@ -106,7 +140,11 @@ func (o *outputRoot) useDescriptor(localPath string, flags int, use func(descrip
 
 // useParent calls use with a descriptor of the directory of localPath, and with the name in it.
 func (o *outputRoot) useParent(localPath string, use func(directory int, name string) error) error {
-	return o.useDescriptor(path.Dir(localPath), unix.O_PATH|unix.O_DIRECTORY, func(directory int) error { return use(directory, path.Base(localPath)) })
+	parent, name := path.Dir(localPath), path.Base(localPath)
+	if o.roots[localPath] != nil && path.IsAbs(localPath) {
+		parent, name = localPath, "."
+	}
+	return o.useDescriptor(parent, unix.O_PATH|unix.O_DIRECTORY, func(directory int) error { return use(directory, name) })
 }
 
 // setModificationTime does not follow a symbolic link.
@@ -240,7 +278,7 @@ func (o *outputRoot) renameExclusively(oldPath, newPath string) error {
 	if err := o.renameWithFlags(oldPath, newPath, unix.RENAME_NOREPLACE); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	if o.linkWithinRoot(oldPath, newPath) == nil {
+	if o.createHardLink(oldPath, newPath) == nil {
 		return o.Remove(oldPath)
 	}
 	// The file system may lack hard links too.
@@ -250,24 +288,20 @@ func (o *outputRoot) renameExclusively(oldPath, newPath string) error {
 	return o.Rename(oldPath, newPath)
 }
 
-// linkWithinRoot makes a hard link, and fails if the paths are in different roots.
-func (o *outputRoot) linkWithinRoot(oldPath, newPath string) error {
-	oldRoot, oldName := o.resolve(oldPath)
-	newRoot, newName := o.resolve(newPath)
-	if oldRoot != newRoot {
-		return unix.EXDEV
-	}
-	return oldRoot.Link(oldName, newName)
+func (o *outputRoot) createHardLink(oldPath, newPath string) error {
+	return o.useParent(oldPath, func(oldDirectory int, oldName string) error {
+		return o.useParent(newPath, func(newDirectory int, newName string) error {
+			return os.NewSyscallError("linkat", unix.Linkat(oldDirectory, oldName, newDirectory, newName, 0))
+		})
+	})
 }
 
-// Link makes a copy if the paths are in different roots, which may be different file systems.
+// Link makes a copy if the paths are on different mounts.
 func (o *outputRoot) Link(oldPath, newPath string) error {
-	oldRoot, oldName := o.resolve(oldPath)
-	newRoot, newName := o.resolve(newPath)
-	if oldRoot == newRoot {
-		return oldRoot.Link(oldName, newName)
+	if err := o.createHardLink(oldPath, newPath); !errors.Is(err, unix.EXDEV) {
+		return err
 	}
-	source, err := oldRoot.Open(oldName)
+	source, err := o.Open(oldPath)
 	if err != nil {
 		return err
 	}
@@ -276,10 +310,14 @@ func (o *outputRoot) Link(oldPath, newPath string) error {
 	if err != nil {
 		return err
 	}
-	destination, err := newRoot.OpenFile(newName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	destination, err := o.OpenFile(newPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
+	permissions := info.Mode().Perm()
+	if o.setGroup(newPath, info.Sys().(*syscall.Stat_t).Gid) != nil {
+		permissions &^= 0o070 &^ (permissions << 3)
+	}
 	_, err = io.Copy(destination, source)
-	return errors.Join(err, o.setModificationTime(newPath, info.ModTime().UnixNano()), destination.Sync(), destination.Close())
+	return errors.Join(err, destination.Chmod(permissions), o.setModificationTime(newPath, info.ModTime().UnixNano()), destination.Sync(), destination.Close())
 }

@@ -3,8 +3,6 @@ package transfer
 import (
 	"context"
 	"fmt"
-
-	"golang.org/x/sys/unix"
 )
 
 // CheckInput returns the error of PackInput for a directory that exceeds a limit or has an unreadable file.
@@ -13,10 +11,5 @@ func CheckInput(ctx context.Context, directory string, options PackOptions) erro
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
-	for _, entry := range (&Listing{Entries: scanner.entries}).ListFiles() {
-		if err := unix.Access(scanner.sourcePaths[entry], unix.R_OK); err != nil {
-			return fmt.Errorf("read input file %s: %w", scanner.sourcePaths[entry], err)
-		}
-	}
-	return nil
+	return scanner.checkAccess()
 }

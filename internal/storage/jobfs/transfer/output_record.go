@@ -29,6 +29,7 @@ type outputRecord struct {
 	marks           map[string][]*jobfspb.OutputRecord_Mark
 	updates         map[string][]*jobfspb.Record_Update
 	followedLinks   map[string]*jobfspb.Entry
+	writtenRoots    map[string]bool
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -41,14 +42,14 @@ func (l *Lease) ListDisplacedInputs() (paths [][]byte, err error) {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(record.displacedInputs)) {
-		paths = append(paths, []byte(name))
+		paths = append(paths, []byte(getJobPath(name)))
 	}
 	return paths, nil
 }
 
 func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
-		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{},
+		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{},
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{},
 	}
 	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
@@ -75,12 +76,15 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 	for _, link := range saved.FollowedLinks {
 		r.followedLinks[string(link.Path)] = link
 	}
+	for _, name := range saved.WrittenRoots {
+		r.writtenRoots[string(name)] = true
+	}
 	for _, mark := range saved.Marks {
 		name := string(mark.GetVersion().GetPath())
 		r.marks[name] = append(r.marks[name], mark)
 	}
 	for _, update := range saved.Updates {
-		if isValidPath(update.GetInput().GetPath()) {
+		if isValidLocalPath(update.GetInput().GetPath()) {
 			r.addUpdate(update)
 		}
 	}
@@ -111,6 +115,9 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.followedLinks)) {
 		saved.FollowedLinks = append(saved.FollowedLinks, r.followedLinks[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.writtenRoots)) {
+		saved.WrittenRoots = append(saved.WrittenRoots, []byte(name))
 	}
 	return proto.MarshalOptions{}.MarshalAppend([]byte(recordHeader), saved)
 }

@@ -5,18 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
@@ -35,11 +29,10 @@ type PackOptions struct {
 	Exclude []string
 	// OutputOnly lists directories that are uploaded without their contents.
 	OutputOnly []string
-	// Mounts lists the host paths that ranks see. A link to an executable file in one stays a link,
-	// so that the program finds its libraries relative to its own path.
-	Mounts []string
-	// KeptLinks lists the absolute paths of links to directories or mounted files that stay links.
-	KeptLinks []string
+	// Roots are uploaded besides the directory. They come from FindRoots.
+	Roots []Root
+	// WorkingDirectory is the path at which the job sees the directory. The default is the directory's true path.
+	WorkingDirectory string
 	// Stdin, if set, is stored beside the directory, for ReadStdin.
 	Stdin *io.SectionReader
 	// SharedInputs are left out, and named by their positions in this list.
@@ -48,19 +41,15 @@ type PackOptions struct {
 	OnProgress func(bytes int64)
 }
 
-// PackInput writes directory to w, for ImportInput. It checks the limits before it writes anything.
-//
-// A symbolic link to something outside directory is replaced by its target. A second link to the
-// same file becomes a hard link, and one to the same directory a symbolic link, which also ends loops.
-// Links into directory, dangling links and links to devices stay symbolic links. Sockets and
-// devices are left out.
+// PackInput writes directory and options.Roots to w, for ImportInput. It checks the limits before it writes
+// anything. Symbolic links stay links. Sockets and devices are left out.
 func PackInput(ctx context.Context, directory string, w io.Writer, options PackOptions) error {
 	scanner, err := scanInput(ctx, directory, options)
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
 	scanner.markSharedInputs(options.SharedInputs)
-	scanner.markFollowedPaths()
+	scanner.markResolvedPaths()
 	contents := &Listing{Entries: scanner.entries}
 	if options.Stdin != nil {
 		if contents.Stdin, err = newStdinEntry(uint64(options.Stdin.Size())); err != nil {
@@ -164,210 +153,4 @@ func readSparseFile(file sparseFile, size uint64, buffer []byte, handler DataHan
 		offset += uint64(len(data))
 	}
 	return nil
-}
-
-type fileIdentity struct{ device, inode uint64 }
-
-// inputScanner lists an input directory. A source path is absolute and has no symbolic links.
-type inputScanner struct {
-	ctx               context.Context
-	root              string
-	excludedPaths     []string
-	outputOnlyPaths   []string
-	mounts, keptLinks []string
-
-	entries     []*jobfspb.Entry
-	sourcePaths map[*jobfspb.Entry]string
-	// firstPaths holds the path in the job directory of each file and directory listed so far.
-	firstPaths    map[fileIdentity]string
-	deferredLinks []deferredLink
-	// hasHardLink has the paths that are the HardLinkTarget of an entry.
-	hasHardLink map[string]bool
-	totalBytes  uint64
-}
-
-func resolvePath(name string) (string, error) {
-	absolute, err := filepath.Abs(name)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
-}
-
-// getPathWithin returns name relative to directory, if it is directory or below it.
-func getPathWithin(directory, name string) (relative string, isWithin bool) {
-	relative, err := filepath.Rel(directory, name)
-	return relative, err == nil && filepath.IsLocal(relative)
-}
-
-func scanInput(ctx context.Context, directory string, options PackOptions) (*inputScanner, error) {
-	root, err := resolvePath(directory)
-	if err != nil {
-		return nil, err
-	}
-	info, err := os.Stat(root)
-	if err != nil {
-		return nil, err
-	}
-	if !info.IsDir() {
-		return nil, unix.ENOTDIR
-	}
-	s := &inputScanner{ctx: ctx, root: root, mounts: options.Mounts, keptLinks: options.KeptLinks, sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}, hasHardLink: map[string]bool{}}
-	s.excludedPaths, s.outputOnlyPaths = resolvePaths(options.Exclude), resolvePaths(options.OutputOnly)
-	if err := s.scanTarget(&jobfspb.Entry{Path: []byte(".")}, root, info); err != nil {
-		return nil, err
-	}
-	return s, s.scanDeferredLinks()
-}
-
-// resolvePaths omits the names that cannot be resolved, which the scan cannot reach either.
-func resolvePaths(names []string) (paths []string) {
-	for _, name := range names {
-		if resolved, err := resolvePath(name); err == nil {
-			paths = append(paths, resolved)
-		}
-	}
-	return paths
-}
-
-func (s *inputScanner) isExcluded(sourcePath string) bool {
-	isInsideRoot := pathname.IsWithin(sourcePath, s.root)
-	return slices.ContainsFunc(s.excludedPaths, func(excluded string) bool {
-		return pathname.IsWithin(sourcePath, excluded) && (!pathname.IsWithin(s.root, excluded) || !isInsideRoot)
-	})
-}
-
-func (s *inputScanner) isMounted(sourcePath string) bool {
-	return slices.ContainsFunc(s.mounts, func(mount string) bool { return pathname.IsWithin(sourcePath, mount) })
-}
-
-func (s *inputScanner) addEntry(entry *jobfspb.Entry) error {
-	switch {
-	case len(s.entries) > dirformat.MaxInputEntryCount:
-		return fmt.Errorf("%w: %q is past the limit of %d files and directories", ErrInputTooLarge, entry.Path, dirformat.MaxInputEntryCount)
-	case s.totalBytes > dirformat.MaxInputBytes:
-		return fmt.Errorf("%w: %q is past the limit of %s", ErrInputTooLarge, entry.Path, humanize.IBytes(dirformat.MaxInputBytes))
-	case len(entry.Path) > dirformat.MaxPathLength:
-		return fmt.Errorf("path %.100q is longer than %d bytes", entry.Path, dirformat.MaxPathLength)
-	}
-	s.entries = append(s.entries, entry)
-	return s.ctx.Err()
-}
-
-func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
-	children, err := os.ReadDir(sourcePath)
-	if err != nil {
-		return err
-	}
-	for _, child := range children {
-		childSource := filepath.Join(sourcePath, child.Name())
-		info, err := child.Info()
-		entry := &jobfspb.Entry{Path: []byte(path.Join(jobPath, child.Name()))}
-		switch {
-		case s.isExcluded(childSource) || strings.HasPrefix(child.Name(), TemporaryPrefix) || strings.HasPrefix(child.Name(), recordFilePrefix) || errors.Is(err, fs.ErrNotExist):
-			continue
-		case err != nil:
-		case info.Mode().Type() == fs.ModeSymlink:
-			err = s.scanSymlink(entry, childSource, info)
-		case info.IsDir() || info.Mode().IsRegular():
-			err = s.scanTarget(entry, childSource, info)
-		case info.Mode().Type() == fs.ModeNamedPipe:
-			entry.Mode, entry.ModificationTime = unix.S_IFIFO|uint32(info.Mode().Perm()), *dirformat.EncodeTime(info.ModTime())
-			err = s.addEntry(entry)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// scanTarget lists a regular file or a directory.
-func (s *inputScanner) scanTarget(entry *jobfspb.Entry, sourcePath string, info fs.FileInfo) error {
-	status := info.Sys().(*syscall.Stat_t)
-	entry.Mode, entry.ModificationTime = status.Mode, *dirformat.EncodeTime(info.ModTime())
-	identity := fileIdentity{status.Dev, status.Ino}
-	firstPath, isListed := s.firstPaths[identity]
-	if !isListed {
-		s.firstPaths[identity] = string(entry.Path)
-	}
-	switch {
-	case info.IsDir() && isListed:
-		return s.addAlias(entry, firstPath)
-	case info.IsDir():
-		if err := s.addEntry(entry); err != nil || slices.Contains(s.outputOnlyPaths, sourcePath) {
-			return err
-		}
-		return s.scanDirectory(string(entry.Path), sourcePath)
-	case isListed:
-		entry.HardLinkTarget, s.hasHardLink[firstPath] = []byte(firstPath), true
-	default:
-		s.sourcePaths[entry] = sourcePath
-		s.totalBytes += uint64(info.Size())
-	}
-	entry.Size = uint64(info.Size())
-	return s.addEntry(entry)
-}
-
-func (s *inputScanner) scanSymlink(entry *jobfspb.Entry, sourcePath string, linkInfo fs.FileInfo) error {
-	target, err := os.Readlink(sourcePath)
-	if err != nil {
-		return err
-	}
-	entry.SourceSymlinkTarget, entry.ModificationTime = []byte(target), *dirformat.EncodeTime(linkInfo.ModTime())
-	resolved, err := filepath.EvalSymlinks(sourcePath)
-	var info fs.FileInfo
-	if err == nil {
-		info, err = os.Stat(resolved)
-	}
-	if errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("follow symbolic link %s: %w", sourcePath, err)
-	}
-	isKept := slices.Contains(s.keptLinks, sourcePath)
-	if err != nil || !info.Mode().IsRegular() && (!info.IsDir() || isKept) {
-		return s.addSymlink(entry, target)
-	}
-	jobPath, isInside := getPathWithin(s.root, resolved)
-	namedPath, namesInput := s.findNamedPath(sourcePath, target)
-	switch {
-	case s.isExcluded(resolved):
-		return nil
-	case isInside && namesInput && namedPath != jobPath && !s.isPortableTarget(string(entry.Path), target, resolved):
-		s.deferredLinks = append(s.deferredLinks, deferredLink{entry, resolved, info, namedPath})
-		return nil
-	case !isInside && info.Mode().IsRegular() && (info.Mode()&0o111 != 0 || isKept) && s.isMounted(resolved):
-		return s.addSymlink(entry, resolved)
-	case !isInside && (!info.IsDir() || namesInput):
-		s.deferredLinks = append(s.deferredLinks, deferredLink{entry, resolved, info, namedPath})
-		return nil
-	case !isInside:
-		return s.scanTarget(entry, resolved, info)
-	case s.isPortableTarget(string(entry.Path), target, resolved):
-		return s.addSymlink(entry, target)
-	}
-	return s.addAlias(entry, jobPath)
-}
-
-// isPortableTarget reports whether a link's own text also leads to resolved inside the job directory.
-func (s *inputScanner) isPortableTarget(jobPath, target, resolved string) bool {
-	joined := path.Join(path.Dir(jobPath), target)
-	if path.IsAbs(target) || !filepath.IsLocal(joined) {
-		return false
-	}
-	actual, err := filepath.EvalSymlinks(filepath.Join(s.root, joined))
-	return err == nil && actual == resolved
-}
-
-// addAlias lists a relative symbolic link to another path of the job directory.
-func (s *inputScanner) addAlias(entry *jobfspb.Entry, jobPath string) error {
-	target, err := filepath.Rel(path.Dir(string(entry.Path)), jobPath)
-	if err != nil {
-		return err
-	}
-	return s.addSymlink(entry, target)
-}
-
-func (s *inputScanner) addSymlink(entry *jobfspb.Entry, target string) error {
-	entry.Mode, entry.SymlinkTarget = unix.S_IFLNK|0o777, []byte(target)
-	return s.addEntry(entry)
 }

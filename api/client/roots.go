@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
+)
+
+// maxPathEntryCount keeps a job's record small. A host that shares the submitter's files needs no entry.
+const maxPathEntryCount = 512
+
+// addRoots returns a copy of spec with all roots of the job, and adds them to packOptions.
+func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
+	request := transfer.RootRequest{PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
+	for _, entry := range spec.GetEnvironment() {
+		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
+			request.PrivateDirectories = append(request.PrivateDirectories, home)
+		}
+	}
+	for _, root := range spec.GetRoots() {
+		request.WrittenPaths = append(request.WrittenPaths, root.GetPath())
+	}
+	if len(spec.GetAfter()) > 0 && !options.DryRun {
+		query := proto.CloneOf(spec)
+		query.Roots = nil
+		response, err := c.CreateJob(ctx, &gangpb.CreateJobRequest{Spec: query, DryRun: true})
+		if err != nil {
+			return nil, err
+		}
+		request.InheritedPaths = response.GetDependencyRoots()
+	}
+	layout, err := transfer.FindRoots(ctx, options.InputDirectory, request, *packOptions)
+	if err != nil {
+		return nil, err
+	}
+	spec, packOptions.Roots = proto.CloneOf(spec), layout.Roots
+	spec.Roots = nil
+	for _, root := range layout.Roots {
+		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile})
+	}
+	for _, entry := range spec.GetPathEntries() {
+		delete(layout.PathEntries, entry.GetPath())
+	}
+	paths := slices.Sorted(maps.Keys(layout.PathEntries))
+	for _, path := range paths[:min(len(paths), maxPathEntryCount)] {
+		spec.PathEntries = append(spec.PathEntries, &gangpb.PathEntry{Path: path, SymlinkTarget: layout.PathEntries[path]})
+	}
+	return spec, nil
+}

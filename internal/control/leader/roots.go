@@ -1,0 +1,42 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+)
+
+func validateRoots(spec *gangpb.JobSpec) error {
+	if len(spec.GetRoots()) > dirformat.MaxRootCount {
+		return fmt.Errorf("it has %d roots, above the limit of %d", len(spec.GetRoots()), dirformat.MaxRootCount)
+	}
+	for _, root := range spec.GetRoots() {
+		name := root.GetPath()
+		if !path.IsAbs(name) || name != path.Clean(name) || containsNUL(name) {
+			return fmt.Errorf("root %q is not a clean, absolute path", name)
+		}
+		if err := pathname.CheckMountable(name); err != nil {
+			return fmt.Errorf("root %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// listDependencyRoots returns the value of CreateJobResponse.DependencyRoots. A fetched output is at its true
+// paths already, so the roots of a chain that is extended every day do not accumulate.
+func (c *Core) listDependencyRoots(spec *gangpb.JobSpec) []string {
+	isRoot := map[string]bool{}
+	for _, dependency := range spec.GetAfter() {
+		if earlier := c.jobsByID[dependency.GetJob()]; earlier.GetState() != stateSucceeded || earlier.GetHasUnfetchedOutput() {
+			for _, root := range earlier.GetSpec().GetRoots() {
+				isRoot[root.GetPath()] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isRoot))
+}

@@ -1,0 +1,39 @@
+package dirformat
+
+import (
+	"path"
+	"strings"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+)
+
+// A root is a directory or file that a job may change, at its true path. The top of the job directory
+// is the working directory. The root /a/b is at the job path RootsDirectory/a/b.
+const (
+	// RootsDirectory is an entry of the top directory that listings omit.
+	RootsDirectory = ".gang-roots"
+	// MaxRootCount bounds the roots besides the working directory. Each is a mount in every VM.
+	MaxRootCount = 512
+)
+
+// GetJobPath returns the job path of a clean, absolute path.
+func GetJobPath(workingDirectory, truePath string) string {
+	if relative, isWithin := strings.CutPrefix(truePath, workingDirectory); isWithin && pathname.IsWithin(truePath, workingDirectory) {
+		return path.Join(".", relative)
+	}
+	return path.Join(RootsDirectory, truePath)
+}
+
+// GetTruePath is the inverse of GetJobPath.
+func GetTruePath(workingDirectory, jobPath string) string {
+	if IsOutside(jobPath) {
+		return path.Join("/", strings.TrimPrefix(jobPath, RootsDirectory))
+	}
+	return path.Join(workingDirectory, jobPath)
+}
+
+// IsOutside reports whether jobPath is outside the working directory.
+func IsOutside(jobPath string) bool {
+	rest, hasPrefix := strings.CutPrefix(jobPath, RootsDirectory)
+	return hasPrefix && (rest == "" || rest[0] == '/')
+}

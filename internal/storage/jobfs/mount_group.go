@@ -1,0 +1,41 @@
+package jobfs
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/gang-cluster/gang/internal/base/idmap"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// listGroupRanges returns the group IDs that a mount can report. It is empty in a user namespace with one
+// group, where every file shows the owner's group and keeps its own.
+var listGroupRanges = sync.OnceValue(func() idmap.Ranges {
+	ranges, _ := idmap.ReadGroupRanges() // Without them, files show the owner's group.
+	if len(ranges) == 1 && ranges[0].Count == 1 {
+		return nil
+	}
+	return ranges
+})
+
+// getGroupID returns no ID that is not mapped, because the kernel would refuse every change of that file.
+func (m *Mount) getGroupID(attributes *jobfspb.Attributes) uint32 {
+	if attributes == nil || attributes.GroupId == nil || !listGroupRanges().Contains(*attributes.GroupId) {
+		return m.config.GID
+	}
+	return *attributes.GroupId
+}
+
+// isGroupMember reports whether the thread may give a file the group. A request has only its primary group.
+func (m *Mount) isGroupMember(threadID, groupID uint32) bool {
+	if m.isSuperuser() || groupID == m.config.GID {
+		return true
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID)) // A thread that has exited gets no answer.
+	_, groups, _ := strings.Cut(string(status), "\nGroups:")
+	groups, _, _ = strings.Cut(groups, "\n")
+	return slices.Contains(strings.Fields(groups), fmt.Sprint(groupID))
+}

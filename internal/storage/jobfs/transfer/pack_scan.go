@@ -1,0 +1,230 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+type fileIdentity struct{ device, inode uint64 }
+
+// inputScanner lists an input directory and its roots. A source path is absolute and has no symbolic links.
+type inputScanner struct {
+	ctx             context.Context
+	root            string
+	excludedPaths   []string
+	outputOnlyPaths []string
+	relocation      Relocation
+
+	entries     []*jobfspb.Entry
+	sourcePaths map[*jobfspb.Entry]string
+	linkPaths   []string
+	// firstPaths holds the first job path of each regular file.
+	firstPaths map[fileIdentity]string
+	// hasHardLink has the paths that are the HardLinkTarget of an entry.
+	hasHardLink map[string]bool
+	// isAncestor has the listed job paths of the directories above the roots.
+	isAncestor map[string]bool
+	entryCount int
+	totalBytes uint64
+}
+
+func resolvePath(name string) (string, error) {
+	absolute, err := filepath.Abs(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// resolvePaths omits the names that cannot be resolved, which the scan cannot reach either.
+func resolvePaths(names []string) (paths []string) {
+	for _, name := range names {
+		if resolved, err := resolvePath(name); err == nil {
+			paths = append(paths, resolved)
+		}
+	}
+	return paths
+}
+
+// getPathWithin returns name relative to directory, if it is directory or below it.
+func getPathWithin(directory, name string) (relative string, isWithin bool) {
+	relative, err := filepath.Rel(directory, name)
+	return relative, err == nil && filepath.IsLocal(relative)
+}
+
+func scanInput(ctx context.Context, directory string, options PackOptions) (*inputScanner, error) {
+	root, err := resolvePath(directory)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(root)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return nil, unix.ENOTDIR
+	}
+	s := (&inputScanner{
+		ctx: ctx, root: root, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
+		relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
+	}).newEmptyScanner()
+	if err := s.scanPath(".", root, info); err != nil {
+		return nil, err
+	}
+	for _, other := range options.Roots {
+		if err := s.scanRoot(other); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// newEmptyScanner returns a scanner with the settings of s.
+func (s *inputScanner) newEmptyScanner() *inputScanner {
+	return &inputScanner{
+		ctx: s.ctx, root: s.root, excludedPaths: s.excludedPaths, outputOnlyPaths: s.outputOnlyPaths, relocation: s.relocation,
+		sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}, hasHardLink: map[string]bool{}, isAncestor: map[string]bool{},
+	}
+}
+
+func (s *inputScanner) isExcluded(sourcePath string) bool {
+	isInsideRoot := pathname.IsWithin(sourcePath, s.root)
+	return slices.ContainsFunc(s.excludedPaths, func(excluded string) bool {
+		return pathname.IsWithin(sourcePath, excluded) && (!pathname.IsWithin(s.root, excluded) || !isInsideRoot)
+	})
+}
+
+func (s *inputScanner) addEntry(entry *jobfspb.Entry) error {
+	switch name := strings.TrimPrefix(string(entry.Path), dirformat.RootsDirectory); {
+	case s.entryCount > dirformat.MaxInputEntryCount:
+		return fmt.Errorf("%w: %q is past the limit of %d files and directories", ErrInputTooLarge, name, dirformat.MaxInputEntryCount)
+	case s.totalBytes > dirformat.MaxInputBytes:
+		return fmt.Errorf("%w: %q is past the limit of %s", ErrInputTooLarge, name, humanize.IBytes(dirformat.MaxInputBytes))
+	case len(entry.Path) > dirformat.MaxPathLength:
+		return fmt.Errorf("path %.100q is longer than %d bytes", entry.Path, dirformat.MaxPathLength)
+	}
+	s.entries = append(s.entries, entry)
+	s.entryCount++
+	return s.ctx.Err()
+}
+
+func (s *inputScanner) scanRoot(root Root) error {
+	info, err := os.Lstat(root.Path)
+	if err != nil {
+		return err
+	}
+	if root.IsFile && !info.Mode().IsRegular() || !root.IsFile && !info.IsDir() {
+		return fmt.Errorf("%s has changed its type during the submission", root.Path)
+	}
+	jobPath := path.Join(dirformat.RootsDirectory, root.Path)
+	if err := s.addAncestor(path.Dir(jobPath)); err != nil {
+		return err
+	}
+	return s.scanPath(jobPath, root.Path, info)
+}
+
+func (s *inputScanner) addAncestor(jobPath string) error {
+	if jobPath == "." || s.isAncestor[jobPath] {
+		return nil
+	}
+	s.isAncestor[jobPath] = true
+	if err := s.addAncestor(path.Dir(jobPath)); err != nil {
+		return err
+	}
+	return s.addEntry(&jobfspb.Entry{Path: []byte(jobPath), Mode: unix.S_IFDIR | 0o755})
+}
+
+func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo) error {
+	status := info.Sys().(*syscall.Stat_t)
+	entry := &jobfspb.Entry{Path: []byte(jobPath), Mode: status.Mode, GroupId: new(status.Gid), ModificationTime: *dirformat.EncodeTime(info.ModTime())}
+	switch info.Mode().Type() {
+	case fs.ModeDir:
+		// In a root that contains the input directory, that is only a mount point.
+		if err := s.addEntry(entry); err != nil || slices.Contains(s.outputOnlyPaths, sourcePath) || sourcePath == s.root && jobPath != "." {
+			return err
+		}
+		return s.scanDirectory(jobPath, sourcePath)
+	case fs.ModeSymlink:
+		target, err := os.Readlink(sourcePath)
+		if err != nil {
+			return err
+		}
+		entry.SourceSymlinkTarget, entry.SymlinkTarget = []byte(target), s.relocation.RelocateLink(jobPath, []byte(target))
+		s.linkPaths = append(s.linkPaths, sourcePath)
+	case fs.ModeNamedPipe:
+	case 0:
+		entry.Size = uint64(info.Size())
+		identity := fileIdentity{status.Dev, status.Ino}
+		if firstPath, isListed := s.firstPaths[identity]; isListed {
+			entry.HardLinkTarget, s.hasHardLink[firstPath] = []byte(firstPath), true
+		} else {
+			s.firstPaths[identity], s.sourcePaths[entry] = jobPath, sourcePath
+			s.totalBytes += entry.Size
+		}
+	default:
+		return nil
+	}
+	return s.addEntry(entry)
+}
+
+func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
+	children, err := os.ReadDir(sourcePath)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		childPath, childSource := path.Join(jobPath, child.Name()), filepath.Join(sourcePath, child.Name())
+		info, err := child.Info()
+		if s.isExcluded(childSource) || strings.HasPrefix(child.Name(), TemporaryPrefix) || strings.HasPrefix(child.Name(), recordFilePrefix) || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if childPath == dirformat.RootsDirectory {
+			return fmt.Errorf("the name %s is reserved", childPath)
+		}
+		if err == nil {
+			err = s.scanPath(childPath, childSource, info)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markResolvedPaths sets the ResolvedPath of each link to a directory.
+func (s *inputScanner) markResolvedPaths() {
+	for _, entry := range s.entries {
+		if !dirformat.IsSymlink(entry.Mode) {
+			continue
+		}
+		if resolved, err := filepath.EvalSymlinks(dirformat.GetTruePath(s.root, string(entry.Path)) + "/."); err == nil {
+			entry.ResolvedPath = []byte(dirformat.GetJobPath(s.root, resolved))
+		}
+	}
+}
+
+// checkAccess returns an error for the first listed file that cannot be read.
+func (s *inputScanner) checkAccess() error {
+	for _, entry := range (&Listing{Entries: s.entries}).ListFiles() {
+		if err := unix.Access(s.sourcePaths[entry], unix.R_OK); err != nil {
+			return fmt.Errorf("read input file %s: %w", s.sourcePaths[entry], err)
+		}
+	}
+	return nil
+}

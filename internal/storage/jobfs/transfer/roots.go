@@ -1,0 +1,262 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+)
+
+// systemPaths matches the link targets that a job reads from its host, and never changes.
+var systemPaths = regexp.MustCompile(`^/(usr|lib|lib32|lib64|libx32|bin|sbin|etc|opt|proc|sys|dev)(/|$)`)
+
+func isSystemPath(truePath string) bool {
+	return systemPaths.MatchString(truePath) && !pathname.IsWithin(truePath, "/dev/shm")
+}
+
+// Root is a directory or regular file outside the working directory whose changes are part of a job.
+type Root struct {
+	// Path is absolute and has no symbolic links.
+	Path   string
+	IsFile bool
+}
+
+// RootRequest has what FindRoots needs besides the input directory.
+type RootRequest struct {
+	// WrittenPaths are absolute, and must become roots.
+	WrittenPaths []string
+	// InheritedPaths are roots of the jobs that this one runs after. Those that this machine lacks are left out.
+	InheritedPaths []string
+	// PrivateDirectories are those of which each VM has its own. No root may contain one.
+	PrivateDirectories []string
+}
+
+// Layout is the result of FindRoots.
+type Layout struct {
+	// Roots is sorted. None lies in another or in the input directory, but one may contain the input directory.
+	Roots []Root
+	// PathEntries has the links outside the roots by way of which a root is reached, with their targets, and
+	// the directories that ".." leaves on that way, with "".
+	PathEntries map[string]string
+}
+
+// FindRoots returns the requested roots, and what the symbolic links in directory and in all roots lead to: a
+// directory, a regular file, or the directory in which a write through a dangling link would create a file.
+func FindRoots(ctx context.Context, directory string, request RootRequest, options PackOptions) (Layout, error) {
+	options.Roots = nil
+	input, err := scanInput(ctx, directory, options)
+	if err != nil {
+		return Layout{}, fmt.Errorf("read input directory %s: %w", directory, err)
+	}
+	f := &rootFinder{
+		input: input, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
+		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{},
+	}
+	for _, name := range request.WrittenPaths {
+		if err := f.addWrittenPath(name); err != nil {
+			return Layout{}, fmt.Errorf("make %s writable: %w", name, err)
+		}
+	}
+	for _, name := range request.InheritedPaths {
+		if unix.Access(name, unix.W_OK) != nil {
+			continue
+		}
+		if err := f.addWrittenPath(name); err != nil {
+			return Layout{}, fmt.Errorf("upload %s, which a job that this one runs after may change: %w", name, err)
+		}
+	}
+	for {
+		if err := f.followLinks(); err != nil {
+			return Layout{}, err
+		}
+		if len(f.roots) <= dirformat.MaxRootCount {
+			return f.buildLayout(), ctx.Err()
+		}
+		if !f.mergeFileRoots() {
+			return Layout{}, fmt.Errorf("%w: its links lead to %d directories, above the limit of %d", ErrInputTooLarge, len(f.roots), dirformat.MaxRootCount)
+		}
+	}
+}
+
+type foundRoot struct {
+	Root
+	entryCount int
+	sizeBytes  uint64
+}
+
+type rootFinder struct {
+	input              *inputScanner
+	privateDirectories []string
+	roots              map[string]*foundRoot
+	pathEntries        map[string]string
+	pendingLinks       []string
+	// isRejected has the directories that addOptionalDirectory could not add.
+	isRejected map[string]bool
+}
+
+func (f *rootFinder) isCovered(truePath string) bool {
+	for ; truePath != f.input.root && f.roots[truePath] == nil; truePath = path.Dir(truePath) {
+		if truePath == "/" {
+			return false
+		}
+	}
+	return true
+}
+
+// resolveTarget returns the true path of name, which need not exist, or "" for a loop. It follows no link of /proc,
+// whose target depends on the process.
+func (f *rootFinder) resolveTarget(name string) string {
+	entries := map[string]string{}
+	target := pathname.Resolver{
+		StopDirectory: "/proc",
+		OnParent:      func(directory string) { entries[directory] = "" },
+		ReadLink: func(link string) (string, error) {
+			text, err := os.Readlink(link)
+			if err == nil {
+				entries[link] = text
+			}
+			return text, err
+		},
+	}.Resolve(name)
+	if target != "" && !isSystemPath(target) {
+		maps.Copy(f.pathEntries, entries)
+	}
+	return target
+}
+
+func (f *rootFinder) addWrittenPath(name string) error {
+	info, err := os.Stat(name)
+	switch target := f.resolveTarget(name); {
+	case err != nil:
+		return err
+	case !info.IsDir() && !info.Mode().IsRegular():
+		return fmt.Errorf("it has mode %v, expected a directory or a regular file", info.Mode())
+	case f.input.isExcluded(target):
+		return errors.New("it holds the cluster's keys and is hidden from jobs")
+	default:
+		return cmp.Or(pathname.CheckMountable(target), f.addRoot(Root{Path: target, IsFile: !info.IsDir()}, false))
+	}
+}
+
+// followLinks adds the roots of dangling links last, so that they use only what the others leave of the input's limits.
+func (f *rootFinder) followLinks() error {
+	var directories []string
+	for len(f.pendingLinks)+len(directories) > 0 {
+		if len(f.pendingLinks) == 0 {
+			f.addOptionalDirectory(directories[0])
+			directories = directories[1:]
+			continue
+		}
+		link := f.pendingLinks[0]
+		f.pendingLinks = f.pendingLinks[1:]
+		target := f.resolveTarget(link)
+		if target == "" || isSystemPath(target) || f.isCovered(target) || f.input.isExcluded(target) {
+			continue
+		}
+		switch info, err := os.Lstat(target); {
+		case errors.Is(err, fs.ErrNotExist):
+			if unix.Access(path.Dir(target), unix.W_OK|unix.X_OK) == nil {
+				directories = append(directories, path.Dir(target))
+			}
+		case err == nil && (info.IsDir() || info.Mode().IsRegular()):
+			if err := f.addRoot(Root{Path: target, IsFile: !info.IsDir()}, false); err != nil {
+				return fmt.Errorf("follow the symbolic link %s to %s: %w", link, target, err)
+			}
+		}
+	}
+	return nil
+}
+
+// addOptionalDirectory leaves a directory that cannot be uploaded read-only.
+func (f *rootFinder) addOptionalDirectory(directory string) {
+	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}, true) != nil {
+		f.isRejected[directory] = true
+	}
+}
+
+func (f *rootFinder) addRoot(root Root, checksAccess bool) error {
+	if f.isCovered(root.Path) {
+		return nil
+	}
+	for _, private := range f.privateDirectories {
+		if pathname.IsWithin(private, root.Path) {
+			return fmt.Errorf("%s would contain %s, of which each VM has its own; select a directory below that", root.Path, private)
+		}
+	}
+	scanner := f.input.newEmptyScanner()
+	scanner.entryCount, scanner.totalBytes = f.input.entryCount, f.input.totalBytes
+	var nested []*foundRoot
+	if !root.IsFile {
+		for name, other := range f.roots {
+			if pathname.IsWithin(name, root.Path) {
+				nested = append(nested, other)
+				scanner.entryCount, scanner.totalBytes = scanner.entryCount-other.entryCount, scanner.totalBytes-other.sizeBytes
+			}
+		}
+	}
+	earlierCount, earlierBytes := scanner.entryCount, scanner.totalBytes
+	err := scanner.scanRoot(root)
+	if err == nil && checksAccess {
+		err = scanner.checkAccess()
+	}
+	if err != nil {
+		return err
+	}
+	for _, other := range nested {
+		delete(f.roots, other.Path)
+	}
+	f.roots[root.Path] = &foundRoot{root, scanner.entryCount - earlierCount, scanner.totalBytes - earlierBytes}
+	f.input.entryCount, f.input.totalBytes = scanner.entryCount, scanner.totalBytes
+	f.pendingLinks = append(f.pendingLinks, scanner.linkPaths...)
+	return nil
+}
+
+// mergeFileRoots replaces the file roots of the directory that has the most by that directory. If it cannot be
+// uploaded, the job reads them from its host. The result is false if there is no file root.
+func (f *rootFinder) mergeFileRoots() bool {
+	files := map[string][]*foundRoot{}
+	for name, root := range f.roots {
+		if root.IsFile {
+			files[path.Dir(name)] = append(files[path.Dir(name)], root)
+		}
+	}
+	if len(files) == 0 {
+		return false
+	}
+	directory := slices.MaxFunc(slices.Sorted(maps.Keys(files)), func(a, b string) int { return len(files[a]) - len(files[b]) })
+	for _, file := range files[directory] {
+		delete(f.roots, file.Path)
+		f.input.entryCount, f.input.totalBytes = f.input.entryCount-file.entryCount, f.input.totalBytes-file.sizeBytes
+	}
+	if len(files[directory]) > 1 {
+		f.addOptionalDirectory(directory)
+	}
+	return true
+}
+
+func (f *rootFinder) buildLayout() Layout {
+	layout := Layout{PathEntries: f.pathEntries}
+	names := slices.Sorted(maps.Keys(f.roots))
+	for _, name := range names {
+		layout.Roots = append(layout.Roots, f.roots[name].Root)
+	}
+	maps.DeleteFunc(layout.PathEntries, func(name, _ string) bool { return f.isCovered(name) || isSystemPath(name) })
+	for _, name := range append(names, f.input.root) {
+		for ; name != "/"; name = filepath.Dir(name) {
+			delete(layout.PathEntries, filepath.Dir(name)) // A mount point has its ancestors.
+		}
+	}
+	return layout
+}
