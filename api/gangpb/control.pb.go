@@ -149,8 +149,11 @@ type HostReport struct {
 	Progress map[string]*JobProgress `protobuf:"bytes,4,rep,name=progress" json:"progress,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The newest that a leader has sent to the host. Set in the first report, which every manager reads.
 	DiskRevisions *DiskRevisions `protobuf:"bytes,15,opt,name=disk_revisions,json=diskRevisions" json:"disk_revisions,omitempty"`
-	// In this session, the host has made every call of ReportOutput that a directive demanded.
-	HasReportedOutputs bool `protobuf:"varint,20,opt,name=has_reported_outputs,json=hasReportedOutputs" json:"has_reported_outputs,omitempty"`
+	// In this session, the host has made every call of ReportRecordCopies that a directive demanded.
+	HasReportedRecords bool `protobuf:"varint,20,opt,name=has_reported_records,json=hasReportedRecords" json:"has_reported_records,omitempty"`
+	// By job ID, the version of each RecordCopy that the host has synced, or cannot sync. The first report has all,
+	// and later ones the changes. 0 stands for a deleted copy.
+	RecordVersions map[string]uint64 `protobuf:"bytes,21,rep,name=record_versions,json=recordVersions" json:"record_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The manager sets it in the first report, from the agent's certificate.
 	IssueTimeNanoseconds int64 `protobuf:"varint,40,opt,name=issue_time_nanoseconds,json=issueTimeNanoseconds" json:"issue_time_nanoseconds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -222,11 +225,18 @@ func (x *HostReport) GetDiskRevisions() *DiskRevisions {
 	return nil
 }
 
-func (x *HostReport) GetHasReportedOutputs() bool {
+func (x *HostReport) GetHasReportedRecords() bool {
 	if x != nil {
-		return x.HasReportedOutputs
+		return x.HasReportedRecords
 	}
 	return false
+}
+
+func (x *HostReport) GetRecordVersions() map[string]uint64 {
+	if x != nil {
+		return x.RecordVersions
+	}
+	return nil
 }
 
 func (x *HostReport) GetIssueTimeNanoseconds() int64 {
@@ -300,6 +310,130 @@ func (x *DiskRevisions) GetTermId() string {
 	return ""
 }
 
+// RecordCopy is a job's record on a host's disk, from which restored managers recover the job.
+type RecordCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
+	// Rises with each change that a restore must not lose.
+	Version uint64 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
+	// The record, encrypted and authenticated with a key that derives from the authority's.
+	SealedRecord         []byte `protobuf:"bytes,3,opt,name=sealed_record,json=sealedRecord" json:"sealed_record,omitempty"`
+	AuthorityFingerprint string `protobuf:"bytes,4,opt,name=authority_fingerprint,json=authorityFingerprint" json:"authority_fingerprint,omitempty"`
+	// Replaces sealed_record in a copy of protocol version 2, which existed only for an unfetched output.
+	EndedJob      *Job `protobuf:"bytes,5,opt,name=ended_job,json=endedJob" json:"ended_job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCopy) Reset() {
+	*x = RecordCopy{}
+	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCopy) ProtoMessage() {}
+
+func (x *RecordCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
+func (*RecordCopy) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecordCopy) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *RecordCopy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordCopy) GetSealedRecord() []byte {
+	if x != nil {
+		return x.SealedRecord
+	}
+	return nil
+}
+
+func (x *RecordCopy) GetAuthorityFingerprint() string {
+	if x != nil {
+		return x.AuthorityFingerprint
+	}
+	return ""
+}
+
+func (x *RecordCopy) GetEndedJob() *Job {
+	if x != nil {
+		return x.EndedJob
+	}
+	return nil
+}
+
+type RecordCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*RecordCopy          `protobuf:"bytes,1,rep,name=copies" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCopies) Reset() {
+	*x = RecordCopies{}
+	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCopies) ProtoMessage() {}
+
+func (x *RecordCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCopies.ProtoReflect.Descriptor instead.
+func (*RecordCopies) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecordCopies) GetCopies() []*RecordCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type StoredJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobIds        []string               `protobuf:"bytes,1,rep,name=job_ids,json=jobIds" json:"job_ids,omitempty"`
@@ -309,7 +443,7 @@ type StoredJobs struct {
 
 func (x *StoredJobs) Reset() {
 	*x = StoredJobs{}
-	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	mi := &file_api_gangpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +455,7 @@ func (x *StoredJobs) String() string {
 func (*StoredJobs) ProtoMessage() {}
 
 func (x *StoredJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[3]
+	mi := &file_api_gangpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +468,7 @@ func (x *StoredJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredJobs.ProtoReflect.Descriptor instead.
 func (*StoredJobs) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredJobs) GetJobIds() []string {
@@ -381,7 +515,7 @@ type HostDirective struct {
 
 func (x *HostDirective) Reset() {
 	*x = HostDirective{}
-	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	mi := &file_api_gangpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +527,7 @@ func (x *HostDirective) String() string {
 func (*HostDirective) ProtoMessage() {}
 
 func (x *HostDirective) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[4]
+	mi := &file_api_gangpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +540,7 @@ func (x *HostDirective) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDirective.ProtoReflect.Descriptor instead.
 func (*HostDirective) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostDirective) GetUnchanged() bool {
@@ -507,14 +641,15 @@ type Retention struct {
 	Floor *Generation `protobuf:"bytes,2,opt,name=floor" json:"floor,omitempty"`
 	// The job no longer exists.
 	Remove bool `protobuf:"varint,3,opt,name=remove" json:"remove,omitempty"`
-	// If not 0, the host holds the directory of this checkpoint, which is an output that nobody has fetched.
-	// It keeps a copy of the job's record, for ReportOutput.
-	UnfetchedCheckpointId uint64 `protobuf:"varint,4,opt,name=unfetched_checkpoint_id,json=unfetchedCheckpointId" json:"unfetched_checkpoint_id,omitempty"`
-	// The host deletes nothing, and calls ReportOutput if it has a copy of the job's record.
+	// If not 0, the host keeps a RecordCopy of this version.
+	RecordVersion uint64 `protobuf:"varint,6,opt,name=record_version,json=recordVersion" json:"record_version,omitempty"`
+	// Other hosts have the job's record, so this one deletes its RecordCopy.
+	DeletesRecord bool `protobuf:"varint,7,opt,name=deletes_record,json=deletesRecord" json:"deletes_record,omitempty"`
+	// The host deletes nothing, and reports its RecordCopy.
 	IsRestorePending bool `protobuf:"varint,5,opt,name=is_restore_pending,json=isRestorePending" json:"is_restore_pending,omitempty"`
-	// The leader has no record of the job or of its removal, so the host changes nothing.
+	// The leader has no record of the job or of its removal, so the host only reports its RecordCopy.
 	IsUnknown bool `protobuf:"varint,40,opt,name=is_unknown,json=isUnknown" json:"is_unknown,omitempty"`
-	// The job's record is from a backup, so the host calls ReportOutput before it deletes its copy of the record.
+	// The job's record is from a backup, so the host reports its RecordCopy before it replaces or deletes it.
 	IsRestored bool `protobuf:"varint,20,opt,name=is_restored,json=isRestored" json:"is_restored,omitempty"`
 	// No checkpoint that the job has or will have is from these generations, so their pins are released.
 	Abandoned []*GenerationRange `protobuf:"bytes,21,rep,name=abandoned" json:"abandoned,omitempty"`
@@ -528,7 +663,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_gangpb_control_proto_msgTypes[5]
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +675,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[5]
+	mi := &file_api_gangpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +688,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retention) GetJobId() string {
@@ -577,11 +712,18 @@ func (x *Retention) GetRemove() bool {
 	return false
 }
 
-func (x *Retention) GetUnfetchedCheckpointId() uint64 {
+func (x *Retention) GetRecordVersion() uint64 {
 	if x != nil {
-		return x.UnfetchedCheckpointId
+		return x.RecordVersion
 	}
 	return 0
+}
+
+func (x *Retention) GetDeletesRecord() bool {
+	if x != nil {
+		return x.DeletesRecord
+	}
+	return false
 }
 
 func (x *Retention) GetIsRestorePending() bool {
@@ -637,7 +779,7 @@ type GenerationRange struct {
 
 func (x *GenerationRange) Reset() {
 	*x = GenerationRange{}
-	mi := &file_api_gangpb_control_proto_msgTypes[6]
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +791,7 @@ func (x *GenerationRange) String() string {
 func (*GenerationRange) ProtoMessage() {}
 
 func (x *GenerationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[6]
+	mi := &file_api_gangpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +804,7 @@ func (x *GenerationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
 func (*GenerationRange) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationRange) GetAfter() *Generation {
@@ -690,7 +832,7 @@ type ImageSources struct {
 
 func (x *ImageSources) Reset() {
 	*x = ImageSources{}
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +844,7 @@ func (x *ImageSources) String() string {
 func (*ImageSources) ProtoMessage() {}
 
 func (x *ImageSources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[7]
+	mi := &file_api_gangpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +857,7 @@ func (x *ImageSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageSources.ProtoReflect.Descriptor instead.
 func (*ImageSources) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImageSources) GetReference() []byte {
@@ -744,7 +886,7 @@ type ReportStartedRequest struct {
 
 func (x *ReportStartedRequest) Reset() {
 	*x = ReportStartedRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +898,7 @@ func (x *ReportStartedRequest) String() string {
 func (*ReportStartedRequest) ProtoMessage() {}
 
 func (x *ReportStartedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[8]
+	mi := &file_api_gangpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +911,7 @@ func (x *ReportStartedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStartedRequest.ProtoReflect.Descriptor instead.
 func (*ReportStartedRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportStartedRequest) GetJob() *JobIncarnation {
@@ -812,7 +954,7 @@ type StartTimes struct {
 
 func (x *StartTimes) Reset() {
 	*x = StartTimes{}
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +966,7 @@ func (x *StartTimes) String() string {
 func (*StartTimes) ProtoMessage() {}
 
 func (x *StartTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[9]
+	mi := &file_api_gangpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +979,7 @@ func (x *StartTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimes.ProtoReflect.Descriptor instead.
 func (*StartTimes) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartTimes) GetOpen() *durationpb.Duration {
@@ -901,7 +1043,7 @@ type PrepareTimes struct {
 
 func (x *PrepareTimes) Reset() {
 	*x = PrepareTimes{}
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1055,7 @@ func (x *PrepareTimes) String() string {
 func (*PrepareTimes) ProtoMessage() {}
 
 func (x *PrepareTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[10]
+	mi := &file_api_gangpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1068,7 @@ func (x *PrepareTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareTimes.ProtoReflect.Descriptor instead.
 func (*PrepareTimes) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrepareTimes) GetHost() string {
@@ -992,7 +1134,7 @@ type PlanCheckpointRequest struct {
 
 func (x *PlanCheckpointRequest) Reset() {
 	*x = PlanCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1146,7 @@ func (x *PlanCheckpointRequest) String() string {
 func (*PlanCheckpointRequest) ProtoMessage() {}
 
 func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[11]
+	mi := &file_api_gangpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1159,7 @@ func (x *PlanCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*PlanCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanCheckpointRequest) GetJob() *JobIncarnation {
@@ -1085,7 +1227,7 @@ type CheckpointPlan struct {
 
 func (x *CheckpointPlan) Reset() {
 	*x = CheckpointPlan{}
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1239,7 @@ func (x *CheckpointPlan) String() string {
 func (*CheckpointPlan) ProtoMessage() {}
 
 func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[12]
+	mi := &file_api_gangpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1252,7 @@ func (x *CheckpointPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPlan.ProtoReflect.Descriptor instead.
 func (*CheckpointPlan) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointPlan) GetDelay() *durationpb.Duration {
@@ -1153,7 +1295,7 @@ type CommitCheckpointRequest struct {
 
 func (x *CommitCheckpointRequest) Reset() {
 	*x = CommitCheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1307,7 @@ func (x *CommitCheckpointRequest) String() string {
 func (*CommitCheckpointRequest) ProtoMessage() {}
 
 func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[13]
+	mi := &file_api_gangpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1320,7 @@ func (x *CommitCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CommitCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitCheckpointRequest) GetJob() *JobIncarnation {
@@ -1227,7 +1369,7 @@ type ReserveMigrationRequest struct {
 
 func (x *ReserveMigrationRequest) Reset() {
 	*x = ReserveMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1381,7 @@ func (x *ReserveMigrationRequest) String() string {
 func (*ReserveMigrationRequest) ProtoMessage() {}
 
 func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[14]
+	mi := &file_api_gangpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1394,7 @@ func (x *ReserveMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationRequest.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReserveMigrationRequest) GetJob() *JobIncarnation {
@@ -1308,7 +1450,7 @@ type ReserveMigrationResponse struct {
 
 func (x *ReserveMigrationResponse) Reset() {
 	*x = ReserveMigrationResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1462,7 @@ func (x *ReserveMigrationResponse) String() string {
 func (*ReserveMigrationResponse) ProtoMessage() {}
 
 func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[15]
+	mi := &file_api_gangpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1475,7 @@ func (x *ReserveMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveMigrationResponse.ProtoReflect.Descriptor instead.
 func (*ReserveMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReserveMigrationResponse) GetMigration() *Migration {
@@ -1363,7 +1505,7 @@ type FinishMigrationRequest struct {
 
 func (x *FinishMigrationRequest) Reset() {
 	*x = FinishMigrationRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1517,7 @@ func (x *FinishMigrationRequest) String() string {
 func (*FinishMigrationRequest) ProtoMessage() {}
 
 func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[16]
+	mi := &file_api_gangpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1530,7 @@ func (x *FinishMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishMigrationRequest.ProtoReflect.Descriptor instead.
 func (*FinishMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishMigrationRequest) GetJob() *JobIncarnation {
@@ -1435,7 +1577,7 @@ type RequestRestartRequest struct {
 
 func (x *RequestRestartRequest) Reset() {
 	*x = RequestRestartRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1589,7 @@ func (x *RequestRestartRequest) String() string {
 func (*RequestRestartRequest) ProtoMessage() {}
 
 func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[17]
+	mi := &file_api_gangpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1602,7 @@ func (x *RequestRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRestartRequest.ProtoReflect.Descriptor instead.
 func (*RequestRestartRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestRestartRequest) GetJob() *JobIncarnation {
@@ -1508,7 +1650,7 @@ type EndJobRequest struct {
 
 func (x *EndJobRequest) Reset() {
 	*x = EndJobRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1662,7 @@ func (x *EndJobRequest) String() string {
 func (*EndJobRequest) ProtoMessage() {}
 
 func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[18]
+	mi := &file_api_gangpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1675,7 @@ func (x *EndJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndJobRequest.ProtoReflect.Descriptor instead.
 func (*EndJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndJobRequest) GetJob() *JobIncarnation {
@@ -1563,7 +1705,7 @@ type ReportDamagedCopyRequest struct {
 
 func (x *ReportDamagedCopyRequest) Reset() {
 	*x = ReportDamagedCopyRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1717,7 @@ func (x *ReportDamagedCopyRequest) String() string {
 func (*ReportDamagedCopyRequest) ProtoMessage() {}
 
 func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[19]
+	mi := &file_api_gangpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1730,7 @@ func (x *ReportDamagedCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportDamagedCopyRequest) GetJobId() string {
@@ -1628,7 +1770,7 @@ type PingResponse struct {
 
 func (x *PingResponse) Reset() {
 	*x = PingResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1782,7 @@ func (x *PingResponse) String() string {
 func (*PingResponse) ProtoMessage() {}
 
 func (x *PingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[20]
+	mi := &file_api_gangpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1795,7 @@ func (x *PingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
 func (*PingResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PingResponse) GetInstanceId() string {
@@ -1672,7 +1814,7 @@ type ProbeHostRequest struct {
 
 func (x *ProbeHostRequest) Reset() {
 	*x = ProbeHostRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1826,7 @@ func (x *ProbeHostRequest) String() string {
 func (*ProbeHostRequest) ProtoMessage() {}
 
 func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[21]
+	mi := &file_api_gangpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1839,7 @@ func (x *ProbeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeHostRequest.ProtoReflect.Descriptor instead.
 func (*ProbeHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProbeHostRequest) GetAddress() *HostAddress {
@@ -1717,7 +1859,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1871,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[22]
+	mi := &file_api_gangpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1884,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckpointRequest) GetJob() *JobIncarnation {
@@ -1772,7 +1914,7 @@ type MigrateRequest struct {
 
 func (x *MigrateRequest) Reset() {
 	*x = MigrateRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1926,7 @@ func (x *MigrateRequest) String() string {
 func (*MigrateRequest) ProtoMessage() {}
 
 func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[23]
+	mi := &file_api_gangpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1939,7 @@ func (x *MigrateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateRequest.ProtoReflect.Descriptor instead.
 func (*MigrateRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{23}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MigrateRequest) GetJob() *JobIncarnation {
@@ -1838,7 +1980,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1992,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[24]
+	mi := &file_api_gangpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2005,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{24}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignalRequest) GetJob() *JobIncarnation {
@@ -1896,7 +2038,7 @@ type CopyImageRequest struct {
 
 func (x *CopyImageRequest) Reset() {
 	*x = CopyImageRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2050,7 @@ func (x *CopyImageRequest) String() string {
 func (*CopyImageRequest) ProtoMessage() {}
 
 func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[25]
+	mi := &file_api_gangpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2063,7 @@ func (x *CopyImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyImageRequest.ProtoReflect.Descriptor instead.
 func (*CopyImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{25}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CopyImageRequest) GetJobId() string {
@@ -1980,7 +2122,7 @@ type OverlayInputRequest struct {
 
 func (x *OverlayInputRequest) Reset() {
 	*x = OverlayInputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2134,7 @@ func (x *OverlayInputRequest) String() string {
 func (*OverlayInputRequest) ProtoMessage() {}
 
 func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[26]
+	mi := &file_api_gangpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2147,7 @@ func (x *OverlayInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverlayInputRequest.ProtoReflect.Descriptor instead.
 func (*OverlayInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{26}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OverlayInputRequest) GetJob() *Job {
@@ -2047,7 +2189,7 @@ type DeliverOutputRequest struct {
 
 func (x *DeliverOutputRequest) Reset() {
 	*x = DeliverOutputRequest{}
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2201,7 @@ func (x *DeliverOutputRequest) String() string {
 func (*DeliverOutputRequest) ProtoMessage() {}
 
 func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[27]
+	mi := &file_api_gangpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2214,7 @@ func (x *DeliverOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputRequest.ProtoReflect.Descriptor instead.
 func (*DeliverOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{27}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeliverOutputRequest) GetJob() *Job {
@@ -2102,7 +2244,7 @@ type DeliverOutputResponse struct {
 
 func (x *DeliverOutputResponse) Reset() {
 	*x = DeliverOutputResponse{}
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2256,7 @@ func (x *DeliverOutputResponse) String() string {
 func (*DeliverOutputResponse) ProtoMessage() {}
 
 func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_control_proto_msgTypes[28]
+	mi := &file_api_gangpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2269,7 @@ func (x *DeliverOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverOutputResponse.ProtoReflect.Descriptor instead.
 func (*DeliverOutputResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_control_proto_rawDescGZIP(), []int{28}
+	return file_api_gangpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliverOutputResponse) GetFileCount() uint64 {
@@ -2165,7 +2307,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xde\x03\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf3\x04\n" +
 	"\n" +
 	"HostReport\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12%\n" +
@@ -2174,11 +2316,15 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"storedJobs\x12=\n" +
 	"\bprogress\x18\x04 \x03(\v2!.gang.v1.HostReport.ProgressEntryR\bprogress\x12=\n" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x120\n" +
-	"\x14has_reported_outputs\x18\x14 \x01(\bR\x12hasReportedOutputs\x124\n" +
+	"\x14has_reported_records\x18\x14 \x01(\bR\x12hasReportedRecords\x12P\n" +
+	"\x0frecord_versions\x18\x15 \x03(\v2'.gang.v1.HostReport.RecordVersionsEntryR\x0erecordVersions\x124\n" +
 	"\x16issue_time_nanoseconds\x18( \x01(\x03R\x14issueTimeNanoseconds\x1aQ\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\x1aA\n" +
+	"\x13RecordVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
 	"\rDiskRevisions\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12D\n" +
 	"\n" +
@@ -2187,7 +2333,16 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	" \x01(\tR\x06termId\x1a<\n" +
 	"\x0eByManagerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"%\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\x01\n" +
+	"\n" +
+	"RecordCopy\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rsealed_record\x18\x03 \x01(\fR\fsealedRecord\x123\n" +
+	"\x15authority_fingerprint\x18\x04 \x01(\tR\x14authorityFingerprint\x12)\n" +
+	"\tended_job\x18\x05 \x01(\v2\f.gang.v1.JobR\bendedJob\";\n" +
+	"\fRecordCopies\x12+\n" +
+	"\x06copies\x18\x01 \x03(\v2\x13.gang.v1.RecordCopyR\x06copies\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
 	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xd1\x05\n" +
@@ -2205,12 +2360,13 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\x12)\n" +
 	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x12restarting_job_ids\x18\x1e \x03(\tR\x10restartingJobIds\x12>\n" +
-	"\x0frepaired_images\x18\x14 \x03(\v2\x15.gang.v1.ImageSourcesR\x0erepairedImages\"\xb6\x03\n" +
+	"\x0frepaired_images\x18\x14 \x03(\v2\x15.gang.v1.ImageSourcesR\x0erepairedImages\"\xd2\x03\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\x126\n" +
-	"\x17unfetched_checkpoint_id\x18\x04 \x01(\x04R\x15unfetchedCheckpointId\x12,\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x12%\n" +
+	"\x0erecord_version\x18\x06 \x01(\x04R\rrecordVersion\x12%\n" +
+	"\x0edeletes_record\x18\a \x01(\bR\rdeletesRecord\x12,\n" +
 	"\x12is_restore_pending\x18\x05 \x01(\bR\x10isRestorePending\x12\x1d\n" +
 	"\n" +
 	"is_unknown\x18( \x01(\bR\tisUnknown\x12\x1f\n" +
@@ -2218,7 +2374,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"isRestored\x126\n" +
 	"\tabandoned\x18\x15 \x03(\v2\x18.gang.v1.GenerationRangeR\tabandoned\x12-\n" +
 	"\x12surplus_references\x18\x16 \x03(\fR\x11surplusReferences\x12B\n" +
-	"\x12aborted_generation\x18\x17 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGeneration\"i\n" +
+	"\x12aborted_generation\x18\x17 \x01(\v2\x13.gang.v1.GenerationR\x11abortedGenerationJ\x04\b\x04\x10\x05\"i\n" +
 	"\x0fGenerationRange\x12)\n" +
 	"\x05after\x18\x01 \x01(\v2\x13.gang.v1.GenerationR\x05after\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x06before\"J\n" +
@@ -2359,7 +2515,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x14CONTINUATION_SUSPEND\x10\x01\x12\x18\n" +
 	"\x14CONTINUATION_RESTART\x10\x02\x12\x14\n" +
 	"\x10CONTINUATION_END\x10\x03\x12\x15\n" +
-	"\x11CONTINUATION_STOP\x10\x042\x93\x06\n" +
+	"\x11CONTINUATION_STOP\x10\x042\xdd\x06\n" +
 	"\aControl\x12:\n" +
 	"\aConnect\x12\x13.gang.v1.HostReport\x1a\x16.gang.v1.HostDirective(\x010\x01\x12F\n" +
 	"\rReportStarted\x12\x1d.gang.v1.ReportStartedRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
@@ -2369,8 +2525,9 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0fFinishMigration\x12\x1f.gang.v1.FinishMigrationRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\x0eRequestRestart\x12\x1e.gang.v1.RequestRestartRequest\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\x06EndJob\x12\x16.gang.v1.EndJobRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
-	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x124\n" +
-	"\fReportOutput\x12\f.gang.v1.Job\x1a\x16.google.protobuf.Empty\x12<\n" +
+	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x129\n" +
+	"\rGetRecordCopy\x12\x13.gang.v1.JobRequest\x1a\x13.gang.v1.RecordCopy\x12C\n" +
+	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x82\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
@@ -2396,171 +2553,180 @@ func file_api_gangpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_gangpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_gangpb_control_proto_goTypes = []any{
 	(Continuation)(0),                // 0: gang.v1.Continuation
 	(*JobIncarnation)(nil),           // 1: gang.v1.JobIncarnation
 	(*HostReport)(nil),               // 2: gang.v1.HostReport
 	(*DiskRevisions)(nil),            // 3: gang.v1.DiskRevisions
-	(*StoredJobs)(nil),               // 4: gang.v1.StoredJobs
-	(*HostDirective)(nil),            // 5: gang.v1.HostDirective
-	(*Retention)(nil),                // 6: gang.v1.Retention
-	(*GenerationRange)(nil),          // 7: gang.v1.GenerationRange
-	(*ImageSources)(nil),             // 8: gang.v1.ImageSources
-	(*ReportStartedRequest)(nil),     // 9: gang.v1.ReportStartedRequest
-	(*StartTimes)(nil),               // 10: gang.v1.StartTimes
-	(*PrepareTimes)(nil),             // 11: gang.v1.PrepareTimes
-	(*PlanCheckpointRequest)(nil),    // 12: gang.v1.PlanCheckpointRequest
-	(*CheckpointPlan)(nil),           // 13: gang.v1.CheckpointPlan
-	(*CommitCheckpointRequest)(nil),  // 14: gang.v1.CommitCheckpointRequest
-	(*ReserveMigrationRequest)(nil),  // 15: gang.v1.ReserveMigrationRequest
-	(*ReserveMigrationResponse)(nil), // 16: gang.v1.ReserveMigrationResponse
-	(*FinishMigrationRequest)(nil),   // 17: gang.v1.FinishMigrationRequest
-	(*RequestRestartRequest)(nil),    // 18: gang.v1.RequestRestartRequest
-	(*EndJobRequest)(nil),            // 19: gang.v1.EndJobRequest
-	(*ReportDamagedCopyRequest)(nil), // 20: gang.v1.ReportDamagedCopyRequest
-	(*PingResponse)(nil),             // 21: gang.v1.PingResponse
-	(*ProbeHostRequest)(nil),         // 22: gang.v1.ProbeHostRequest
-	(*CheckpointRequest)(nil),        // 23: gang.v1.CheckpointRequest
-	(*MigrateRequest)(nil),           // 24: gang.v1.MigrateRequest
-	(*SignalRequest)(nil),            // 25: gang.v1.SignalRequest
-	(*CopyImageRequest)(nil),         // 26: gang.v1.CopyImageRequest
-	(*OverlayInputRequest)(nil),      // 27: gang.v1.OverlayInputRequest
-	(*DeliverOutputRequest)(nil),     // 28: gang.v1.DeliverOutputRequest
-	(*DeliverOutputResponse)(nil),    // 29: gang.v1.DeliverOutputResponse
-	nil,                              // 30: gang.v1.HostReport.ProgressEntry
-	nil,                              // 31: gang.v1.DiskRevisions.ByManagerEntry
-	nil,                              // 32: gang.v1.CheckpointPlan.AddressesEntry
-	nil,                              // 33: gang.v1.ReserveMigrationResponse.AddressesEntry
-	nil,                              // 34: gang.v1.CopyImageRequest.AddressesEntry
-	(*HostDescription)(nil),          // 35: gang.v1.HostDescription
-	(*HostLoad)(nil),                 // 36: gang.v1.HostLoad
-	(*Job)(nil),                      // 37: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
-	(*Revocation)(nil),               // 39: gang.v1.Revocation
-	(*Generation)(nil),               // 40: gang.v1.Generation
-	(*Checkpoint)(nil),               // 41: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 42: gang.v1.JobResult
-	(*Migration)(nil),                // 43: gang.v1.Migration
-	(*Cause)(nil),                    // 44: gang.v1.Cause
-	(*HostAddress)(nil),              // 45: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 46: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 47: gang.v1.JobProgress
-	(*EventBatch)(nil),               // 48: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 49: google.protobuf.Empty
-	(*Holder)(nil),                   // 50: gang.v1.Holder
+	(*RecordCopy)(nil),               // 4: gang.v1.RecordCopy
+	(*RecordCopies)(nil),             // 5: gang.v1.RecordCopies
+	(*StoredJobs)(nil),               // 6: gang.v1.StoredJobs
+	(*HostDirective)(nil),            // 7: gang.v1.HostDirective
+	(*Retention)(nil),                // 8: gang.v1.Retention
+	(*GenerationRange)(nil),          // 9: gang.v1.GenerationRange
+	(*ImageSources)(nil),             // 10: gang.v1.ImageSources
+	(*ReportStartedRequest)(nil),     // 11: gang.v1.ReportStartedRequest
+	(*StartTimes)(nil),               // 12: gang.v1.StartTimes
+	(*PrepareTimes)(nil),             // 13: gang.v1.PrepareTimes
+	(*PlanCheckpointRequest)(nil),    // 14: gang.v1.PlanCheckpointRequest
+	(*CheckpointPlan)(nil),           // 15: gang.v1.CheckpointPlan
+	(*CommitCheckpointRequest)(nil),  // 16: gang.v1.CommitCheckpointRequest
+	(*ReserveMigrationRequest)(nil),  // 17: gang.v1.ReserveMigrationRequest
+	(*ReserveMigrationResponse)(nil), // 18: gang.v1.ReserveMigrationResponse
+	(*FinishMigrationRequest)(nil),   // 19: gang.v1.FinishMigrationRequest
+	(*RequestRestartRequest)(nil),    // 20: gang.v1.RequestRestartRequest
+	(*EndJobRequest)(nil),            // 21: gang.v1.EndJobRequest
+	(*ReportDamagedCopyRequest)(nil), // 22: gang.v1.ReportDamagedCopyRequest
+	(*PingResponse)(nil),             // 23: gang.v1.PingResponse
+	(*ProbeHostRequest)(nil),         // 24: gang.v1.ProbeHostRequest
+	(*CheckpointRequest)(nil),        // 25: gang.v1.CheckpointRequest
+	(*MigrateRequest)(nil),           // 26: gang.v1.MigrateRequest
+	(*SignalRequest)(nil),            // 27: gang.v1.SignalRequest
+	(*CopyImageRequest)(nil),         // 28: gang.v1.CopyImageRequest
+	(*OverlayInputRequest)(nil),      // 29: gang.v1.OverlayInputRequest
+	(*DeliverOutputRequest)(nil),     // 30: gang.v1.DeliverOutputRequest
+	(*DeliverOutputResponse)(nil),    // 31: gang.v1.DeliverOutputResponse
+	nil,                              // 32: gang.v1.HostReport.ProgressEntry
+	nil,                              // 33: gang.v1.HostReport.RecordVersionsEntry
+	nil,                              // 34: gang.v1.DiskRevisions.ByManagerEntry
+	nil,                              // 35: gang.v1.CheckpointPlan.AddressesEntry
+	nil,                              // 36: gang.v1.ReserveMigrationResponse.AddressesEntry
+	nil,                              // 37: gang.v1.CopyImageRequest.AddressesEntry
+	(*HostDescription)(nil),          // 38: gang.v1.HostDescription
+	(*HostLoad)(nil),                 // 39: gang.v1.HostLoad
+	(*Job)(nil),                      // 40: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 41: google.protobuf.Duration
+	(*Revocation)(nil),               // 42: gang.v1.Revocation
+	(*Generation)(nil),               // 43: gang.v1.Generation
+	(*Checkpoint)(nil),               // 44: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 45: gang.v1.JobResult
+	(*Migration)(nil),                // 46: gang.v1.Migration
+	(*Cause)(nil),                    // 47: gang.v1.Cause
+	(*HostAddress)(nil),              // 48: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 49: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 50: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 51: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 52: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 53: google.protobuf.Empty
+	(*Holder)(nil),                   // 54: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
-	35, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
-	36, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
-	4,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
-	30, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
+	38, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
+	39, // 1: gang.v1.HostReport.load:type_name -> gang.v1.HostLoad
+	6,  // 2: gang.v1.HostReport.stored_jobs:type_name -> gang.v1.StoredJobs
+	32, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
-	31, // 5: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	37, // 6: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 7: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	6,  // 8: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 9: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	38, // 10: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 11: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	39, // 12: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	38, // 13: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	8,  // 14: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	40, // 15: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	7,  // 16: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	40, // 17: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	40, // 18: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	40, // 19: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 20: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	10, // 21: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	38, // 22: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	38, // 23: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	38, // 24: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	11, // 25: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	38, // 26: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	38, // 27: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	38, // 28: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 29: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	38, // 30: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	38, // 31: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	38, // 32: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	32, // 33: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 34: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	41, // 35: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 36: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	42, // 37: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 38: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	43, // 39: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	43, // 40: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	33, // 41: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 42: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 43: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 44: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 45: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	42, // 46: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	40, // 47: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	45, // 48: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 49: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 50: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 51: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 52: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	40, // 53: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	46, // 54: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	34, // 55: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	40, // 56: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	37, // 57: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	37, // 58: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	40, // 59: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	13, // 60: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	37, // 61: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	37, // 62: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	47, // 63: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	45, // 64: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	45, // 65: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	45, // 66: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 67: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	9,  // 68: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	12, // 69: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	14, // 70: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	15, // 71: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	17, // 72: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	18, // 73: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	19, // 74: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	20, // 75: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	37, // 76: gang.v1.Control.ReportOutput:input_type -> gang.v1.Job
-	48, // 77: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	49, // 78: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	22, // 79: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	23, // 80: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	24, // 81: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	25, // 82: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	26, // 83: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	27, // 84: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	28, // 85: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	5,  // 86: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	49, // 87: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	13, // 88: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	49, // 89: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	16, // 90: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	49, // 91: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	49, // 92: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	49, // 93: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	49, // 94: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	49, // 95: gang.v1.Control.ReportOutput:output_type -> google.protobuf.Empty
-	49, // 96: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	21, // 97: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	49, // 98: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	49, // 99: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	49, // 100: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	49, // 101: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	50, // 102: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	41, // 103: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	29, // 104: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	86, // [86:105] is the sub-list for method output_type
-	67, // [67:86] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	33, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
+	34, // 6: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	40, // 7: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,  // 8: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	40, // 9: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 10: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,  // 11: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 12: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	41, // 13: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,  // 14: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	42, // 15: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	41, // 16: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10, // 17: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	43, // 18: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,  // 19: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	43, // 20: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	43, // 21: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	43, // 22: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,  // 23: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12, // 24: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	41, // 25: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	41, // 26: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	41, // 27: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13, // 28: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	41, // 29: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	41, // 30: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	41, // 31: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 32: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	41, // 33: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	41, // 34: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	41, // 35: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	35, // 36: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 37: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	44, // 38: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 39: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	45, // 40: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 41: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	46, // 42: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	46, // 43: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	36, // 44: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 45: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 46: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 47: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 48: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	45, // 49: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	43, // 50: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	48, // 51: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 52: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 53: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 54: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 55: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	43, // 56: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	49, // 57: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	37, // 58: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	43, // 59: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	40, // 60: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	40, // 61: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	43, // 62: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 63: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	40, // 64: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	40, // 65: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	50, // 66: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	48, // 67: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	48, // 68: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	48, // 69: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 70: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 71: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 72: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 73: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 74: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 75: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 76: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	21, // 77: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	22, // 78: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	51, // 79: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 80: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	52, // 81: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	53, // 82: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	24, // 83: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	25, // 84: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	26, // 85: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	27, // 86: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	28, // 87: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	29, // 88: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	30, // 89: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 90: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	53, // 91: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 92: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	53, // 93: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 94: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	53, // 95: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	53, // 96: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	53, // 97: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	53, // 98: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 99: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	53, // 100: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	53, // 101: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	23, // 102: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	53, // 103: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	53, // 104: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	53, // 105: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	53, // 106: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	54, // 107: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	44, // 108: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	31, // 109: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	90, // [90:110] is the sub-list for method output_type
+	70, // [70:90] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2579,7 +2745,7 @@ func file_api_gangpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_control_proto_rawDesc), len(file_api_gangpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,17 +20,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Connect_FullMethodName           = "/gang.v1.Control/Connect"
-	Control_ReportStarted_FullMethodName     = "/gang.v1.Control/ReportStarted"
-	Control_PlanCheckpoint_FullMethodName    = "/gang.v1.Control/PlanCheckpoint"
-	Control_CommitCheckpoint_FullMethodName  = "/gang.v1.Control/CommitCheckpoint"
-	Control_ReserveMigration_FullMethodName  = "/gang.v1.Control/ReserveMigration"
-	Control_FinishMigration_FullMethodName   = "/gang.v1.Control/FinishMigration"
-	Control_RequestRestart_FullMethodName    = "/gang.v1.Control/RequestRestart"
-	Control_EndJob_FullMethodName            = "/gang.v1.Control/EndJob"
-	Control_ReportDamagedCopy_FullMethodName = "/gang.v1.Control/ReportDamagedCopy"
-	Control_ReportOutput_FullMethodName      = "/gang.v1.Control/ReportOutput"
-	Control_PublishEvents_FullMethodName     = "/gang.v1.Control/PublishEvents"
+	Control_Connect_FullMethodName            = "/gang.v1.Control/Connect"
+	Control_ReportStarted_FullMethodName      = "/gang.v1.Control/ReportStarted"
+	Control_PlanCheckpoint_FullMethodName     = "/gang.v1.Control/PlanCheckpoint"
+	Control_CommitCheckpoint_FullMethodName   = "/gang.v1.Control/CommitCheckpoint"
+	Control_ReserveMigration_FullMethodName   = "/gang.v1.Control/ReserveMigration"
+	Control_FinishMigration_FullMethodName    = "/gang.v1.Control/FinishMigration"
+	Control_RequestRestart_FullMethodName     = "/gang.v1.Control/RequestRestart"
+	Control_EndJob_FullMethodName             = "/gang.v1.Control/EndJob"
+	Control_ReportDamagedCopy_FullMethodName  = "/gang.v1.Control/ReportDamagedCopy"
+	Control_GetRecordCopy_FullMethodName      = "/gang.v1.Control/GetRecordCopy"
+	Control_ReportRecordCopies_FullMethodName = "/gang.v1.Control/ReportRecordCopies"
+	Control_PublishEvents_FullMethodName      = "/gang.v1.Control/PublishEvents"
 )
 
 // ControlClient is the client API for Control service.
@@ -63,8 +64,10 @@ type ControlClient interface {
 	EndJob(ctx context.Context, in *EndJobRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(ctx context.Context, in *ReportDamagedCopyRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// ReportOutput returns the record of an ended job to managers that were restored from an older backup.
-	ReportOutput(ctx context.Context, in *Job, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// GetRecordCopy returns the job's record for a host that holds its directory.
+	GetRecordCopy(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*RecordCopy, error)
+	// ReportRecordCopies returns copies to managers whose records may be older. Unusable ones are ignored.
+	ReportRecordCopies(ctx context.Context, in *RecordCopies, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	PublishEvents(ctx context.Context, in *EventBatch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
@@ -169,10 +172,20 @@ func (c *controlClient) ReportDamagedCopy(ctx context.Context, in *ReportDamaged
 	return out, nil
 }
 
-func (c *controlClient) ReportOutput(ctx context.Context, in *Job, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *controlClient) GetRecordCopy(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*RecordCopy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordCopy)
+	err := c.cc.Invoke(ctx, Control_GetRecordCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ReportRecordCopies(ctx context.Context, in *RecordCopies, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, Control_ReportOutput_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Control_ReportRecordCopies_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -219,8 +232,10 @@ type ControlServer interface {
 	EndJob(context.Context, *EndJobRequest) (*emptypb.Empty, error)
 	// ReportDamagedCopy removes a holder whose copy failed verification, so that it is repaired.
 	ReportDamagedCopy(context.Context, *ReportDamagedCopyRequest) (*emptypb.Empty, error)
-	// ReportOutput returns the record of an ended job to managers that were restored from an older backup.
-	ReportOutput(context.Context, *Job) (*emptypb.Empty, error)
+	// GetRecordCopy returns the job's record for a host that holds its directory.
+	GetRecordCopy(context.Context, *JobRequest) (*RecordCopy, error)
+	// ReportRecordCopies returns copies to managers whose records may be older. Unusable ones are ignored.
+	ReportRecordCopies(context.Context, *RecordCopies) (*emptypb.Empty, error)
 	PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error)
 	mustEmbedUnimplementedControlServer()
 }
@@ -259,8 +274,11 @@ func (UnimplementedControlServer) EndJob(context.Context, *EndJobRequest) (*empt
 func (UnimplementedControlServer) ReportDamagedCopy(context.Context, *ReportDamagedCopyRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamagedCopy not implemented")
 }
-func (UnimplementedControlServer) ReportOutput(context.Context, *Job) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReportOutput not implemented")
+func (UnimplementedControlServer) GetRecordCopy(context.Context, *JobRequest) (*RecordCopy, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRecordCopy not implemented")
+}
+func (UnimplementedControlServer) ReportRecordCopies(context.Context, *RecordCopies) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportRecordCopies not implemented")
 }
 func (UnimplementedControlServer) PublishEvents(context.Context, *EventBatch) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PublishEvents not implemented")
@@ -437,20 +455,38 @@ func _Control_ReportDamagedCopy_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Control_ReportOutput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Job)
+func _Control_GetRecordCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ControlServer).ReportOutput(ctx, in)
+		return srv.(ControlServer).GetRecordCopy(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Control_ReportOutput_FullMethodName,
+		FullMethod: Control_GetRecordCopy_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServer).ReportOutput(ctx, req.(*Job))
+		return srv.(ControlServer).GetRecordCopy(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ReportRecordCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordCopies)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportRecordCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportRecordCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportRecordCopies(ctx, req.(*RecordCopies))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -513,8 +549,12 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Control_ReportDamagedCopy_Handler,
 		},
 		{
-			MethodName: "ReportOutput",
-			Handler:    _Control_ReportOutput_Handler,
+			MethodName: "GetRecordCopy",
+			Handler:    _Control_GetRecordCopy_Handler,
+		},
+		{
+			MethodName: "ReportRecordCopies",
+			Handler:    _Control_ReportRecordCopies_Handler,
 		},
 		{
 			MethodName: "PublishEvents",

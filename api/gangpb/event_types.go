@@ -42,6 +42,7 @@ const (
 
 	EventCredentialsRevoked = "credentials_revoked"
 	EventClusterRestored    = "cluster_restored"
+	EventRecordRestored     = "record_restored"
 	EventRestoreFinished    = "restore_finished"
 )
 

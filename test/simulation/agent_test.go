@@ -56,6 +56,8 @@ type session struct {
 	// storeID and jobIDs are what the session has reported.
 	storeID string
 	jobIDs  []string
+	// recordVersions goes into each report.
+	recordVersions map[string]uint64
 	// isClosed is set once the agent knows that the session is over, and isBroken after a loss.
 	isClosed, isBroken bool
 	heardTime          time.Duration
@@ -79,7 +81,7 @@ func (a *agent) sendHeartbeat() {
 		a.openSession()
 		return
 	}
-	report := &gangpb.HostReport{Load: a.getLoad(), Progress: map[string]*gangpb.JobProgress{}}
+	report := &gangpb.HostReport{Load: a.getLoad(), Progress: map[string]*gangpb.JobProgress{}, RecordVersions: maps.Clone(open.recordVersions)}
 	for _, d := range a.drivers {
 		report.Progress[d.target.job.id] = d.core.GetProgress()
 	}
@@ -116,7 +118,7 @@ func (a *agent) openSession() {
 	if t == nil {
 		return
 	}
-	open := &session{agent: a, term: t, storeID: a.host.store.id, jobIDs: a.host.store.jobIDs, heardTime: a.now}
+	open := &session{agent: a, term: t, storeID: a.host.store.id, jobIDs: a.host.store.jobIDs, heardTime: a.now, recordVersions: map[string]uint64{}}
 	a.session = open
 	report := &gangpb.HostReport{Load: a.getLoad(), StoredJobs: &gangpb.StoredJobs{JobIds: open.jobIDs}, Description: &gangpb.HostDescription{
 		ProtocolVersion: gangpb.ClusterProtocolVersion,
@@ -183,8 +185,19 @@ func (a *agent) applyDirective(directive *gangpb.HostDirective) {
 	}
 	for _, entry := range directive.Retention {
 		a.host.store.applyRetention(entry)
+		a.syncRecordCopy(entry)
 	}
 	a.checkHolders()
+}
+
+// syncRecordCopy models only the delay of a copy of the job's record, for which other hosts' releases wait.
+func (a *agent) syncRecordCopy(entry *gangpb.Retention) {
+	open := a.session
+	if entry.RecordVersion > open.recordVersions[entry.JobId] {
+		a.schedule(a.process, a.drawDiskTime(a.host.store), func() {
+			open.recordVersions[entry.JobId] = max(open.recordVersions[entry.JobId], entry.RecordVersion)
+		})
+	}
 }
 
 // serveLeader implements gangpb.AgentServer.

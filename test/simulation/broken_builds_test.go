@@ -41,10 +41,10 @@ var brokenBuilds = []struct {
 		{File: guardDirectory + "fence.go", Old: "case command.Sequence <= f.open[index].sequence:", New: "case false:"},
 	}},
 	{"release pins before the commit", "P1: .* does not pin", []mutation.Substitution{
-		{File: leaderDirectory + "retention.go", Old: "Floor: getRetentionFloor(saved)", New: "Floor: &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
+		{File: leaderDirectory + "retention.go", Old: "= getRetentionFloor(saved)", New: "= &gangpb.Generation{Incarnation: j.GetIncarnation()}"},
 	}},
 	{"never release pins", "liveness: .* superseded", []mutation.Substitution{
-		{File: leaderDirectory + "retention.go", Old: ", Floor: getRetentionFloor(saved)", New: ""},
+		{File: leaderDirectory + "retention.go", Old: "= getRetentionFloor(saved)", New: "= nil"},
 	}},
 	{"never repair", "liveness: .* one copy", []mutation.Substitution{
 		{File: leaderDirectory + "core.go", Old: "c.repairImages()", New: ""},

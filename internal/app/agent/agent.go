@@ -191,8 +191,8 @@ func (a *agent) openBatchRunner() error {
 		OnStart: a.reportBatchStart, Commit: a.commitBatchOutput, OnEnd: a.reportBatchEnd, Logger: a.config.Logger,
 	})
 	a.onClose(a.batch.Close)
-	outputs := &outputRecords{directory: a.getPath(outputRecordsDirectoryName), cluster: a.cluster, control: a.control, checkpointIDs: map[string]uint64{}}
-	a.retention = newRetentionQueue(a.store, a.batch, outputs, a.config.Logger)
+	records := openRecordCopies(a.config.DataDirectory, a.config.Credentials.GetAuthorityFingerprint(), a.control, a.config.Logger)
+	a.retention = newRetentionQueue(a.store, a.batch, records, a.config.Logger)
 	return nil
 }
 

@@ -28,6 +28,9 @@ type fakeLeader struct {
 	gangpb.UnimplementedClusterServer
 	sessions chan leaderSession
 	jobs     map[string]*gangpb.Job
+	// fetchedCopies has the answers of GetRecordCopy, and reportedCopies receives the calls of ReportRecordCopies.
+	fetchedCopies  chan *gangpb.RecordCopy
+	reportedCopies chan *gangpb.RecordCopies
 }
 
 func (l *fakeLeader) Connect(session leaderSession) error {
@@ -53,6 +56,7 @@ type testHost struct {
 
 func newTestHost(t *testing.T) *testHost {
 	h := &testHost{T: t, authority: pkitest.NewAuthority(t), leader: &fakeLeader{sessions: make(chan leaderSession), jobs: map[string]*gangpb.Job{}}}
+	h.leader.fetchedCopies, h.leader.reportedCopies = make(chan *gangpb.RecordCopy, 1), make(chan *gangpb.RecordCopies, 1)
 	managerCredentials := pkitest.IssueCredentials(t, h.authority, pki.RoleManager, "manager")
 	mux, err := transport.Listen("127.0.0.1:0", managerCredentials)
 	h.requireSuccess(err)

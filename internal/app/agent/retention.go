@@ -7,9 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/cadence"
 	"github.com/gang-cluster/gang/internal/host/batch"
@@ -26,7 +23,7 @@ type inventory struct {
 // retentionList is the retention of one directive, with the state of its session.
 type retentionList struct {
 	entries []*gangpb.Retention
-	reports *outputReports
+	reports *recordReports
 }
 
 // retentionQueue applies the leader's latest retention list in the background, and keeps the
@@ -34,7 +31,7 @@ type retentionList struct {
 type retentionQueue struct {
 	store   *store.Store
 	batch   *batch.Runner
-	outputs *outputRecords
+	records *recordCopies
 	logger  *slog.Logger
 	surplus surplusFence
 
@@ -43,8 +40,8 @@ type retentionQueue struct {
 	inventory atomic.Pointer[inventory]
 }
 
-func newRetentionQueue(blocks *store.Store, runner *batch.Runner, outputs *outputRecords, logger *slog.Logger) *retentionQueue {
-	q := &retentionQueue{store: blocks, batch: runner, outputs: outputs, logger: logger, latest: make(chan retentionList, 1)}
+func newRetentionQueue(blocks *store.Store, runner *batch.Runner, records *recordCopies, logger *slog.Logger) *retentionQueue {
+	q := &retentionQueue{store: blocks, batch: runner, records: records, logger: logger, latest: make(chan retentionList, 1)}
 	q.refreshInventory()
 	return q
 }
@@ -62,8 +59,9 @@ func (q *retentionQueue) getInventory() *inventory {
 }
 
 func (q *retentionQueue) refreshInventory() {
-	current := &inventory{storeID: q.store.GetID(), jobIDs: append(q.store.ListJobs(), q.batch.ListJobs()...)}
+	current := &inventory{storeID: q.store.GetID(), jobIDs: slices.Concat(q.store.ListJobs(), q.batch.ListJobs(), q.records.listJobs())}
 	slices.Sort(current.jobIDs)
+	current.jobIDs = slices.Compact(current.jobIDs)
 	current.usedBytes, current.freeBytes = q.store.GetUsage()
 	q.inventory.Store(current)
 }
@@ -81,31 +79,19 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			refreshDue = cadence.After(inventoryInterval)
 			q.refreshInventory()
 		}
-		isAnswered := true
+		if err := q.records.report(ctx, pending.entries, pending.reports); err != nil {
+			// The entries could replace or delete the newest records.
+			q.logger.Warn("cannot return job records to the leader", "error", err)
+			continue
+		}
 		pending.entries = slices.DeleteFunc(pending.entries, func(entry *gangpb.Retention) bool {
-			err := q.apply(ctx, entry, pending.reports)
-			isAnswered = isAnswered && !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err))
+			err := errors.Join(q.records.update(ctx, entry), q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry))
 			if err != nil {
 				q.logger.Warn("cannot apply a job's retention", "job", entry.JobId, "error", err)
 			}
 			return err == nil
 		})
-		if isAnswered && pending.reports != nil {
-			pending.reports.isComplete.Store(true)
-		}
 	}
-}
-
-func (q *retentionQueue) apply(ctx context.Context, entry *gangpb.Retention, reports *outputReports) error {
-	if entry.IsUnknown {
-		return nil
-	}
-	if entry.IsRestorePending || entry.IsRestored {
-		if err := q.outputs.report(ctx, entry.JobId, reports); err != nil || entry.IsRestorePending {
-			return err
-		}
-	}
-	return errors.Join(q.outputs.update(ctx, entry), q.releaseStorage(entry), q.surplus.releaseCopies(q.store, entry))
 }
 
 func (q *retentionQueue) releaseStorage(entry *gangpb.Retention) (err error) {

@@ -72,8 +72,8 @@ func (a *agent) runSession() error {
 	if err != nil {
 		return err
 	}
-	outputs := &outputReports{isReported: map[string]bool{}}
-	go a.sendReports(ctx, stream, outputs, cancel)
+	records := &recordReports{isReported: map[string]bool{}}
+	go a.sendReports(ctx, stream, records, cancel)
 	for {
 		directive, err := stream.Recv()
 		if err != nil {
@@ -86,7 +86,7 @@ func (a *agent) runSession() error {
 			if err := a.applyDirective(directive); err != nil {
 				return err
 			}
-			a.retention.replace(retentionList{directive.Retention, outputs})
+			a.retention.replace(retentionList{directive.Retention, records})
 		}
 		a.reportReady()
 	}
@@ -94,7 +94,7 @@ func (a *agent) runSession() error {
 
 // sendReports ends with the stream, whose error Recv returns. It touches no disk and does not
 // wait long for cgroup files, so that a busy host is not taken for a dead one.
-func (a *agent) sendReports(ctx context.Context, stream session, outputs *outputReports, cancel context.CancelCauseFunc) {
+func (a *agent) sendReports(ctx context.Context, stream session, records *recordReports, cancel context.CancelCauseFunc) {
 	var reportedJobs []string
 	description := proto.CloneOf(a.description)
 	var loadReading timedcall.Call[*gangpb.HostLoad]
@@ -104,7 +104,8 @@ func (a *agent) sendReports(ctx context.Context, stream session, outputs *output
 		if current, ok := loadReading.Run(heartbeatInterval, a.zones.GetLoad); ok {
 			load = current
 		}
-		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress(), HasReportedOutputs: outputs.isComplete.Load()}
+		report := &gangpb.HostReport{Load: proto.CloneOf(load), Progress: a.coordinators.getProgress(), HasReportedRecords: records.isComplete.Load()}
+		report.RecordVersions = a.retention.records.versions.takeChanges(ctx, isFirst)
 		for _, id := range a.batch.ListSavingJobs() {
 			report.Progress[id] = &gangpb.JobProgress{IsEnding: true}
 		}
@@ -128,6 +129,7 @@ func (a *agent) sendReports(ctx context.Context, stream session, outputs *output
 		select {
 		case <-ctx.Done():
 			return
+		case <-a.retention.records.versions.changed:
 		case <-cadence.After(heartbeatInterval):
 		}
 	}

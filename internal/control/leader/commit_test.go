@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
 )
 
 var succeeded = &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_SUCCEEDED}
@@ -115,6 +116,7 @@ func TestRetentionFollowsCommitsAndRemoval(t *testing.T) {
 	h.check(h.core.Report(name, a.session, &gangpb.HostReport{StoredJobs: &gangpb.StoredJobs{JobIds: []string{job.GetId()}}}))
 	h.flush()
 	job = h.commit(job)
+	h.advance(leader.TickInterval)
 	if retention := a.directive.GetRetention()[0]; retention.GetRemove() || !proto.Equal(retention.GetFloor(), job.GetCheckpoint().GetGeneration()) {
 		t.Errorf("retention is %v, expected floor %v", retention, job.GetCheckpoint().GetGeneration())
 	}

@@ -178,6 +178,11 @@ func (c *Core) Flush() Effects {
 func (c *Core) reconcile() {
 	c.sendWarnings()
 	c.enforceDeadlines()
+	c.openReleaseGates()
+	if c.IsAwaitingRecords() {
+		// The records may name checkpoints that are gone, and outputs that are written.
+		return
+	}
 	c.advanceChains()
 	c.scheduleJobs()
 	c.deliverOutputs()

@@ -47,6 +47,10 @@ type agent struct {
 	reportTime  time.Time
 	directive   *gangpb.HostDirective
 	storedJobs  *gangpb.StoredJobs
+	// records holds the copies of job records, by job ID.
+	records         map[string]*statepb.JobRecord
+	syncedDirective *gangpb.HostDirective
+	isDiskStalled   bool
 }
 
 // harness drives a Core with modelled agents and storage, and checks the invariants on what is
@@ -73,7 +77,7 @@ func newHarness(t testingT, hostCount int) *harness {
 	for index := range hostCount {
 		name := fmt.Sprintf("host-%d", index)
 		h.names = append(h.names, name)
-		h.agents[name] = &agent{description: &gangpb.HostDescription{
+		h.agents[name] = &agent{records: map[string]*statepb.JobRecord{}, description: &gangpb.HostDescription{
 			ProtocolVersion:     gangpb.ClusterProtocolVersion,
 			Name:                name,
 			Address:             &gangpb.HostAddress{Control: name},
@@ -155,6 +159,7 @@ func (h *harness) advance(duration time.Duration) {
 		})
 		for _, name := range h.names {
 			h.report(name)
+			h.syncRecordCopies(name)
 		}
 		h.flush()
 	}
@@ -168,10 +173,29 @@ func (h *harness) report(name string) {
 		a.session, err = h.core.Connect(name, &gangpb.HostReport{Description: a.description, Load: a.load, StoredJobs: a.storedJobs})
 		a.reportTime = h.now
 	case h.now.Sub(a.reportTime) >= 500*time.Millisecond:
-		err = h.core.Report(name, a.session, &gangpb.HostReport{Load: a.load, StoredJobs: a.storedJobs})
+		err = h.core.Report(name, a.session, &gangpb.HostReport{Load: a.load, StoredJobs: a.storedJobs, HasReportedRecords: true})
 		a.reportTime = h.now
 	}
 	h.check(err)
+}
+
+// syncRecordCopies has a connected agent store and delete copies as its directive demands.
+func (h *harness) syncRecordCopies(name string) {
+	a, versions := h.agents[name], map[string]uint64{}
+	if a.state != agentRunning || a.session == 0 || a.isDiskStalled || a.directive == a.syncedDirective {
+		return
+	}
+	a.syncedDirective = a.directive
+	for _, entry := range a.directive.GetRetention() {
+		if record, err := h.core.GetRecord(entry.GetJobId()); entry.GetRecordVersion() != 0 && err == nil {
+			a.records[entry.GetJobId()], versions[entry.GetJobId()] = record, record.GetVersion()
+		} else if entry.GetRemove() || entry.GetDeletesRecord() {
+			delete(a.records, entry.GetJobId())
+		}
+	}
+	if len(versions) > 0 {
+		h.check(h.core.Report(name, a.session, &gangpb.HostReport{RecordVersions: versions, HasReportedRecords: true}))
+	}
 }
 
 func (h *harness) completeCalls(answer func(leader.Call) (result leader.CallResult, isComplete bool)) {

@@ -28,8 +28,14 @@ type host struct {
 	load   *gangpb.HostLoad
 	// storedJobs holds the IDs of the jobs in the host's store, sorted.
 	storedJobs []string
-	// hasReportedOutputs is that of the newest gangpb.HostReport.
-	hasReportedOutputs bool
+	// unreportedJobs holds the IDs of jobs whose record the host must copy, and that storedJobs will have within seconds.
+	unreportedJobs []string
+	// hasReportedRecords is that of the newest gangpb.HostReport.
+	hasReportedRecords bool
+	// recordVersions is the sum of the session's gangpb.HostReport.RecordVersions.
+	recordVersions map[string]uint64
+	// connectedAt is the uptime at which the newest session began.
+	connectedAt time.Duration
 
 	// The ledger, which chargeJob derives from the jobs' records.
 	used          scheduler.Resources

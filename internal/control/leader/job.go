@@ -80,6 +80,8 @@ type job struct {
 	isSuspendRequested bool
 	// savedIncarnation is the newest that ended with a checkpoint of all its work.
 	savedIncarnation uint64
+	// release delays the release of superseded pins until hosts have the record.
+	release releaseGate
 	// task is the overlay of a queued job's input, or the delivery of an ended job's output.
 	task hostTask
 }
@@ -155,7 +157,8 @@ func (c *Core) getRemainingTime(j *job) (remaining time.Duration, isLimited bool
 
 func (c *Core) addJob(record *statepb.JobRecord) *job {
 	added := &job{Job: record.GetJob(), record: record, stepHistory: record.GetStepHistory(), waitingSince: c.uptime}
-	c.jobs = append(c.jobs, added)
+	index, _ := slices.BinarySearchFunc(c.jobs, record.GetSequence()+1, func(j *job, sequence uint64) int { return cmp.Compare(j.record.GetSequence(), sequence) })
+	c.jobs = slices.Insert(c.jobs, index, added)
 	c.jobsByID[added.GetId()] = added
 	c.inputs.add(added)
 	return added
@@ -163,7 +166,9 @@ func (c *Core) addJob(record *statepb.JobRecord) *job {
 
 // loadJob adds a stored job. The bound on the time since it was stored keeps a wrong clock from ending it.
 func (c *Core) loadJob(record *statepb.JobRecord) {
+	record.Version = getRecordVersion(record)
 	j := c.addJob(record)
+	j.release.version = record.GetVersion()
 	c.publishJob(j)
 	if record.GetSaveTime() != nil && j.GetState() == stateRunning {
 		j.unconfirmedRunTime = min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), 2*runTimeSaveInterval)
@@ -177,8 +182,8 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	c.accountStateChange(j)
 	j.publishCause(events)
 	j.pruneSignals()
-	if saved := j.saved.GetJob(); getRetentionFloor(j.Job).Compare(getRetentionFloor(saved)) != 0 || isResultUnconfirmed(j.Job) || isResultUnconfirmed(saved) ||
-		getCommitFloor(j.record).Compare(getCommitFloor(j.saved)) != 0 {
+	c.advanceRecordVersion(j)
+	if j.hasNewCheckpoints() || getCommitFloor(j.record).Compare(getCommitFloor(j.saved)) != 0 {
 		c.markStoringHostsStale(j.GetId())
 	}
 	if isSharedInput(j.Job) {

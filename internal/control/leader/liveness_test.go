@@ -72,6 +72,7 @@ func TestTimeOfStalledLeaderDoesNotCount(t *testing.T) {
 func TestHeartbeatsStoreNothing(t *testing.T) {
 	h := newHarness(t, 3)
 	h.run(newSpec(4))
+	h.advance(leader.TickInterval) // The holders confirm the commit's record.
 	trace := h.trace.Sum(nil)
 	h.advance(time.Minute)
 	if !bytes.Equal(trace, h.trace.Sum(nil)) {

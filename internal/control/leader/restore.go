@@ -14,6 +14,13 @@ import (
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
+const (
+	// Restored managers postpone their work on jobs for restoreConnectTimeout until a host connects, and then
+	// for restoreReportTimeout until it has returned its records.
+	restoreConnectTimeout = 5 * time.Second
+	restoreReportTimeout  = 20 * time.Second
+)
+
 // ExportRecords returns the stored state, without join tokens, for a backup.
 func (c *Core) ExportRecords() *statepb.Snapshot {
 	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events), Revocations: c.revocations, RemovedJobIds: c.removals.listJobIDs()}
@@ -30,7 +37,7 @@ func (c *Core) ExportRecords() *statepb.Snapshot {
 // cluster ID comes last, so storage that has one holds all of them, and a prefix may be repeated.
 //
 // The hosts may have moved on since the backup. Therefore:
-//   - Hosts release no pin and remove no job until FinishRestore, and report the output of jobs that have ended.
+//   - Hosts release no pin and remove no job until FinishRestore, and return their copies of newer records.
 //   - Every copy is verified, and an image without a live holder is sought on all hosts.
 //   - No job runs until its owner resumes it, since it may have ended or been canceled.
 //   - Each job's incarnation jumps to the Unix time, past any that was placed since the backup, so
@@ -43,10 +50,7 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 		changes = append(changes, &statepb.Change{Host: record})
 	}
 	for _, record := range records.GetJobs() {
-		if !record.GetJob().GetState().IsFinal() {
-			stopRestoredJob(record, now, "the managers were restored from a backup of "+backupTime)
-		}
-		markJobRestored(record, now)
+		markJobRestored(record, uint64(now.Unix()), now, "the managers were restored from a backup of "+backupTime)
 		changes = append(changes, &statepb.Change{Job: record})
 	}
 	for _, id := range records.GetRemovedJobIds() {
@@ -82,11 +86,15 @@ func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 	}
 }
 
-// markJobRestored also raises the incarnation of a job that may run again.
-func markJobRestored(record *statepb.JobRecord, now time.Time) {
+// markJobRestored stops an unfinished job with reason, and raises the incarnation of one that may run again to at least incarnation.
+func markJobRestored(record *statepb.JobRecord, incarnation uint64, now time.Time, reason string) {
 	restored := record.GetJob()
-	record.SurplusCopies = nil
-	record.RestoredIncarnation = max(restored.GetIncarnation()+1, uint64(now.Unix()))
+	record.RestoredVersion = getRecordVersion(record)
+	record.Version, record.SurplusCopies = record.GetRestoredVersion(), nil
+	if !restored.GetState().IsFinal() {
+		stopRestoredJob(record, now, reason)
+	}
+	record.RestoredIncarnation = max(restored.GetIncarnation()+1, incarnation)
 	if restored.GetCheckpoint() != nil && restored.GetState() != stateSucceeded {
 		restored.Incarnation = record.GetRestoredIncarnation()
 	}
@@ -98,11 +106,21 @@ func (j *job) predatesRestore(generation *gangpb.Generation) bool {
 	return generation.GetIncarnation() < j.record.GetRestoredIncarnation()
 }
 
-// IsAwaitingOutputs reports whether FinishRestore must wait, because a host that is not down may still call ReportOutput.
-func (c *Core) IsAwaitingOutputs() bool {
+// MayReportRecords reports whether FinishRestore must wait, because a host that is not down may still call ReportRecord.
+func (c *Core) MayReportRecords() bool {
+	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isSuspect() || h.isReportingRecords() })
+}
+
+// IsAwaitingRecords reports whether a restored job's record may soon be replaced, so that nothing may act on it or show it.
+func (c *Core) IsAwaitingRecords() bool {
 	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool {
-		return h.isSuspect() || h.isLive() && len(h.storedJobs) > 0 && !h.hasReportedOutputs
+		return !h.isDown() && !h.liveness.isConfirmed && c.uptime < restoreConnectTimeout ||
+			h.isReportingRecords() && c.uptime-h.connectedAt < restoreReportTimeout
 	})
+}
+
+func (h *host) isReportingRecords() bool {
+	return h.isLive() && len(h.storedJobs) > 0 && !h.hasReportedRecords
 }
 
 // IsRestorePending reports whether hosts must keep everything that they store.
@@ -125,4 +143,14 @@ func (c *Core) FinishRestore() {
 	for _, h := range c.hosts {
 		c.staleHosts[h.name] = true
 	}
+}
+
+// listUnknownJobs returns the IDs of the jobs that hosts store and that have no record.
+func (c *Core) listUnknownJobs() []string {
+	var ids []string
+	for _, h := range c.hosts {
+		ids = append(ids, h.storedJobs...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return c.jobsByID[id] != nil || c.removedSinceRestore[id] })
 }

@@ -47,11 +47,10 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 	return err
 }
 
-// isResultUnconfirmed reports whether no client has seen how the job ended. Its holders then keep its record.
+// isResultUnconfirmed reports whether no client has seen how the job ended.
 func isResultUnconfirmed(record *gangpb.Job) bool {
 	delivery := record.GetOutputDelivery()
-	// Outputs may refer to a shared input.
-	return isSharedInput(record) || record.GetHasUnfetchedOutput() || record.GetHasOnlyLogs() ||
+	return record.GetHasUnfetchedOutput() || record.GetHasOnlyLogs() ||
 		delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN && !delivery.GetIsConfirmed()
 }
 
@@ -86,18 +85,19 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 // buildRetention returns what the host must do with its data of a stored job.
 func (c *Core) buildRetention(h *host, jobID string) *gangpb.Retention {
 	j := c.jobsByID[jobID]
-	switch {
-	case c.isRestorePending:
-		return &gangpb.Retention{JobId: jobID, IsRestorePending: true}
-	case j == nil:
-		return &gangpb.Retention{JobId: jobID, Remove: c.isRemoved(jobID), IsUnknown: !c.isRemoved(jobID)}
+	retention := &gangpb.Retention{JobId: jobID, IsRestorePending: c.isRestorePending}
+	if j == nil {
+		retention.Remove, retention.IsUnknown = !c.isRestorePending && c.isRemoved(jobID), !c.isRemoved(jobID)
+		return retention
 	}
 	saved := j.saved.GetJob()
-	retention := &gangpb.Retention{JobId: jobID, Floor: getRetentionFloor(saved)}
-	describeReleases(retention, j.saved, h.name)
 	retention.IsRestored = j.predatesRestore(saved.GetCheckpoint().GetGeneration())
-	if isResultUnconfirmed(saved) && slices.Contains(listHolderHosts(saved.GetCheckpoint().GetDirectory()), h.name) {
-		retention.UnfetchedCheckpointId = saved.GetCheckpoint().GetId()
+	if slices.Contains(listRecordHolders(saved), h.name) {
+		retention.RecordVersion = j.saved.GetVersion()
+	}
+	if !c.isRestorePending && c.passReleaseGate(j, h) {
+		retention.Floor, retention.DeletesRecord = getRetentionFloor(saved), retention.GetRecordVersion() == 0
+		describeReleases(retention, j.saved, h.name)
 	}
 	return retention
 }

@@ -181,17 +181,3 @@ func TestFullDiskReleasesTheThirdCopyOfAnImage(t *testing.T) {
 		t.Fatalf("the retention is %v, expected no release after the second repair", third.directive.GetRetention())
 	}
 }
-
-func TestRestoredLeaderIgnoresTheOutputOfARemovedJob(t *testing.T) {
-	h := newHarness(t, 2)
-	job := h.run(newSpec(1))
-	h.check(h.core.EndJob(job.GetCoordinator(), &gangpb.EndJobRequest{Job: getFence(job), Result: succeeded}))
-	ended := h.getJob(job.GetId())
-	h.check(h.core.RemoveJob(admin, job.GetId()))
-	snapshot := h.core.ExportRecords()
-	snapshot.IsRestorePending = true
-	restored := leader.New(leader.Config{}, snapshot, [32]byte{}, h.now)
-	h.check(restored.ReportOutput(job.GetCoordinator(), ended))
-	_, err := restored.GetJob(admin, job.GetId())
-	h.expectCode(err, codes.NotFound)
-}

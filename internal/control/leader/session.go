@@ -52,6 +52,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		c.applyDescription(h, description)
 	}
 	c.lastSession++
+	h.recordVersions, h.connectedAt = map[string]uint64{}, c.uptime
 	h.session, h.issueTimeNanoseconds = c.lastSession, report.GetIssueTimeNanoseconds()
 	c.staleHosts[name] = true
 	c.requestReconcile()
@@ -99,7 +100,7 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = false },
 			&gangpb.Event{Type: gangpb.EventHostJoined, Host: name, Message: fmt.Sprintf("host %s joined", name)})
 	}
-	h.hasReportedOutputs = report.GetHasReportedOutputs()
+	c.applyRecordReport(h, report)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
@@ -168,7 +169,7 @@ func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 			directive.Jobs = append(directive.Jobs, c.buildFullView(j))
 		}
 	}
-	for _, id := range h.storedJobs {
+	for _, id := range c.listRetainedJobs(h) {
 		if j := c.jobsByID[id]; j != nil && j.GetState() == stateRecovering && slices.Contains(j.record.GetPreviousHosts(), h.name) {
 			directive.RestartingJobIds = append(directive.RestartingJobIds, id)
 		}

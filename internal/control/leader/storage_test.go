@@ -19,6 +19,8 @@ type storage struct {
 	tokens    map[string]*statepb.JoinToken
 	events    []*gangpb.Event
 	removals  []string
+
+	isRestorePending bool
 }
 
 func newStorage() *storage {
@@ -34,11 +36,16 @@ func (s *storage) buildSnapshot() *statepb.Snapshot {
 		JoinTokens:    slices.Collect(maps.Values(s.tokens)),
 		Events:        s.events,
 		RemovedJobIds: s.removals,
+
+		IsRestorePending: s.isRestorePending,
 	}
 }
 
 func (s *storage) apply(change *statepb.Change) error {
 	s.clusterID = cmp.Or(change.GetClusterId(), s.clusterID)
+	if change.IsRestorePending != nil {
+		s.isRestorePending = change.GetIsRestorePending()
+	}
 	if record := change.GetHost(); record != nil {
 		name := record.GetDescription().GetName()
 		if s.hosts[name].GetDescription().GetInstanceId() != record.GetDescription().GetInstanceId() && s.countUsedSlots()[name] > 0 {
@@ -47,7 +54,9 @@ func (s *storage) apply(change *statepb.Change) error {
 		s.hosts[name] = record
 	}
 	if record := change.GetJob(); record != nil {
-		if err := s.validateTransition(s.jobs[record.GetJob().GetId()].GetJob(), record.GetJob(), change.GetEvents()); err != nil {
+		// A backup is stored before the cluster ID.
+		isRestored := s.clusterID == "" || slices.ContainsFunc(change.GetEvents(), func(event *gangpb.Event) bool { return event.GetType() == gangpb.EventRecordRestored })
+		if err := s.validateTransition(s.jobs[record.GetJob().GetId()].GetJob(), record.GetJob(), change.GetEvents()); err != nil && !isRestored {
 			return err
 		}
 		s.jobs[record.GetJob().GetId()] = record

@@ -96,11 +96,12 @@ func (c *Core) RenewUpload(caller pki.Identity, reference string) error {
 	return err
 }
 
+// getNextJobSequence follows the clock, so that a new job also follows those that hosts return after a restore.
 func (c *Core) getNextJobSequence() uint64 {
 	if len(c.jobs) == 0 {
-		return 0
+		return c.getValueAfter(0)
 	}
-	return c.jobs[len(c.jobs)-1].record.GetSequence() + 1
+	return c.getValueAfter(c.jobs[len(c.jobs)-1].record.GetSequence())
 }
 
 // generateJobID returns a random ID. A counter would repeat IDs after the managers are restored

@@ -67,13 +67,6 @@ func (s *controlService) ReportDamagedCopy(ctx context.Context, request *gangpb.
 	})
 }
 
-func (s *controlService) ReportOutput(ctx context.Context, job *gangpb.Job) (*emptypb.Empty, error) {
-	// A holder that has not connected yet would be dropped from the record.
-	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, caller pki.Identity) (*emptypb.Empty, error) {
-		return &emptypb.Empty{}, core.ReportOutput(caller.Name, job)
-	})
-}
-
 func (s *controlService) PublishEvents(ctx context.Context, batch *gangpb.EventBatch) (*emptypb.Empty, error) {
 	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
 		core.PublishEvents(caller.Name, batch)

@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -46,6 +47,8 @@ type driver struct {
 	sessions     sessionTable
 	changes      notifier
 	recordsCheck *recordsCheck
+	// isAwaitingRecords is leader.Core.IsAwaitingRecords as of the newest batch.
+	isAwaitingRecords atomic.Bool
 
 	// These belong to the goroutine that calls run.
 	core        *leader.Core
@@ -54,7 +57,7 @@ type driver struct {
 
 func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slog.Logger) *driver {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &driver{
+	d := &driver{
 		term:        term,
 		agents:      agents,
 		logger:      logger,
@@ -65,6 +68,8 @@ func newDriver(core *leader.Core, term term, agents *transport.Pool, logger *slo
 		core:        core,
 		cancelCalls: map[leader.CallID]func(){},
 	}
+	d.isAwaitingRecords.Store(core.IsAwaitingRecords())
+	return d
 }
 
 // run returns the reason for which the term ended.
@@ -99,6 +104,7 @@ func (d *driver) processBatch(batch []input) error {
 		hasReply = hasReply || in.reply != nil
 	}
 	effects := d.core.Flush()
+	d.isAwaitingRecords.Store(d.core.IsAwaitingRecords())
 	if !hasReply && effects.IsEmpty() {
 		return nil
 	}

@@ -18,6 +18,8 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +54,13 @@ const (
 )
 
 var errNotLeader = status.Error(codes.Unavailable, "this manager is not the leader")
+
+// operatorMethods are the methods of gangpb.Cluster that an operator needs while no host is up.
+var operatorMethods = []string{
+	gangpb.Cluster_ListHosts_FullMethodName, gangpb.Cluster_DrainHost_FullMethodName, gangpb.Cluster_UndrainHost_FullMethodName,
+	gangpb.Cluster_RemoveHost_FullMethodName, gangpb.Cluster_ListEvents_FullMethodName,
+	gangpb.Cluster_ExportRecords_FullMethodName, gangpb.Cluster_FinishRestore_FullMethodName,
+}
 
 // manager is what outlasts a term.
 type manager struct {
@@ -199,7 +208,9 @@ func (m *manager) beginRequest(ctx context.Context) (*request, error) {
 	if d == nil {
 		return nil, errNotLeader
 	}
-	if err := m.checkDisk(ctx, d); err != nil {
+	// checkWitnesses comes first, because the host whose arrival ends its wait may prove that the disk is old.
+	witnessErr := m.checkWitnesses(ctx, d, caller)
+	if err := cmp.Or(m.checkDisk(ctx, d), witnessErr); err != nil {
 		return nil, err
 	}
 	return &request{driver: d, ctx: ctx, caller: caller}, nil
@@ -217,6 +228,20 @@ func (m *manager) checkDisk(ctx context.Context, d *driver) (err error) {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "%v; put its newest data directory back, or continue from these records with `gang backup` and `gang restore`", err)
+}
+
+// checkWitnesses refuses a client's call about jobs until hosts have had the chance to prove the records outdated.
+func (m *manager) checkWitnesses(ctx context.Context, d *driver, caller pki.Identity) error {
+	method, _ := grpc.Method(ctx)
+	switch {
+	case caller.Role == pki.RoleAgent || !strings.HasPrefix(method, "/"+gangpb.Cluster_ServiceDesc.ServiceName+"/") || slices.Contains(operatorMethods, method):
+		return nil
+	case m.witness.AwaitsFirstHost():
+		return status.Error(codes.Unavailable, "no host has connected since the manager started, so its job records are not known to be current; start an agent")
+	case d.isAwaitingRecords.Load():
+		return status.Error(codes.Unavailable, "the managers were restored, and hosts are returning newer job records")
+	}
+	return nil
 }
 
 // callCore answers a call with one input to the core.

@@ -84,7 +84,7 @@ func (s *clusterService) FinishRestore(ctx context.Context, _ *emptypb.Empty) (*
 	return &emptypb.Empty{}, retry.Until(ctx, pollInterval, func() (bool, error) {
 		isFinished := false
 		_, err := command(ctx, s.manager, func(core *leader.Core, _ pki.Identity) error {
-			if isFinished = !core.IsAwaitingOutputs(); isFinished {
+			if isFinished = !core.MayReportRecords(); isFinished {
 				core.FinishRestore()
 			}
 			return nil

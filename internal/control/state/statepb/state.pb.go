@@ -514,8 +514,12 @@ type JobRecord struct {
 	SaveTime *timestamppb.Timestamp `protobuf:"bytes,401,opt,name=save_time,json=saveTime" json:"save_time,omitempty"`
 	// The incarnation whose newest request to suspend or resume was to resume.
 	ResumedIncarnation uint64 `protobuf:"varint,402,opt,name=resumed_incarnation,json=resumedIncarnation" json:"resumed_incarnation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of gang.v1.RecordCopy. It is at least the Unix time in nanoseconds, so it also rises across a restore. 0 in older records.
+	Version uint64 `protobuf:"varint,410,opt,name=version" json:"version,omitempty"`
+	// After a restore, a host's copy with the same checkpoints replaces this record if its version is above this one.
+	RestoredVersion uint64 `protobuf:"varint,411,opt,name=restored_version,json=restoredVersion" json:"restored_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -737,6 +741,20 @@ func (x *JobRecord) GetResumedIncarnation() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JobRecord) GetRestoredVersion() uint64 {
+	if x != nil {
+		return x.RestoredVersion
+	}
+	return 0
+}
+
 type SurplusCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
@@ -951,7 +969,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
 	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\x12-\n" +
-	"\x12needs_verification\x18\x14 \x01(\bR\x11needsVerification\"\x8d\n" +
+	"\x12needs_verification\x18\x14 \x01(\bR\x11needsVerification\"\xd4\n" +
 	"\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
@@ -983,7 +1001,9 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x14stop_cut_incarnation\x18\x8f\x01 \x01(\x04R\x12stopCutIncarnation\x127\n" +
 	"\x17rolled_back_incarnation\x18\x90\x03 \x01(\x04R\x15rolledBackIncarnation\x128\n" +
 	"\tsave_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bsaveTime\x120\n" +
-	"\x13resumed_incarnation\x18\x92\x03 \x01(\x04R\x12resumedIncarnation\"?\n" +
+	"\x13resumed_incarnation\x18\x92\x03 \x01(\x04R\x12resumedIncarnation\x12\x19\n" +
+	"\aversion\x18\x9a\x03 \x01(\x04R\aversion\x12*\n" +
+	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\"?\n" +
 	"\vSurplusCopy\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\x1c\n" +
