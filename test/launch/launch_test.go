@@ -86,6 +86,7 @@ func (f fixture) checkSlowWriters(t *testing.T, command string) {
 	for name, script := range map[string]string{
 		"attached": `(sleep 12; echo done > late.txt) &`,
 		"detached": `(sleep 12; echo done) > late.txt 2>&1 &`,
+		"busy":     `(timeout 12 sh -c 'while :; do :; done'; echo done > late.txt) >/dev/null 2>&1 &`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -25,6 +25,9 @@ import (
 
 const logDirectoryName = "log"
 
+// errCommandFailed is the subject of a sandbox.Leftovers.Failure.
+var errCommandFailed = errors.New("the command")
+
 type job struct {
 	config      *Config
 	description *gangpb.Job
@@ -124,6 +127,8 @@ func (j *job) buildResult(end ending, err error) *gangpb.JobResult {
 	switch {
 	case j.stopRequest.Load() != nil:
 		result = j.stopRequest.Load()
+	case errors.Is(err, errCommandFailed):
+		result.Reason, result.Cause = err.Error(), &gangpb.Cause{Kind: gangpb.CauseRankFailed}
 	case err != nil:
 		result.Reason = fmt.Sprintf("host %s: %v", j.config.HostName, err)
 		result.Cause = j.buildHostCause(err)
@@ -207,6 +212,9 @@ func (j *job) runInSandbox(config sandbox.Config) (status sandbox.ExitStatus, er
 	case cause := <-j.killRequests:
 		err = cmp.Or(err, cause)
 	default:
+	}
+	if failure := box.GetLeftovers().Failure; failure != "" {
+		err = cmp.Or(err, fmt.Errorf("%w %s", errCommandFailed, failure))
 	}
 	return status, err
 }

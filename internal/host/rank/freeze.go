@@ -13,6 +13,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	if r.frozen != nil || machine == nil || r.isStopping() || r.GetExit() != nil {
 		return nil
 	}
+	r.reportFreeze(true)
 	r.endpoint.BeginFreeze()
 	frozen, err := machine.Freeze(ctx)
 	if err == nil {
@@ -21,6 +22,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 		return nil
 	}
 	r.endpoint.EndFreeze()
+	r.reportFreeze(false)
 	if errors.Is(err, vm.ErrExited) {
 		return r.waitUntilExited(ctx)
 	}
@@ -42,8 +44,16 @@ func (r *Rank) Resume() error {
 	r.frozen = nil
 	r.endpoint.EndFreeze()
 	r.reclaimCPUs()
+	r.reportFreeze(false)
 	if errors.Is(err, vm.ErrExited) {
 		return nil
 	}
 	return err
+}
+
+// reportFreeze concerns the init only while it watches background processes.
+func (r *Rank) reportFreeze(isFrozen bool) {
+	if r.hasClosedStreams.Load() {
+		r.getMachine().ReportFreeze(isFrozen)
+	}
 }

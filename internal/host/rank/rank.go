@@ -56,6 +56,8 @@ type Rank struct {
 	sharedMemory *zone.SharedMemory
 	// checkpointCount counts the captures for a checkpoint.
 	checkpointCount atomic.Uint64
+	// hasClosedStreams is set once no process of the VM has a standard output or error open.
+	hasClosedStreams atomic.Bool
 
 	// These fields are used only by the methods that the caller serializes.
 	endpoint    *vnet.Endpoint

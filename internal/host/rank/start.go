@@ -225,6 +225,7 @@ func (r *Rank) attachMachine(machine *vm.VM) {
 // reportStreamsClosed does nothing if forwarding has ended because the VM is disconnected.
 func (r *Rank) reportStreamsClosed(machine *vm.VM) {
 	if r.ctx.Err() == nil {
+		r.hasClosedStreams.Store(true)
 		machine.ReportStreamsClosed()
 	}
 }

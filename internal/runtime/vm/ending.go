@@ -7,3 +7,6 @@ func (vm *VM) ReportStreamsClosed() { vm.sandbox.ReportStreamsClosed() }
 
 // GetLeftovers waits like Wait, and returns what was discarded with the VM.
 func (vm *VM) GetLeftovers() sandbox.Leftovers { return vm.sandbox.GetLeftovers() }
+
+// ReportFreeze is sandbox.Sandbox.ReportFreeze.
+func (vm *VM) ReportFreeze(isFrozen bool) { vm.sandbox.ReportFreeze(isFrozen) }

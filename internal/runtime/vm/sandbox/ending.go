@@ -1,11 +1,10 @@
 package sandbox
 
 import (
-	"cmp"
+	"context"
 	"fmt"
-	"path/filepath"
+	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -20,10 +19,6 @@ const (
 	failureGracePeriod = time.Second
 	// terminationGracePeriod is for the processes that have got SIGTERM from the caller.
 	terminationGracePeriod = 30 * time.Second
-	// detachedGracePeriod is for processes without the standard streams, which mpirun does not wait for.
-	detachedGracePeriod = 10 * time.Second
-	// maxGracePeriodCount of them are granted while a file in the working directory is open for writing.
-	maxGracePeriodCount = 6
 )
 
 // placeholderName is argument 0 of a main process that has succeeded, and remains only so that the
@@ -32,6 +27,13 @@ const placeholderName = "gang-wait-for-background"
 
 // placeholderPath is the program whose start the guest library turns into a placeholder.
 const placeholderPath = "/bin/true"
+
+type freezeReport struct{ IsFrozen bool }
+
+// ReportFreeze precedes a freeze and follows its end, once ReportStreamsClosed has been called.
+func (s *Sandbox) ReportFreeze(isFrozen bool) {
+	_, _ = s.call(context.Background(), request{Freeze: &freezeReport{isFrozen}}, nil) // It fails only after the exit.
+}
 
 // ending decides when the init exits, and thereby kills the remaining processes.
 type ending struct {
@@ -45,8 +47,12 @@ type ending struct {
 	status           *ExitStatus
 	isMainReaped     bool
 	timeout          <-chan time.Time
-	gracePeriodCount int
-	gracePeriod      runningTimer
+	// isFrozen is what the caller has last reported.
+	isFrozen bool
+	// ticker samples the processes that remain after a success, once they have closed the standard streams.
+	ticker     runningTicker
+	background backgroundWatch
+	verdict    backgroundVerdict
 }
 
 // handleChildSignal takes the results of reapChildren, and reports whether every process has exited.
@@ -75,41 +81,49 @@ func (e *ending) handleClosedStreams() {
 func (e *ending) hasSucceeded() bool { return e.status != nil && *e.status == ExitStatus{} }
 
 func (e *ending) startTimeout() {
-	e.gracePeriod.stop()
+	e.ticker.stop()
 	switch {
 	case e.status.Signal == unix.SIGKILL:
 		e.timeout = time.After(0)
 	case !e.hasSucceeded():
 		e.timeout = time.After(failureGracePeriod)
 	case !e.hasOpenStreams:
-		e.timeout = e.gracePeriod.start(e.config.MainPID, detachedGracePeriod)
-	case e.isMainReaped && e.config.OrphanTimeout > 0:
+		debug.SetGCPercent(100) // The samples allocate, for an unlimited time.
+		e.timeout = e.ticker.start(e.config.MainPID)
+	case e.hasOrphanTimeout():
 		e.timeout = time.After(e.config.OrphanTimeout)
 	}
 }
 
+func (e *ending) handleFreezeReport(isFrozen bool) {
+	e.isFrozen = isFrozen
+	e.background.recordFreeze()
+}
+
 // handleTimeout reports whether the remaining processes must be killed.
 func (e *ending) handleTimeout() bool {
-	if !e.gracePeriod.handleTick() {
-		return false
+	if e.ticker.isStarted() {
+		if e.isFrozen || e.ticker.isMainFrozen() {
+			e.background.recordFreeze()
+			return false
+		}
+		e.background.recordSamples(runningTickInterval, sampleBackgroundProcesses(e.config.MainPID))
+		if e.verdict = e.background.decide(e.hasOrphanTimeout()); e.verdict == verdictUndecided {
+			return false
+		}
 	}
 	if e.status.Signal != unix.SIGKILL && e.hasTerminatingProcess() {
 		e.startTimeout()
 		return false
 	}
-	e.gracePeriodCount++
-	isBounded := e.isMainReaped && e.config.OrphanTimeout > 0
-	if !e.hasSucceeded() || isBounded || e.gracePeriodCount == maxGracePeriodCount || !hasWriterBelow(e.config.MainPID, cmp.Or(e.config.WorkingDirectory, "/")) {
-		return true
-	}
-	e.startTimeout()
-	return false
+	return true
 }
+
+func (e *ending) hasOrphanTimeout() bool { return e.isMainReaped && e.config.OrphanTimeout > 0 }
 
 // hasTerminatingProcess reports whether a background process is within its terminationGracePeriod.
 func (e *ending) hasTerminatingProcess() bool {
-	return slices.ContainsFunc(listBackgroundDirectories(e.config.MainPID), func(directory string) bool {
-		pid, _ := strconv.Atoi(filepath.Base(directory))
+	return slices.ContainsFunc(listBackgroundPIDs(e.config.MainPID), func(pid int) bool {
 		group, err := unix.Getpgid(pid)
 		return err == nil && time.Since(e.terminationTimes[group]) < terminationGracePeriod
 	})
@@ -129,9 +143,14 @@ func (e *ending) buildReply() reply {
 	if !e.hasSucceeded() {
 		leftovers.Files = Sample{}
 	}
-	if leftovers.Processes.Count > 0 && e.hasOpenStreams {
+	switch {
+	case leftovers.Processes.Count == 0 || e.verdict == verdictDaemon:
+	case e.hasOrphanTimeout():
 		leftovers.Failure = fmt.Sprintf("exited %v before its background processes, which cannot be checkpointed without it: %v; wait for them in the program",
 			e.config.OrphanTimeout, leftovers.Processes)
+	case e.verdict == verdictUnfinished:
+		leftovers.Failure = fmt.Sprintf("left background processes that slept for %v and were killed: %v; wait for them in the program, or kill them",
+			maxSleepDuration, leftovers.Processes)
 	}
 	return reply{Exit: e.status, Leftovers: leftovers}
 }

@@ -130,6 +130,9 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 	case received.Watch != nil:
 		p.ending.isRestoring = false
 		return attachments{}, p.watchMembers(received.Watch.Indexes)
+	case received.Freeze != nil:
+		p.ending.handleFreezeReport(received.Freeze.IsFrozen)
+		return attachments{}, nil
 	case received.StreamsClosed:
 		p.ending.handleClosedStreams()
 		return attachments{}, nil

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
 const (
@@ -63,37 +62,22 @@ func readFailure() string {
 	return strings.ToValidUTF8(string(text), "")
 }
 
-// listBackgroundDirectories returns the /proc directories of all processes but the init and the main one.
-func listBackgroundDirectories(mainPID int) (directories []string) {
+// listBackgroundPIDs returns all processes but the init and the main one.
+func listBackgroundPIDs(mainPID int) (pids []int) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
 		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid >= MainPID && pid != mainPID {
-			directories = append(directories, "/proc/"+entry.Name())
+			pids = append(pids, pid)
 		}
 	}
-	return directories
+	return pids
 }
 
 func listBackgroundProcesses(mainPID int) (processes Sample) {
-	for _, directory := range listBackgroundDirectories(mainPID) {
-		if name, err := os.ReadFile(directory + "/comm"); err == nil {
-			processes.add(strings.TrimSpace(string(name)))
+	for _, pid := range listBackgroundPIDs(mainPID) {
+		if name, err := procfs.ReadFile(pid, "comm"); err == nil {
+			processes.add(strings.TrimSpace(name))
 		}
 	}
 	return processes
-}
-
-// hasWriterBelow reports whether a background process has a file below directory open for writing.
-func hasWriterBelow(mainPID int, directory string) bool {
-	for _, process := range listBackgroundDirectories(mainPID) {
-		links, _ := filepath.Glob(process + "/fd/*")
-		for _, link := range links {
-			// The mode of the link shows the access mode of the descriptor.
-			info, err := os.Lstat(link)
-			if target, _ := os.Readlink(link); err == nil && info.Mode()&0o200 != 0 && pathname.IsWithin(target, directory) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -32,6 +32,7 @@ type request struct {
 	GroupID int
 	// StreamsClosed reports that no process has the standard output or error open.
 	StreamsClosed bool
+	Freeze        *freezeReport
 }
 
 type watchRequest struct{ Indexes []int }
