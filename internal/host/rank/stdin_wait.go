@@ -12,6 +12,7 @@ import (
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
 const (
@@ -49,28 +50,33 @@ func (w *stdinWait) addSample(now time.Time, isBlocked bool, cpuTicks int64) tim
 	return now.Sub(w.startTime)
 }
 
-// inspectStdinReaders reports whether process pid or a descendant reads the pipe pipeInode, while the main
+// inspectStdinReaders reports whether process pid or a descendant reads or polls the pipe pipeInode without a timeout, while the main
 // threads of all others wait for a pipe or a child. cpuTicks is the CPU time of all, and valid only then.
 func inspectStdinReaders(pid int, pipeInode uint64) (isBlocked bool, cpuTicks int64) {
 	for _, process := range proctree.ListTree(pid) {
 		stat, _ := proctree.ReadStat(process) // A process that has exited also has no system call.
 		cpuTicks += stat.CPUTicks
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", process))
-		var number int
-		var descriptor uint64
-		if _, err := fmt.Sscanf(string(text), "%d %v", &number, &descriptor); err != nil {
+		call, isWaiting := procfs.ReadWaitingCall(process)
+		if !isWaiting || call.HasTimeout() {
 			return false, 0
 		}
-		switch number {
+		descriptors := []int{int(call.Arguments[0])}
+		switch call.Number {
 		case unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND:
+			continue
 		case unix.SYS_READ, unix.SYS_READV, unix.SYS_SPLICE:
-			target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", process, descriptor))
-			if !strings.HasPrefix(target, "pipe:") {
+		default:
+			descriptors = call.ListPolledDescriptors(process)
+		}
+		if len(descriptors) == 0 {
+			return false, 0
+		}
+		for _, descriptor := range descriptors {
+			target, _ := os.Readlink(procfs.FormatPath(process, fmt.Sprint("fd/", descriptor)))
+			if !strings.HasPrefix(target, "pipe:") && target != "anon_inode:[eventfd]" {
 				return false, 0
 			}
 			isBlocked = isBlocked || target == fmt.Sprintf("pipe:[%d]", pipeInode)
-		default:
-			return false, 0
 		}
 	}
 	return isBlocked, cpuTicks

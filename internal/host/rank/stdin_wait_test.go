@@ -14,6 +14,11 @@ import (
 func TestOnlyATreeThatCannotProceedWaitsForStdin(t *testing.T) {
 	for script, expected := range map[string]bool{
 		"read line": true, "cat | cat": true, "cat | sleep 600": false, "sleep 600": false, "cat | (while :; do :; done)": false,
+		`exec python3 -c "import select; select.select([0], [], [])"`:                               true,
+		`exec python3 -c "import select; p = select.poll(); p.register(0, 1); p.poll()"`:            true,
+		`exec python3 -c "import select; p = select.epoll(); p.register(0, 1); p.poll()"`:           true,
+		`exec python3 -c "import select; select.select([0], [], [], 600)"`:                          false,
+		`exec python3 -c "import select, socket; select.select([0, *socket.socketpair()], [], [])"`: false,
 	} {
 		reader, writer, err := os.Pipe()
 		if err != nil {

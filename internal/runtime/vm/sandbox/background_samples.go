@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -51,10 +50,7 @@ func readActivity(tid int, state string) activity {
 	if function, _ := procfs.ReadFile(tid, "wchan"); function == "request_wait_answer" {
 		return activityBusy
 	}
-	text, _ := procfs.ReadFile(tid, "syscall")
-	var number int
-	var arguments [6]uint64
-	if _, err := fmt.Sscan(text, &number, &arguments[0], &arguments[1], &arguments[2], &arguments[3], &arguments[4], &arguments[5]); err == nil && hasTimeout(number, arguments) {
+	if call, isWaiting := procfs.ReadWaitingCall(tid); isWaiting && call.HasTimeout() {
 		return activitySleeping
 	}
 	return activityBlocked
