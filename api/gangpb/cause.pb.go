@@ -9,6 +9,7 @@ package gangpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -54,6 +55,8 @@ const (
 	// Too many restarts in a row saved no checkpoint.
 	CauseKind_CAUSE_KIND_RESTART_LIMIT  CauseKind = 15
 	CauseKind_CAUSE_KIND_UPLOAD_TIMEOUT CauseKind = 16
+	// A replay ended before a signal that had been confirmed was delivered again.
+	CauseKind_CAUSE_KIND_SIGNAL_MISSED CauseKind = 17
 	// A rank was killed for exceeding its memory limit.
 	CauseKind_CAUSE_KIND_MEMORY_LIMIT CauseKind = 30
 	// A job that this one runs after did not succeed. Resuming that job queues this one again.
@@ -80,6 +83,7 @@ var (
 		14: "CAUSE_KIND_REFUSED",
 		15: "CAUSE_KIND_RESTART_LIMIT",
 		16: "CAUSE_KIND_UPLOAD_TIMEOUT",
+		17: "CAUSE_KIND_SIGNAL_MISSED",
 		30: "CAUSE_KIND_MEMORY_LIMIT",
 		60: "CAUSE_KIND_DEPENDENCY_FAILED",
 	}
@@ -101,6 +105,7 @@ var (
 		"CAUSE_KIND_REFUSED":           14,
 		"CAUSE_KIND_RESTART_LIMIT":     15,
 		"CAUSE_KIND_UPLOAD_TIMEOUT":    16,
+		"CAUSE_KIND_SIGNAL_MISSED":     17,
 		"CAUSE_KIND_MEMORY_LIMIT":      30,
 		"CAUSE_KIND_DEPENDENCY_FAILED": 60,
 	}
@@ -146,6 +151,8 @@ type Cause struct {
 	CheckpointId uint64 `protobuf:"varint,4,opt,name=checkpoint_id,json=checkpointId" json:"checkpoint_id,omitempty"`
 	// With image: the images of that checkpoint that ended the directly preceding incarnations.
 	EarlierImages []string `protobuf:"bytes,5,rep,name=earlier_images,json=earlierImages" json:"earlier_images,omitempty"`
+	// For CAUSE_KIND_SIGNAL_MISSED: the running time by which the next replay delivers the signals of earlier incarnations.
+	SignalRunTime *durationpb.Duration `protobuf:"bytes,6,opt,name=signal_run_time,json=signalRunTime" json:"signal_run_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,17 +222,25 @@ func (x *Cause) GetEarlierImages() []string {
 	return nil
 }
 
+func (x *Cause) GetSignalRunTime() *durationpb.Duration {
+	if x != nil {
+		return x.SignalRunTime
+	}
+	return nil
+}
+
 var File_api_gangpb_cause_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/gangpb/cause.proto\x12\agang.v1\"\xa5\x01\n" +
+	"\x16api/gangpb/cause.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe8\x01\n" +
 	"\x05Cause\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.gang.v1.CauseKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
 	"\x05image\x18\x03 \x01(\tR\x05image\x12#\n" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
-	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages*\xa4\x04\n" +
+	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages\x12A\n" +
+	"\x0fsignal_run_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\rsignalRunTime*\xc2\x04\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +
@@ -244,7 +259,8 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x13CAUSE_KIND_CANCELED\x10\r\x12\x16\n" +
 	"\x12CAUSE_KIND_REFUSED\x10\x0e\x12\x1c\n" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
-	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1b\n" +
+	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1c\n" +
+	"\x18CAUSE_KIND_SIGNAL_MISSED\x10\x11\x12\x1b\n" +
 	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12 \n" +
 	"\x1cCAUSE_KIND_DEPENDENCY_FAILED\x10<B0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
@@ -263,16 +279,18 @@ func file_api_gangpb_cause_proto_rawDescGZIP() []byte {
 var file_api_gangpb_cause_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_gangpb_cause_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_api_gangpb_cause_proto_goTypes = []any{
-	(CauseKind)(0), // 0: gang.v1.CauseKind
-	(*Cause)(nil),  // 1: gang.v1.Cause
+	(CauseKind)(0),              // 0: gang.v1.CauseKind
+	(*Cause)(nil),               // 1: gang.v1.Cause
+	(*durationpb.Duration)(nil), // 2: google.protobuf.Duration
 }
 var file_api_gangpb_cause_proto_depIdxs = []int32{
 	0, // 0: gang.v1.Cause.kind:type_name -> gang.v1.CauseKind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: gang.v1.Cause.signal_run_time:type_name -> google.protobuf.Duration
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cause_proto_init() }

@@ -171,6 +171,9 @@ func (c *Coordinator) advanceEnding() {
 	e := &c.ending
 	graceExpired := !e.abnormalExitTime.IsZero() && c.now.Sub(e.abnormalExitTime) >= abnormalExitGracePeriod
 	if e.result == nil && c.isRunning() && (len(e.exits) == len(c.job.Ranks) || graceExpired) {
+		if c.repeatReplayForSignals() {
+			return
+		}
 		e.decideFromExits()
 		c.reportMissedSignals()
 	}

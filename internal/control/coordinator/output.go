@@ -17,7 +17,7 @@ import (
 const (
 	// maxFinalSaveCount is the number of attempts to save a finished job's output.
 	maxFinalSaveCount = 8
-	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled. It
+	// finalSavePeriod is how long the attempts continue for a failed job that nobody has canceled or killed. It
 	// outlasts the restart of a replica host.
 	finalSavePeriod = 10 * time.Minute
 	// isolatedFinalSavePeriod replaces it while this host cannot reach replica hosts that the leader can.
@@ -131,7 +131,7 @@ func (o *outputSave) end(c *Coordinator, cause error) {
 			}
 			c.restartAfter(failure)
 		}
-	case c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
+	case c.hasKillSignal() || c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
 		c.endWithoutOutput(e.result, cause)
 	}
 }

@@ -25,6 +25,8 @@ import (
 // A job has one rank on each host of "hosts", its coordinator on the first, and an interval of 60 s.
 //
 //	new hosts=(a,b) [restored] [cause=KIND]   create a coordinator; KIND ended the previous incarnation
+//	new ... relaunched                        a second incarnation without a checkpoint
+//	new ... signal-limit=SECONDS              the cause has this signal_run_time
 //	run hosts=(a,b) [restored]                the same, and complete its start without output
 //	answer [from=HOST] [OUTCOME]              answer the pending requests; HOST may be "leader"
 //	answer until=NAME                         answer all requests until one named NAME is pending
@@ -34,7 +36,7 @@ import (
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
 //	report host=HOST unreachable=HOST
-//	signal at=SECONDS                         record a signal that incarnation 1 got at this running time
+//	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
 //
@@ -106,7 +108,8 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 		s.submitTask(coordinator.Task{Migrate: &gangpb.MigrateRequest{Ranks: []uint32{uint32(rank)}, Destination: getArgument[string](t, data, "to")}})
 	case "signal":
 		runTime := time.Duration(getArgument[int](t, data, "at")) * time.Second
-		s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: 10, Incarnation: 1, RunTime: durationpb.New(runTime)}}})
+		number := map[bool]int32{false: 10, true: 9}[data.HasArg("kill")]
+		s.apply(coordinator.SignalUpdate{Signals: []*gangpb.JobSignal{{Sequence: 1, Number: number, Incarnation: 1, RunTime: durationpb.New(runTime)}}})
 	case "cancel":
 		s.apply(coordinator.StopRequest{Result: &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_CANCELED, Reason: "by the user", IsForced: data.HasArg("forced")}})
 	default:
@@ -127,6 +130,12 @@ func (s *scenario) createCoordinator(t *testing.T, data *datadriven.TestData) {
 	}
 	if kind := getArgument[string](t, data, "cause"); kind != "" {
 		job.Cause = &gangpb.Cause{Kind: gangpb.CauseKind(gangpb.CauseKind_value["CAUSE_KIND_"+strings.ToUpper(kind)])}
+	}
+	if data.HasArg("signal-limit") {
+		job.Cause.SignalRunTime = durationpb.New(time.Duration(getArgument[int](t, data, "signal-limit")) * time.Second)
+	}
+	if data.HasArg("relaunched") {
+		job.Incarnation = 2
 	}
 	if data.HasArg("restored") {
 		job.Incarnation, job.Checkpoint = 2, &gangpb.Checkpoint{Id: 7, Ranks: slices.Repeat([]*gangpb.SavedImage{{}}, len(s.hosts))}

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -13,6 +15,13 @@ import (
 // launchReplayMargin delays the signals of an earlier incarnation if the ranks were launched again and
 // not restored, because their start may take longer this time.
 const launchReplayMargin = time.Second
+
+// A replay that has ended before a signal is repeated. The signal is then due before that end, by one part
+// in signalAdvanceRatio of the replay, and at least by minSignalAdvance.
+const (
+	signalAdvanceRatio = 10
+	minSignalAdvance   = time.Second
+)
 
 // SignalUpdate has the signals in the job's record.
 type SignalUpdate struct {
@@ -36,6 +45,9 @@ func (c *Coordinator) isSignalDue(signal *gangpb.JobSignal) bool {
 	if !c.isRestored {
 		runTime += launchReplayMargin
 	}
+	if limit := c.job.Cause.GetSignalRunTime(); limit != nil {
+		runTime = min(runTime, limit.AsDuration())
+	}
 	return c.ledger.GetRunTime() >= runTime
 }
 
@@ -54,6 +66,39 @@ func (c *Coordinator) listDueSignals() []*gangpb.JobSignal {
 		}
 	}
 	return c.job.Signals[:count]
+}
+
+// repeatReplayForSignals restarts a job whose ranks have ended before a signal was due, if a further replay can
+// deliver it sooner. It reports whether it has.
+func (c *Coordinator) repeatReplayForSignals() bool {
+	missed := c.job.Signals[len(c.listDueSignals()):]
+	if len(missed) == 0 || c.ending.isPending() {
+		return false
+	}
+	earliest, end := c.job.Checkpoint.GetTimeAccount().GetRunTime(), c.ledger.GetRunTime()
+	limit := max(end-max((end-earliest)/signalAdvanceRatio, minSignalAdvance), earliest)
+	if len(c.job.Checkpoint.GetRanks()) == 0 && limit < launchReplayMargin {
+		return false
+	}
+	c.endIncarnation(&gangpb.RequestRestartRequest{
+		Reason: fmt.Sprintf("the replay ended before signal %d was delivered again", missed[0].Number),
+		Cause:  &gangpb.Cause{Kind: gangpb.CauseSignalMissed, SignalRunTime: durationpb.New(limit)},
+	})
+	return true
+}
+
+// newStartupCommand passes the signals that cannot wait until the ranks run, because they may end at once.
+func (c *Coordinator) newStartupCommand() *workerpb.Command {
+	command := newStartCommand()
+	if c.isRestored && c.job.Cause.GetKind() == gangpb.CauseSignalMissed {
+		command.GetStart().Signals = c.listDueSignals()
+	}
+	return command
+}
+
+// hasKillSignal reports whether the user has sent SIGKILL since the job's checkpoint.
+func (c *Coordinator) hasKillSignal() bool {
+	return slices.ContainsFunc(c.job.Signals, func(signal *gangpb.JobSignal) bool { return syscall.Signal(signal.Number) == syscall.SIGKILL })
 }
 
 // reportMissedSignals runs when the ranks end, which they may do sooner in a replay than they would have at first.

@@ -41,7 +41,7 @@ func (s *startup) completeStep(c *Coordinator, answers results) {
 	case jobPreparing:
 		c.phase, c.schedule.startTime = jobStarting, c.now
 		s.recordPrepareTimes(duration, answers)
-		c.runStep(s, c.listHosts(), pauseTimeout, newStartCommand())
+		c.runStep(s, c.listHosts(), pauseTimeout, c.newStartupCommand())
 	default:
 		s.times.Connect = duration
 		c.reportStarted(answers, s.times)

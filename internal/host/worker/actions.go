@@ -135,7 +135,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.PrepareRanks:
 		return j.prepareRanks(current, command.GetPrepare().Job, result.PrepareTimes)
 	case sequencer.StartRanks:
-		return j.startRanks(current, result)
+		return j.startRanks(current, command.GetStart(), result)
 	case sequencer.BeginCapture:
 		return j.beginCapture(current, command.GetFreeze())
 	case sequencer.FinishCapture:

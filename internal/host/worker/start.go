@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -159,10 +160,15 @@ func (m *member) loadImage(ctx context.Context, image *store.Image, reader spars
 	return m.images.fetchBase(ctx)
 }
 
-func (j *job) startRanks(current *operation, result *workerpb.Result) error {
+func (j *job) startRanks(current *operation, step *workerpb.Start, result *workerpb.Result) error {
 	members := j.listMembers()
 	if err := forEachMember(current.ctx, members, func(ctx context.Context, m *member) error { return m.Start(ctx, current.number) }); err != nil {
 		return err
+	}
+	if len(step.Signals) > 0 {
+		action := &sequencer.Action{}
+		action.Signals.Update(step.Signals)
+		j.deliverSignals(action)
 	}
 	result.Pids = listPIDs(members)
 	return nil

@@ -577,7 +577,9 @@ func (x *Prepare) GetJob() *gangpb.Job {
 
 // Start launches new ranks, connects the streams of restored and reconnected ones, and resumes all.
 type Start struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Restored ranks get these before they resume.
+	Signals       []*gangpb.JobSignal `protobuf:"bytes,1,rep,name=signals" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Start) GetSignals() []*gangpb.JobSignal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
 }
 
 // Freeze stops all ranks, flushes their output and captures their send queues.
@@ -2531,8 +2540,9 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"OpenShared\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\")\n" +
 	"\aPrepare\x12\x1e\n" +
-	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"\a\n" +
-	"\x05Start\"+\n" +
+	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\"5\n" +
+	"\x05Start\x12,\n" +
+	"\asignals\x18\x01 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"+\n" +
 	"\x06Freeze\x12!\n" +
 	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
 	"\aCapture\"\b\n" +
@@ -2737,9 +2747,9 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	nil,                             // 36: gang.worker.v1.Result.PidsEntry
 	(*gangpb.JobIncarnation)(nil),   // 37: gang.v1.JobIncarnation
 	(*gangpb.Job)(nil),              // 38: gang.v1.Job
-	(*gangpb.CheckpointPlan)(nil),   // 39: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 40: google.protobuf.Duration
-	(*gangpb.JobSignal)(nil),        // 41: gang.v1.JobSignal
+	(*gangpb.JobSignal)(nil),        // 39: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 40: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 41: google.protobuf.Duration
 	(*stragglerpb.Restraint)(nil),   // 42: gang.straggler.v1.Restraint
 	(*vnetpb.StreamCounters)(nil),   // 43: gang.vnet.v1.StreamCounters
 	(*gangpb.SavedImage)(nil),       // 44: gang.v1.SavedImage
@@ -2776,70 +2786,71 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
 	38, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
 	38, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	39, // 21: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	40, // 22: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	35, // 23: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	39, // 24: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	40, // 25: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	40, // 26: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	38, // 27: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	24, // 28: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	16, // 29: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	40, // 30: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	40, // 31: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	38, // 32: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	40, // 33: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	41, // 34: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	40, // 35: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	42, // 36: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	27, // 37: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	36, // 38: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	43, // 39: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	24, // 40: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	44, // 41: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	44, // 42: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	44, // 43: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	44, // 44: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	22, // 45: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	16, // 46: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	13, // 47: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	45, // 48: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	44, // 49: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	25, // 50: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	26, // 51: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 52: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	46, // 53: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	47, // 54: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	48, // 55: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	29, // 56: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	40, // 57: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	27, // 58: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	49, // 59: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	37, // 60: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 61: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 62: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	37, // 63: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 64: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	37, // 65: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 66: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	37, // 67: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	37, // 68: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	31, // 69: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	32, // 70: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	33, // 71: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	34, // 72: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	23, // 73: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	28, // 74: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	30, // 75: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	52, // 76: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	53, // 77: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	54, // 78: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	52, // 79: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	73, // [73:80] is the sub-list for method output_type
-	66, // [66:73] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	39, // 21: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	40, // 22: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	41, // 23: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	35, // 24: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	40, // 25: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	41, // 26: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	41, // 27: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	38, // 28: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	24, // 29: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	16, // 30: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	41, // 31: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	41, // 32: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	38, // 33: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	41, // 34: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	39, // 35: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	41, // 36: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	42, // 37: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	27, // 38: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	36, // 39: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	43, // 40: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	24, // 41: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	44, // 42: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	44, // 43: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	44, // 44: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	44, // 45: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	22, // 46: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	16, // 47: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	13, // 48: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	45, // 49: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	44, // 50: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	25, // 51: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	26, // 52: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 53: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	46, // 54: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	47, // 55: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	48, // 56: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	29, // 57: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	41, // 58: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	27, // 59: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	49, // 60: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	37, // 61: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	37, // 62: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	50, // 63: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	37, // 64: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 65: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	37, // 66: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 67: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	37, // 68: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	37, // 69: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	31, // 70: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	32, // 71: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	33, // 72: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	34, // 73: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	23, // 74: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	28, // 75: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	30, // 76: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	52, // 77: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	53, // 78: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	54, // 79: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	52, // 80: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	74, // [74:81] is the sub-list for method output_type
+	67, // [67:74] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
