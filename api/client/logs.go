@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,7 +86,7 @@ func (c *Client) followLiveLog(ctx context.Context, job *gangpb.Job, printer *jo
 
 // readLogs prints the live log if there is one, and otherwise the newest saved log.
 func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.Printer) error {
-	return repeatTransfer(ctx, func() error {
+	err := repeatTransfer(ctx, func() error {
 		job, err := c.GetJob(ctx, &gangpb.JobRequest{Job: idOrName})
 		if err != nil {
 			return err
@@ -112,6 +113,7 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 		}
 		return nil
 	})
+	return cmp.Or(err, printer.Flush())
 }
 
 func (c *Client) printLog(ctx context.Context, address *gangpb.HostAddress, request *gangpb.ReadLogsRequest, printer *joblog.Printer) error {

@@ -88,7 +88,7 @@ var defects = []defect{
 	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"replayed output printed twice", []mutation.Substitution{
-		{File: "internal/storage/joblog/printer.go", Old: "data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)", New: "data, hasDiverged, _ := record.Data, false, reportRevision"},
+		{File: "internal/storage/joblog/printer.go", Old: "data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)", New: "data, hasDiverged, _ := data, false, reportRevision"},
 	}, restartAfterMoreSteps, PromiseOutput, nil},
 
 	{"restart from the input", []mutation.Substitution{

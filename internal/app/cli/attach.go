@@ -28,6 +28,7 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
+	printer := a.newJobLogPrinter(options.label)
 
 	signals := make(chan os.Signal, 8)
 	// With a handler for SIGPIPE, a closed standard output is an error, which is explained below.
@@ -54,11 +55,10 @@ func (a *application) attachToJob(commandCtx context.Context, cluster *client.Cl
 		})
 	}
 
-	stdout := &jobOutputWriter{name: "standard output", writer: a.stdout, jobEnded: jobEnded, printMessage: a.printMessage}
-	stderr := &jobOutputWriter{name: "standard error", writer: a.stderr, jobEnded: jobEnded, printMessage: a.printMessage}
-	logOptions := a.getLogOptions(options.label)
-	logOptions.Stdout, logOptions.Stderr = stdout, stderr
-	ended, streamErr := cluster.FollowLogs(ctx, job.GetId(), logOptions)
+	stdout := &jobOutputWriter{name: "standard output", writer: printer.options.Stdout, jobEnded: jobEnded, printMessage: a.printMessage}
+	stderr := &jobOutputWriter{name: "standard error", writer: printer.options.Stderr, jobEnded: jobEnded, printMessage: a.printMessage}
+	printer.options.Stdout, printer.options.Stderr = stdout, stderr
+	ended, streamErr := printer.followLogs(ctx, cluster, job.GetId())
 	if streamErr != nil {
 		a.printMessage("job %s: %s", job.GetId(), formatError(streamErr))
 	}

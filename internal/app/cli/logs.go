@@ -18,6 +18,10 @@ func (a *application) newLogsCommand() *cobra.Command {
 		Args:              expectArguments("JOB"),
 		ValidArgsFunction: completeInOrder(a.completeJob),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
+			if follow && !isJSON {
+				_, err := a.newJobLogPrinter(label).followLogs(ctx, cluster, arguments[0])
+				return err
+			}
 			options := a.getLogOptions(label)
 			if isJSON {
 				options.OnOutput = a.printOutputAsJSON

@@ -70,7 +70,10 @@ func TestOutputSurvivesRollbacks(t *testing.T) {
 		}
 		saveLog()
 		check(log.Close())
-		check(ReadImage(ctx, image, printTo(NewPrinter(PrinterConfig{Stdout: &saved}))))
+		savedPrinter := NewPrinter(PrinterConfig{Stdout: &saved})
+		check(ReadImage(ctx, image, printTo(savedPrinter)))
+		check(savedPrinter.Flush())
+		check(printer.Flush())
 		if !bytes.Equal(live.Bytes(), expected) || !bytes.Equal(saved.Bytes(), expected) {
 			t.Fatalf("live output has %d bytes and saved output %d, expected the %d written bytes", live.Len(), saved.Len(), len(expected))
 		}

@@ -7,6 +7,7 @@ import (
 	"hash/crc64"
 	"io"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -97,10 +98,13 @@ type printedStream struct {
 	unmatched, lastMatched []byte
 	// revisedTail is empty, or begins with a revised line among the last exactTailLineCount.
 	revisedTail []tailLine
+	// longLine holds the beginning of an overlong line, which read does not include yet, or is nil.
+	longLine *os.File
 }
 
 func (s *printedStream) rewind() {
 	s.read, s.matchedCount, s.unmatched, s.lastMatched, s.revisedTail = position{}, 1, nil, nil, nil
+	s.discardLongLine()
 }
 
 func (s *printedStream) isReplaying() bool { return s.matchedCount < len(s.marks) }
@@ -193,16 +197,30 @@ func (p *Printer) Print(record *gangpb.LogRecord) error {
 	if record.Offset == 0 {
 		stream.rewind()
 	}
+	return stream.holdLongLine(record.Data, func(data []byte) error { return p.printNewData(key, data) })
+}
+
+func (p *Printer) printNewData(key streamKey, data []byte) error {
 	reportRevision := func(lines []byte) {
 		if p.config.OnRevision != nil {
-			p.config.OnRevision(int(record.Rank), lines)
+			p.config.OnRevision(int(key.rank), lines)
 		}
 	}
-	data, hasDiverged := stream.skipReplayed(record.Data, reportRevision)
+	data, hasDiverged := p.streams[key].skipReplayed(data, reportRevision)
 	return p.printData(key, data, hasDiverged)
 }
 
-// Finish ends the last reading, which is of the job's final log. It prints the end of each stream
+// Flush ends a reading after which no other follows. It prints the overlong lines that have no end.
+func (p *Printer) Flush() error {
+	for _, key := range slices.SortedFunc(maps.Keys(p.streams), compareStreamKeys) {
+		if err := p.streams[key].releaseLongLine(func(data []byte) error { return p.printNewData(key, data) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish follows Flush if that reading was of the job's final log. It prints the end of each stream
 // that is shorter there than what was printed, or whose last lines were revised.
 func (p *Printer) Finish() error {
 	for _, key := range slices.SortedFunc(maps.Keys(p.streams), compareStreamKeys) {

@@ -85,3 +85,23 @@ func TestPrinterFindsADifferenceBeforeTheRecentLines(t *testing.T) {
 		t.Errorf("printed %d bytes of the replay, expected its last lines and at most %d bytes", len(repeated), 2*markSpacingBytes)
 	}
 }
+
+func TestPrinterKeepsOverlongLinesWhole(t *testing.T) {
+	var output strings.Builder
+	printer, part := NewPrinter(PrinterConfig{Stdout: &output}), strings.Repeat("0", maxLineLength)
+	offsets := map[uint32]uint64{}
+	for _, record := range []*gangpb.LogRecord{
+		{Rank: 0, Data: []byte("first\n" + part)}, {Rank: 1, Data: []byte("second\n")}, {Rank: 2, Data: []byte(part)},
+		{Rank: 0, Data: []byte(part + "1")}, {Rank: 1, Data: []byte("third\n")}, {Rank: 0, Data: []byte("2\n")},
+	} {
+		record.Offset = offsets[record.Rank]
+		offsets[record.Rank] += uint64(len(record.Data))
+		if err := printer.Print(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := printer.Flush()
+	if actual, expected := strings.ReplaceAll(output.String(), part, "PART"), "first\nsecond\nthird\nPARTPART12\nPART"; err != nil || actual != expected {
+		t.Errorf("output %.200q (error: %v), expected %q", actual, err, expected)
+	}
+}
