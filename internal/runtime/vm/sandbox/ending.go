@@ -44,9 +44,9 @@ type ending struct {
 	// terminationTimes holds when each process group last got SIGTERM from the caller.
 	terminationTimes map[int]time.Time
 	// status is set once the main process has exited or has become a placeholder.
-	status           *ExitStatus
-	isMainReaped     bool
-	timeout          <-chan time.Time
+	status       *ExitStatus
+	isMainReaped bool
+	timeout      <-chan time.Time
 	// isFrozen is what the caller has last reported.
 	isFrozen bool
 	// ticker samples the processes that remain after a success, once they have closed the standard streams.
