@@ -26,6 +26,8 @@ const (
 	TimingPath = "/.gang/timing"
 	// FileCachePath is where the file of CreateFileCache is mounted, writable.
 	FileCachePath = "/.gang/file-cache"
+	// StatLogPath is where the file of fileview.CreateStatLog is mounted, writable.
+	StatLogPath = "/.gang/stat-log"
 	// IdentityTablePath is the table from which the library translates the results of stat.
 	IdentityTablePath = LibraryDirectory + "/identities"
 	// PMILibraryPath is the PMI-1 client library that Open MPI loads.

@@ -92,11 +92,22 @@ static bool translate_statx(struct statx *status) {
   return is_translated;
 }
 
+static void record_status(uint64_t generation, long number, const long arguments[5], const void *status) {
+  const struct statx *extended = status;
+  const struct stat *plain = status;
+  if (number == SYS_statx) {
+    record_examined_file(generation, makedev(extended->stx_dev_major, extended->stx_dev_minor), extended->stx_ino, arguments[0], (char *)arguments[1], arguments[2]);
+  } else {
+    record_examined_file(generation, plain->st_dev, plain->st_ino, arguments[0], number == SYS_fstat ? NULL : (char *)arguments[1], arguments[3]);
+  }
+}
+
 static int read_status(long number, const long arguments[5], void *status) {
   for (;;) {
     uint64_t generation = table->generation;
     long result = invoke_syscall(number, arguments, TRANSLATED_CALL_MARK);
     if (result != 0) return convert_to_errno(result);
+    record_status(generation, number, arguments, status);
     bool is_translated = generation == 0 || (number == SYS_statx ? translate_statx(status) : translate_stat(status));
     if (!is_translated) return convert_to_errno(invoke_syscall(number, arguments, 0));
     __asm__ volatile("" ::: "memory");

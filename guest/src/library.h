@@ -124,6 +124,8 @@ void prepare_file_mapping(int descriptor, int flags);
 
 // Returns a number that changes at each restore.
 uint64_t get_restore_generation(void);
+// Takes the result of get_restore_generation, the kernel's numbers of a file, and the arguments of fstatat that found it.
+void record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags);
 
 // One for each intercepted symbol, defined in trampolines_amd64.S.
 struct mpi_function {

@@ -35,6 +35,9 @@ func (c *Coordinator) computeReplicaTimeout() time.Duration {
 
 func (c *Coordinator) runSave(owner protocol, hosts []string, plan *gangpb.CheckpointPlan) {
 	save := &workerpb.Save{Plan: plan, ReplicaTimeout: durationpb.New(c.computeReplicaTimeout()), HostAddresses: map[string]string{}}
+	if t, isCut := owner.(*cut); isCut {
+		save.KeepsDataSets = t.continuation == gangpb.Continuation_CONTINUATION_SUSPEND
+	}
 	for _, host := range hosts {
 		save.HostAddresses[host] = c.job.Addresses[host].GetControl()
 	}

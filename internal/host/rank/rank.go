@@ -21,6 +21,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
@@ -125,6 +126,9 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 	if err := guest.CreateFileCache(r.getFileCachePath(), r.mount.GetDeviceNumber()); err != nil {
 		return err
 	}
+	if err := fileview.CreateStatLog(r.getStatLogPath()); err != nil {
+		return err
+	}
 	return r.buildVMConfig(mountPath, isRestored)
 }
 
@@ -153,8 +157,9 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	}
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
+		sandbox.Mount{Source: r.getStatLogPath(), Target: guest.StatLogPath, Writable: true},
 		sandbox.Mount{Source: r.getFileCachePath(), Target: guest.FileCachePath, Writable: true})
-	volatilePaths := []string{guest.IdentityTablePath, guest.FileCachePath}
+	volatilePaths := []string{guest.IdentityTablePath, guest.StatLogPath, guest.FileCachePath}
 	for _, m := range r.members {
 		target := guest.GetTimingPath(m.localIndex)
 		config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getTimingPath(m), Target: target, Writable: true})
@@ -171,6 +176,8 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 		VolatilePaths:     volatilePaths,
 		HasJobLocks:       r.mount.HasLocks,
 		IdentityTablePath: r.getIdentityTablePath(),
+		StatLogPath:       r.getStatLogPath(),
+		FreedRanges:       &vm.FreedRanges{},
 		BeginFreeze:       func() { r.endpoint.BeginFreeze() },
 		CountFlagChanges:  func() uint64 { return r.endpoint.CountOtherSyscalls() },
 		EndFreeze:         func() { r.endpoint.EndFreeze() },

@@ -105,6 +105,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 	}
 	r.endpoint = r.group.network.AddEndpoint(r.index)
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
+	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
 	r.endpoint.SetSocketResolver(r.findPMISocket)
 	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
 	var machine *vm.VM
@@ -150,6 +151,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 	restoration := r.restoration
 	r.endpoint.Delegate(vm.ListTranslatedSyscalls(), func(call vnet.DelegatedCall) { restoration.ServeTranslatedSyscall(call) })
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
+	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
 	r.endpoint.SetSocketResolver(r.findPMISocket)
 	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
 	r.endpoint.Serve(r.restoration.GetListener())

@@ -9,11 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxWritableBytes exceeds the size of the guest's file cache and timing pages.
+// maxWritableBytes exceeds the size of the guest's file cache, stat log and timing pages.
 const maxWritableBytes = 96 << 20
 
 // getWritableDirectory returns the directory of the agent's files that the guest can write to.
 func (r *Rank) getWritableDirectory() string { return filepath.Join(r.directory, "writable") }
+
+func (r *Rank) getStatLogPath() string { return filepath.Join(r.getWritableDirectory(), "stat-log") }
 
 // createWritableDirectory mounts a tmpfs, so that what a guest appends to a file in it counts against the
 // guest's memory limit, and cannot fill the host's disk. An agent without root runs only its own user's jobs.

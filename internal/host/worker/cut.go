@@ -109,7 +109,7 @@ func (j *job) saveImages(current *operation, step *workerpb.Save, result *worker
 		saver.start("job directory", j.shared.directoryImages, replica, func(image *gangpb.SavedImage) { result.Directory = image })
 		saver.start("logs", j.shared.logImages, replica, func(image *gangpb.SavedImage) { result.Logs = image })
 		if archiver := j.shared.hostFiles; !j.stopped {
-			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, addresses: step.HostAddresses}
+			archiver.images.snapshot = &archiveSnapshot{archiver: archiver, save: step}
 			saver.start("host files", archiver.images, replica, func(image *gangpb.SavedImage) { result.HostFiles = image })
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,9 +38,16 @@ func (h *Host) ListHostFiles(ctx context.Context, target *gangpb.JobIncarnation)
 		return nil, err
 	}
 	digests, err := j.hostFiles.ListRequiredCopies(ctx)
+	if err != nil {
+		return nil, err
+	}
 	list := &workerpb.HostFileList{}
 	for _, digest := range digests {
 		list.Digests = append(list.Digests, digest[:])
+	}
+	sizes, err := j.hostFiles.ListDataSets(ctx)
+	for digest, size := range sizes {
+		list.DataSets = append(list.DataSets, &workerpb.HostFileList_DataSet{Digest: digest[:], Size: size})
 	}
 	return list, err
 }
@@ -133,55 +142,72 @@ func (a *archiver) inheritArchive(ctx context.Context) error {
 	return nil
 }
 
-// listSources asks each host which files its ranks' snapshots require.
-func (a *archiver) listSources(ctx context.Context, addresses map[string]string) (map[hostfile.Digest]hostfile.Source, error) {
+// listSources asks each host which files its ranks' snapshots require or, for a suspension, offer.
+func (a *archiver) listSources(ctx context.Context, save *workerpb.Save) (map[hostfile.Digest]hostfile.Source, error) {
 	var mu sync.Mutex
-	sources := map[hostfile.Digest]hostfile.Source{}
+	available, sources := map[hostfile.Digest]hostfile.Source{}, map[hostfile.Digest]hostfile.Source{}
+	var selected []hostfile.Digest
+	dataSetSizes := map[hostfile.Digest]int64{}
 	tasks, ctx := errgroup.WithContext(ctx)
-	for host, address := range addresses {
+	for host, address := range save.HostAddresses {
 		tasks.Go(func() error {
-			digests, err := a.listPeerFiles(ctx, address)
+			digests, sizes, err := a.listPeerFiles(ctx, address)
 			if err != nil {
 				return stepfailure.NewForHost(workerpb.Transient, host, fmt.Errorf("list the host files: %w", err))
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, digest := range digests {
-				if sources[digest] == nil || host == a.job.config.Name {
-					sources[digest] = a.job.newPeerSource(address)
+			selected = append(selected, digests...)
+			maps.Copy(dataSetSizes, sizes)
+			for _, digest := range slices.AppendSeq(digests, maps.Keys(sizes)) {
+				if available[digest] == nil || host == a.job.config.Name {
+					available[digest] = a.job.newPeerSource(address)
 				}
 			}
 			return nil
 		})
 	}
-	return sources, tasks.Wait()
-}
-
-func (a *archiver) listPeerFiles(ctx context.Context, address string) ([]hostfile.Digest, error) {
-	client, err := a.job.config.ConnectWorker(address)
-	if err != nil {
+	if err := tasks.Wait(); err != nil {
 		return nil, err
 	}
-	list, err := client.ListHostFiles(ctx, a.job.getIncarnation())
-	digests := make([]hostfile.Digest, len(list.GetDigests()))
-	for index := 0; index < len(digests) && err == nil; index++ {
-		digests[index], err = hostfile.ParseDigest(list.Digests[index])
+	if save.KeepsDataSets {
+		selected = append(selected, hostfile.SelectDataSets(dataSetSizes)...)
 	}
-	return digests, err
+	for _, digest := range selected {
+		sources[digest] = available[digest]
+	}
+	return sources, nil
 }
 
-// archiveSnapshot is the host files of a cut that every host in addresses has captured.
+func (a *archiver) listPeerFiles(ctx context.Context, address string) (required []hostfile.Digest, dataSetSizes map[hostfile.Digest]int64, err error) {
+	client, err := a.job.config.ConnectWorker(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	list, err := client.ListHostFiles(ctx, a.job.getIncarnation())
+	required, dataSetSizes = make([]hostfile.Digest, len(list.GetDigests())), map[hostfile.Digest]int64{}
+	for index := 0; index < len(required) && err == nil; index++ {
+		required[index], err = hostfile.ParseDigest(list.Digests[index])
+	}
+	for _, dataSet := range list.GetDataSets() {
+		digest, parseError := hostfile.ParseDigest(dataSet.Digest)
+		dataSetSizes[digest], err = dataSet.Size, errors.Join(err, parseError)
+	}
+	return required, dataSetSizes, err
+}
+
+// archiveSnapshot is the host files of a cut that every host in save.HostAddresses has captured.
 type archiveSnapshot struct {
-	archiver  *archiver
-	addresses map[string]string
-	written   hostfile.Archive
+	archiver *archiver
+	save     *workerpb.Save
+	written  hostfile.Archive
 }
 
 func (s *archiveSnapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 	if err := s.archiver.inheritArchive(ctx); err != nil {
 		return err
 	}
-	sources, err := s.archiver.listSources(ctx, s.addresses)
+	sources, err := s.archiver.listSources(ctx, s.save)
 	if err == nil {
 		s.written, err = s.archiver.archive.Update(ctx, writer, sources)
 	}

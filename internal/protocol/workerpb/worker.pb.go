@@ -751,7 +751,9 @@ type Save struct {
 	// The control addresses of the job's hosts, by name. The coordinator's host saves their host files.
 	HostAddresses map[string]string `protobuf:"bytes,10,rep,name=host_addresses,json=hostAddresses" json:"host_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host only writes its ranks' images and frees those of aborted cuts. A second Save follows.
-	IsLocal       bool `protobuf:"varint,20,opt,name=is_local,json=isLocal" json:"is_local,omitempty"`
+	IsLocal bool `protobuf:"varint,20,opt,name=is_local,json=isLocal" json:"is_local,omitempty"`
+	// The image of the host files also holds data sets, as many as hostfile.SelectDataSets allows.
+	KeepsDataSets bool `protobuf:"varint,40,opt,name=keeps_data_sets,json=keepsDataSets" json:"keeps_data_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *Save) GetHostAddresses() map[string]string {
 func (x *Save) GetIsLocal() bool {
 	if x != nil {
 		return x.IsLocal
+	}
+	return false
+}
+
+func (x *Save) GetKeepsDataSets() bool {
+	if x != nil {
+		return x.KeepsDataSets
 	}
 	return false
 }
@@ -2244,8 +2253,9 @@ func (x *RankExit) GetExceededMemoryLimit() bool {
 }
 
 type HostFileList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests" json:"digests,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Digests       [][]byte                `protobuf:"bytes,1,rep,name=digests" json:"digests,omitempty"`
+	DataSets      []*HostFileList_DataSet `protobuf:"bytes,2,rep,name=data_sets,json=dataSets" json:"data_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,6 +2293,13 @@ func (*HostFileList) Descriptor() ([]byte, []int) {
 func (x *HostFileList) GetDigests() [][]byte {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *HostFileList) GetDataSets() []*HostFileList_DataSet {
+	if x != nil {
+		return x.DataSets
 	}
 	return nil
 }
@@ -2503,6 +2520,59 @@ func (x *ReadStdinRequest) GetOffset() uint64 {
 	return 0
 }
 
+// DataSet is an open file that is too large for a copy in every checkpoint.
+type HostFileList_DataSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest" json:"digest,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostFileList_DataSet) Reset() {
+	*x = HostFileList_DataSet{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostFileList_DataSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostFileList_DataSet) ProtoMessage() {}
+
+func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
+func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29, 0}
+}
+
+func (x *HostFileList_DataSet) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *HostFileList_DataSet) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 var File_internal_protocol_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
@@ -2546,13 +2616,14 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x06Freeze\x12!\n" +
 	"\fmoving_ranks\x18\x01 \x03(\rR\vmovingRanks\"\t\n" +
 	"\aCapture\"\b\n" +
-	"\x06Resume\"\xa4\x02\n" +
+	"\x06Resume\"\xcc\x02\n" +
 	"\x04Save\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
 	"\x0freplica_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\x12N\n" +
 	"\x0ehost_addresses\x18\n" +
 	" \x03(\v2'.gang.worker.v1.Save.HostAddressesEntryR\rhostAddresses\x12\x19\n" +
-	"\bis_local\x18\x14 \x01(\bR\aisLocal\x1a@\n" +
+	"\bis_local\x18\x14 \x01(\bR\aisLocal\x12&\n" +
+	"\x0fkeeps_data_sets\x18( \x01(\bR\rkeepsDataSets\x1a@\n" +
 	"\x12HostAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\b\n" +
@@ -2662,9 +2733,13 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\babnormal\x18\x04 \x01(\bR\babnormal\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
 	"\x10unexplained_kill\x18\x06 \x01(\bR\x0funexplainedKill\x122\n" +
-	"\x15exceeded_memory_limit\x18\x14 \x01(\bR\x13exceededMemoryLimit\"(\n" +
+	"\x15exceeded_memory_limit\x18\x14 \x01(\bR\x13exceededMemoryLimit\"\xa2\x01\n" +
 	"\fHostFileList\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"X\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\x12A\n" +
+	"\tdata_sets\x18\x02 \x03(\v2$.gang.worker.v1.HostFileList.DataSetR\bdataSets\x1a5\n" +
+	"\aDataSet\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"X\n" +
 	"\x13ReadHostFileRequest\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"r\n" +
@@ -2706,7 +2781,7 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -2745,27 +2820,28 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(*ReadStdinRequest)(nil),        // 34: gang.worker.v1.ReadStdinRequest
 	nil,                             // 35: gang.worker.v1.Save.HostAddressesEntry
 	nil,                             // 36: gang.worker.v1.Result.PidsEntry
-	(*gangpb.JobIncarnation)(nil),   // 37: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 38: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 39: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 40: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 41: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 42: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 43: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 44: gang.v1.SavedImage
-	(*gangpb.PrepareTimes)(nil),     // 45: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 46: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 47: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 48: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 49: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 50: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 51: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 52: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 53: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 54: google.protobuf.Empty
+	(*HostFileList_DataSet)(nil),    // 37: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 38: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 39: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 40: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 41: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 43: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 44: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 45: gang.v1.SavedImage
+	(*gangpb.PrepareTimes)(nil),     // 46: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 47: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 48: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 49: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 50: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 51: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 52: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 53: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 54: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 55: google.protobuf.Empty
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	37, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	38, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -2784,73 +2860,74 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	14, // 16: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
 	12, // 17: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
 	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	38, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	38, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	39, // 21: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	40, // 22: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	41, // 23: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	39, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	39, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	40, // 21: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	41, // 22: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	42, // 23: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
 	35, // 24: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	40, // 25: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	41, // 26: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	41, // 27: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	38, // 28: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	41, // 25: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	42, // 26: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	42, // 27: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	39, // 28: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
 	24, // 29: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
 	16, // 30: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	41, // 31: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	41, // 32: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	38, // 33: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	41, // 34: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	39, // 35: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	41, // 36: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	42, // 37: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	42, // 31: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	42, // 32: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	39, // 33: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	42, // 34: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	40, // 35: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	42, // 36: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	43, // 37: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
 	27, // 38: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
 	36, // 39: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	43, // 40: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	44, // 40: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
 	24, // 41: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	44, // 42: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	44, // 43: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	44, // 44: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	44, // 45: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	45, // 42: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	45, // 43: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	45, // 44: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	45, // 45: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
 	22, // 46: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
 	16, // 47: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
 	13, // 48: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	45, // 49: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	44, // 50: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	46, // 49: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	45, // 50: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
 	25, // 51: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
 	26, // 52: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
 	0,  // 53: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	46, // 54: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	47, // 55: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	48, // 56: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	47, // 54: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	48, // 55: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	49, // 56: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
 	29, // 57: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	41, // 58: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	42, // 58: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
 	27, // 59: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	49, // 60: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	37, // 61: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	37, // 62: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	50, // 63: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	37, // 64: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 65: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	37, // 66: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 67: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	37, // 68: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	37, // 69: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	31, // 70: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	32, // 71: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	33, // 72: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	34, // 73: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	23, // 74: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	28, // 75: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	30, // 76: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	52, // 77: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	53, // 78: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	54, // 79: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	52, // 80: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	74, // [74:81] is the sub-list for method output_type
-	67, // [67:74] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	50, // 60: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	37, // 61: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	38, // 62: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	38, // 63: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	51, // 64: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	38, // 65: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 66: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	38, // 67: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 68: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	38, // 69: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	38, // 70: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	31, // 71: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	32, // 72: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	33, // 73: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	34, // 74: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	23, // 75: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	28, // 76: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	30, // 77: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	53, // 78: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	54, // 79: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	55, // 80: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	53, // 81: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	75, // [75:82] is the sub-list for method output_type
+	68, // [68:75] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -2884,7 +2961,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

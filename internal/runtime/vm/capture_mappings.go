@@ -14,6 +14,7 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
 // VmFlags that mmap or mlock reproduces.
@@ -57,6 +58,16 @@ func getAnonymousName(mapping procfs.Mapping) string {
 // isAnonymous includes private mappings of /dev/zero, which have no file behind their pages.
 func isAnonymous(mapping procfs.Mapping) bool {
 	return mapping.Inode == 0 && !mapping.IsShared || mapping.Path == "/dev/zero"
+}
+
+// listAnonymousExtents returns one extent for each private anonymous mapping.
+func listAnonymousExtents(mappings []procfs.Mapping) (extents []sparse.Extent) {
+	for _, mapping := range mappings {
+		if isAnonymous(mapping) && !mapping.IsShared && !isKernelMapping(mapping) {
+			extents = append(extents, newExtent(mapping.Start, mapping.End))
+		}
+	}
+	return extents
 }
 
 func (p *capturedProcess) readAddressSpace(stat proctree.Stat) error {

@@ -3,6 +3,7 @@ package vm
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -15,68 +16,96 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/hostfile"
 )
 
-// An open data set is too large to copy. Its fingerprint keeps a restored guest from reading on in
-// another file of the same name, and stays valid while the file only grows.
+// An open data set is too large to copy into every checkpoint. Its fingerprint keeps a restored guest from
+// reading on in another file of the same name. See journal/replaced-host-files.md.
 const (
-	fingerprintSampleCount = 8
-	fingerprintSampleBytes = 4096
 	// maxDigestBytes bounds what a host reads for one version of a file. A save waits for a digest of
 	// up to maxAwaitedDigestBytes, and includes that of a larger file once it is complete.
 	maxDigestBytes        = 64 << 30
 	maxAwaitedDigestBytes = 8 << 30
+	// firstDataSetID is above the IDs of hostfile.Set.
+	firstDataSetID = 1 << 63
 )
 
-// computeFingerprint samples the first size bytes of file, including both ends.
-func computeFingerprint(file handle, size int64) (*vmpb.Fingerprint, error) {
-	hasher, sample := xxh3.New(), make([]byte, max(0, min(size, fingerprintSampleBytes)))
-	for index := range int64(fingerprintSampleCount) {
-		count, err := unix.Pread(int(file), sample, (size-int64(len(sample)))*index/(fingerprintSampleCount-1))
-		if err != nil {
-			return nil, os.NewSyscallError("pread", err)
-		}
-		_, _ = hasher.Write(sample[:count]) // It never fails.
-	}
-	stat, err := file.stat()
-	if err != nil {
-		return nil, err
-	}
-	source, err := fileview.ReadIdentity(int(file), "")
-	return &vmpb.Fingerprint{Size: size, Hash: hasher.Sum64(), ModificationTimeNanoseconds: stat.Mtim.Nano(), Source: source.Encode()}, err
-}
-
-// addFingerprint samples an open host file that is too large for a copy, or is being modified.
+// addFingerprint describes an open host file that is too large for a copy, or is being modified.
 func (c *fileCapture) addFingerprint(reference fileReference, saved *vmpb.File) error {
 	class, _ := c.vm.paths.classify(reference.path)
 	if class != classHost || saved.GetKind() != vmpb.File_KIND_HOST || saved.Inode != 0 ||
 		reference.isPathOnly || reference.mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
 	}
-	file, err := c.openHostFile(reference)
+	opened, err := c.openHostFile(reference)
 	if err != nil {
 		return nil // An agent without root cannot read every file that the guest can.
 	}
-	defer file.close()
-	stat, err := file.stat()
+	defer opened.close()
+	stat, err := opened.stat()
 	_, isModified := c.snapshot.hostFiles[hostFileKey{reference.key, reference.path}]
 	if err != nil || stat.Size <= maxOpenCopyBytes && !isModified {
 		return err
 	}
-	needsDigest := stat.Size <= maxAwaitedDigestBytes || stat.Size <= maxDigestBytes && !hostfile.IsHashingOtherVersion(&stat)
-	if saved.Fingerprint, err = computeFingerprint(file, stat.Size); err == nil && needsDigest {
-		c.snapshot.fingerprintDigests[saved.Fingerprint], err = hostfile.StartPrefixDigest(file.getProcPath(), stat.Size)
+	source, err := fileview.ReadIdentity(int(opened), "")
+	if err != nil {
+		return err
+	}
+	saved.Fingerprint = &vmpb.Fingerprint{Size: stat.Size, Source: source.Encode()}
+	if stat.Size <= maxAwaitedDigestBytes || stat.Size <= maxDigestBytes && !hostfile.IsHashingOtherVersion(&stat) {
+		c.snapshot.fingerprintDigests[saved.Fingerprint], err = hostfile.StartPrefixDigest(opened.getProcPath(), stat.Size)
+	}
+	if err != nil || isModified || stat.Size > hostfile.MaxDataSetBytes || c.snapshot.state.IsMigration {
+		return err
+	}
+	return c.offerDataSet(opened, reference.path)
+}
+
+// offerDataSet lets the archive of a suspension hold the contents of an open file.
+func (c *fileCapture) offerDataSet(opened handle, path string) error {
+	reopened, err := opened.reopen(unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	file, err := c.vm.config.HostFiles.Add(os.NewFile(uintptr(reopened), path))
+	if err == nil {
+		file.OfferCopy()
+		c.snapshot.dataSets = append(c.snapshot.dataSets, file)
 	}
 	return err
 }
 
-// verifyFingerprints returns ErrIncompatibleHost if an open data set has been replaced.
+// verifyFingerprints returns ErrIncompatibleHost if an open data set has been replaced, and the checkpoint has no copy.
 func (r *Restoration) verifyFingerprints(ctx context.Context, state *vmpb.State) error {
 	for _, description := range state.Descriptions {
-		if saved := description.GetFile(); saved.GetFingerprint() != nil {
-			if err := r.verifyFingerprint(ctx, saved); err != nil {
-				return fmt.Errorf("open file %s: %w: %w", saved.Path, err, ErrIncompatibleHost)
-			}
+		saved := description.GetFile()
+		if saved.GetFingerprint() == nil {
+			continue
+		}
+		mismatch := r.verifyFingerprint(ctx, saved)
+		if mismatch == nil {
+			continue
+		}
+		if err := r.substituteDataSet(ctx, state, description); errors.Is(err, hostfile.ErrNoCopy) {
+			return fmt.Errorf("open file %s, of which the checkpoint has no copy: %w: %w", saved.Path, mismatch, ErrIncompatibleHost)
+		} else if err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// substituteDataSet makes the file of description an entry of state.HostFiles, with the checkpoint's copy.
+func (r *Restoration) substituteDataSet(ctx context.Context, state *vmpb.State, description *vmpb.Description) error {
+	saved := description.GetFile()
+	digest, err := hostfile.ParseDigest(saved.Fingerprint.Digest)
+	if err != nil || state.IsMigration {
+		return hostfile.ErrNoCopy // A migration would send it during the blackout.
+	}
+	substitute, err := r.vm.config.HostFiles.FetchSubstitute(ctx, digest, string(saved.Path))
+	if err != nil {
+		return err
+	}
+	saved.Inode, saved.Fingerprint = firstDataSetID+substitute.ID, nil
+	r.substitutes[saved.Inode] = substitute
+	state.HostFiles = append(state.HostFiles, &vmpb.HostFile{Id: saved.Inode, Path: saved.Path, Digest: digest[:], HasCopy: true, Identity: description.Identity})
 	return nil
 }
 
@@ -86,54 +115,54 @@ func (r *Restoration) verifyFingerprint(ctx context.Context, saved *vmpb.File) e
 		return err
 	}
 	defer file.close()
-	actual, err := computeFingerprint(file, saved.Fingerprint.Size)
+	expected := saved.Fingerprint
+	if expected.Source == nil {
+		return verifySamples(file, expected)
+	}
+	actual, err := fileview.ReadIdentity(int(file), "")
+	isSameFile := actual.Inode == expected.Source.Inode && actual.BirthTime == expected.Source.BirthTimeNanoseconds
+	switch {
+	case err != nil:
+		return err
+	case isSameFile && actual.ChangeTime == expected.Source.ChangeTimeNanoseconds:
+		return nil
+	case isSameFile && expected.Size <= maxOpenCopyBytes:
+		// A small file has a fingerprint because it changes in place, which a guest that had not stopped would see too.
+		return nil
+	case len(expected.Digest) == 0:
+		return fmt.Errorf("it has inode %d and change time %s, expected %d and %s; with %d bytes it was too large for a digest",
+			actual.Inode, formatFileTime(actual.ChangeTime), expected.Source.Inode, formatFileTime(expected.Source.ChangeTimeNanoseconds), expected.Size)
+	}
+	pending, err := hostfile.StartPrefixDigest(file.getProcPath(), expected.Size)
 	if err != nil {
 		return err
 	}
-	// A small file has a fingerprint because it changes in place, which a guest that had not stopped would see too.
-	if saved.Fingerprint.Size <= maxOpenCopyBytes && hasSameSource(actual, saved.Fingerprint) {
-		return nil
-	}
-	if actual.Hash != saved.Fingerprint.Hash {
-		return fmt.Errorf("its first %d bytes differ from those at the checkpoint", actual.Size)
-	}
-	if saved.Fingerprint.Source == nil {
-		return nil
-	}
-	return compareUnsampledBytes(ctx, file, actual, saved.Fingerprint)
-}
-
-func hasSameSource(actual, saved *vmpb.Fingerprint) bool {
-	return actual.Source.Inode == saved.Source.GetInode() && actual.Source.BirthTimeNanoseconds == saved.Source.GetBirthTimeNanoseconds()
-}
-
-// compareUnsampledBytes decides whether a file whose samples match has the saved contents.
-func compareUnsampledBytes(ctx context.Context, file handle, actual, saved *vmpb.Fingerprint) error {
-	isSameFile := hasSameSource(actual, saved)
-	isUnmodified := actual.ModificationTimeNanoseconds == saved.ModificationTimeNanoseconds
-	switch {
-	case isSameFile && isUnmodified:
-		return nil
-	case len(saved.Digest) > 0:
-		pending, err := hostfile.StartPrefixDigest(file.getProcPath(), saved.Size)
-		if err != nil {
-			return err
-		}
-		digest, err := pending.Wait(ctx)
-		if err == nil && !bytes.Equal(digest[:], saved.Digest) {
-			err = fmt.Errorf("its first %d bytes have digest %s, expected %x as at the checkpoint", saved.Size, digest, saved.Digest)
-		}
-		return err
-	}
-	stat, err := file.stat()
-	// Some tools preserve only whole seconds.
-	isCopy := !isSameFile && stat.Size == saved.Size && stat.Mtim.Sec == time.Unix(0, saved.ModificationTimeNanoseconds).Unix()
-	hasGrown := isSameFile && stat.Size > saved.Size
-	if err == nil && !isCopy && !hasGrown {
-		err = fmt.Errorf("it was modified at %v, expected %v as at the checkpoint; copies on several hosts need equal sizes and modification times",
-			time.Unix(stat.Mtim.Unix()).UTC(), time.Unix(0, saved.ModificationTimeNanoseconds).UTC())
+	digest, err := pending.Wait(ctx)
+	if err == nil && !bytes.Equal(digest[:], expected.Digest) {
+		err = fmt.Errorf("its first %d bytes have digest %s, expected %x", expected.Size, digest, expected.Digest)
 	}
 	return err
+}
+
+func formatFileTime(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339Nano)
+}
+
+// verifySamples compares all that an image of the first release knows of a file.
+func verifySamples(file handle, expected *vmpb.Fingerprint) error {
+	const sampleCount, sampleBytes = 8, 4096
+	hasher, sample := xxh3.New(), make([]byte, max(0, min(expected.Size, sampleBytes)))
+	for index := range int64(sampleCount) {
+		count, err := unix.Pread(int(file), sample, (expected.Size-int64(len(sample)))*index/(sampleCount-1))
+		if err != nil {
+			return os.NewSyscallError("pread", err)
+		}
+		_, _ = hasher.Write(sample[:count]) // It never fails.
+	}
+	if hasher.Sum64() != expected.Hash {
+		return fmt.Errorf("its first %d bytes differ from those at the checkpoint", expected.Size)
+	}
+	return nil
 }
 
 // completeFingerprints waits for the digests.

@@ -110,6 +110,8 @@ type rank struct {
 	// archive describes archiveImage, which holds the host files of image.
 	archive      hostfile.Archive
 	archiveImage *sparsetest.Image
+	// archivesDataSets makes each snapshot that of a suspension.
+	archivesDataSets bool
 
 	input, output *os.File            // the test's ends
 	files         map[FileID]*os.File // the guest's ends
@@ -173,6 +175,11 @@ func (r *rank) archiveHostFiles(snapshot *Snapshot) {
 	}
 	digests, err := files.ListRequiredCopies(r.ctx)
 	check(r.t, err)
+	if r.archivesDataSets {
+		sizes, err := files.ListDataSets(r.ctx)
+		check(r.t, err)
+		digests = append(digests, hostfile.SelectDataSets(sizes)...)
+	}
 	for _, digest := range digests {
 		sources[digest] = files.ReadFile
 	}

@@ -146,7 +146,7 @@ func (t hostFileTable) listFiles() []hostFile {
 
 // ListHostFiles returns the entries of Config.HostFiles that the snapshot refers to. The VM uses no others.
 func (s *Snapshot) ListHostFiles() []*hostfile.File {
-	var files []*hostfile.File
+	files := slices.Clone(s.dataSets)
 	for _, file := range s.hostFiles.listFiles() {
 		files = append(files, file.File)
 	}

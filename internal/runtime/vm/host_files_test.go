@@ -99,6 +99,21 @@ func TestLargeOpenFileIsCopiedOnceItIsReplaced(t *testing.T) {
 	r.expectOutput("old\n")
 }
 
+func TestSuspensionKeepsLargeOpenFile(t *testing.T) {
+	t.Parallel()
+	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
+	r.archivesDataSets = true
+	r.freezeAndSave()
+	r.vm.Kill()
+	check(t, os.Remove(directory+"/data"))
+	restoration := r.prepareRestore()
+	check(t, restoration.Load(r.ctx, r.image, nil))
+	r.finishRestore(restoration)
+	r.archivesDataSets = false
+	r.restart()
+	r.expectOutput("old\n")
+}
+
 func TestLargeOpenFileMayGrowButNotChange(t *testing.T) {
 	t.Parallel()
 	r, directory := launchMountedShell(t, maxOpenCopyBytes+1)
@@ -111,7 +126,7 @@ func TestLargeOpenFileMayGrowButNotChange(t *testing.T) {
 	expectError(t, "Load with another data set", r.prepareRestore().Load(r.ctx, r.image, nil), ErrIncompatibleHost)
 }
 
-func TestLargeOpenFileMayBeACopyButNotDifferBetweenItsSamples(t *testing.T) {
+func TestLargeOpenFileNeedsItsDigestOrItsChangeTime(t *testing.T) {
 	t.Parallel()
 	const copyFile = "cp -p data new; mv new data; "
 	const changeByte = "printf x | dd of=data bs=1 seek=1000000 conv=notrunc; "
@@ -123,8 +138,10 @@ func TestLargeOpenFileMayBeACopyButNotDifferBetweenItsSamples(t *testing.T) {
 		{"newer copy", copyFile + "touch data", maxOpenCopyBytes + 1, true},
 		{"changed in place", changeByte, maxOpenCopyBytes + 1, false},
 		{"other file with the same time", "cp -p data old; " + copyFile + changeByte + "touch -r old data", maxOpenCopyBytes + 1, false},
-		{"unhashed copy", copyFile, maxDigestBytes + 1, true},
-		{"unhashed and grown", "echo more >> data", maxDigestBytes + 1, true},
+		{"changed in place with the same time", "touch -r data old; " + changeByte + "touch -r old data", maxOpenCopyBytes + 1, false},
+		{"unhashed and unchanged", "true", maxDigestBytes + 1, true},
+		{"unhashed other file with the same time", "cp -p data old; " + copyFile + changeByte + "touch -r old data", maxDigestBytes + 1, false},
+		{"unhashed, changed and grown", changeByte + "echo more >> data", maxDigestBytes + 1, false},
 		{"unhashed and changed in place", changeByte, maxDigestBytes + 1, false},
 		{"unhashed older file", copyFile + changeByte + "touch -d 2001-01-01 data", maxDigestBytes + 1, false},
 		{"unhashed newer file", copyFile + changeByte + "touch -d tomorrow data", maxDigestBytes + 1, false},

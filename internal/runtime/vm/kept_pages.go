@@ -24,13 +24,7 @@ func (f *Frozen) KeepPages(ctx context.Context, image sparse.Reader, matches mem
 		if mappingError != nil || imageError != nil {
 			continue
 		}
-		var anonymous []sparse.Extent
-		for _, mapping := range mappings {
-			if isAnonymous(mapping) && !mapping.IsShared && !isKernelMapping(mapping) {
-				anonymous = append(anonymous, newExtent(mapping.Start, mapping.End))
-			}
-		}
-		addresses := intersectExtents(convertToAddresses(saved, tracked.region), uniteExtents(anonymous))
+		addresses := intersectExtents(convertToAddresses(saved, tracked.region), uniteExtents(listAnonymousExtents(mappings)))
 		kept.Add(ctx, p.pid, int(tracked.region), addresses, len(processes) > 1, matches)
 	}
 	return kept

@@ -30,6 +30,8 @@ type Snapshot struct {
 	hostIdentities map[uint64]*vmpb.FileIdentity // by hostfile.File.ID
 
 	fingerprintDigests map[*vmpb.Fingerprint]hostfile.PrefixDigest
+	// dataSets are the files with a fingerprint that an archive may hold.
+	dataSets []*hostfile.File
 }
 
 // WriteTo applies the changes to writer, whose base holds the last accepted snapshot.
@@ -248,7 +250,7 @@ func (c *capture) addFrozenProcesses(f *Frozen) error {
 		}
 		p.tracker, p.saved.Region, p.flagCache = tracked.tracker, tracked.region, &tracked.flagCache
 	}
-	return nil
+	return c.reclaimFreedPages()
 }
 
 // addProcess records what /proc tells about a process, whether or not it is stopped.
@@ -322,6 +324,9 @@ func (c *capture) captureKernelState(ctx context.Context, f *Frozen) error {
 		if err := c.captureProcess(ctx, p); err != nil {
 			return err
 		}
+	}
+	if err := c.vm.addExaminedPaths(); err != nil {
+		return err
 	}
 	if err := c.captureIdentities(); err != nil {
 		return err

@@ -85,6 +85,10 @@ type Config struct {
 	// IdentityTablePath, if set, is the host path of a file from fileview.CreateTableFile, which a
 	// restore fills for the guest library.
 	IdentityTablePath string
+	// StatLogPath, if set, is the host path of the file from fileview.CreateStatLog that the guest library writes.
+	StatLogPath string
+	// FreedRanges, if set, gets every madvise call that the seccomp listener receives.
+	FreedRanges *FreedRanges
 	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
 	// accepts those of whose files it has copies, unless they are in DataDirectories.
 	MissingMounts, DataDirectories []string

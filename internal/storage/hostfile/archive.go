@@ -3,6 +3,7 @@ package hostfile
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,6 +17,9 @@ const (
 	archiveFormatVersion = 1
 	chunkSize            = 1 << 20
 )
+
+// ErrNoCopy reports that an archive lacks a file.
+var ErrNoCopy = errors.New("the checkpoint has no copy of the host file")
 
 // An archive's image holds a hostfilepb.Index, and a Zstandard stream for each file.
 var indexRegion, contentRegion = sparse.GetRegion(0), sparse.GetRegion(1)
@@ -46,7 +50,7 @@ func ReadArchive(ctx context.Context, image sparse.Reader) (Archive, error) {
 func (a Archive) ReadFile(ctx context.Context, image sparse.Reader, digest Digest, destination io.Writer) error {
 	stream, found := a.streams[digest]
 	if !found {
-		return fmt.Errorf("the checkpoint has no host file with digest %s", digest)
+		return fmt.Errorf("digest %s: %w", digest, ErrNoCopy)
 	}
 	buffer := make([]byte, min(stream.Length, chunkSize))
 	for offset := stream.Offset; offset < stream.End(); offset += chunkSize {

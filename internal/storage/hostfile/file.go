@@ -37,6 +37,7 @@ type File struct {
 	file      contents
 	digest    *pendingDigest
 	needsCopy atomic.Bool
+	isOffered atomic.Bool
 }
 
 func statRegularFile(file *os.File) (*syscall.Stat_t, error) {
@@ -64,6 +65,9 @@ func (f *File) IsIntact() bool {
 
 // RequireCopy makes the job's checkpoints hold the file's contents.
 func (f *File) RequireCopy() { f.needsCopy.Store(true) }
+
+// OfferCopy makes the file a data set, whose contents the checkpoint of a suspension may hold.
+func (f *File) OfferCopy() { f.isOffered.Store(true) }
 
 // NeedsCopy reports whether RequireCopy was called.
 func (f *File) NeedsCopy() bool { return f.needsCopy.Load() }

@@ -36,6 +36,8 @@ type Set struct {
 	substitutes map[substituteKey]*File
 	lastID      uint64
 	source      Source
+	// isChanging holds the data sets that were modified while they were read, by Version.Inode.
+	isChanging map[uint64]bool
 }
 
 // Add takes ownership of file, and returns the set's entry for it.
@@ -122,14 +124,15 @@ func (s *Set) ReadFile(_ context.Context, digest Digest, destination io.Writer) 
 			continue
 		}
 		if file.IsIntact() {
-			return file.compress(destination, digest)
+			return s.compressFile(file, destination, digest)
 		}
 		touched = file
 	}
 	if touched != nil {
 		if current, err := touched.file.copyPrefix(io.Discard, touched.Version.Size); err == nil && current.digest == digest {
-			return touched.compress(destination, digest)
+			return s.compressFile(touched, destination, digest)
 		}
+		s.withdrawOffer(touched)
 	}
 	return fmt.Errorf("the file with digest %s is unused or was modified after the snapshot", digest)
 }

@@ -122,6 +122,7 @@ var restorableRules = []rule{
 var flagChangeRules = []rule{
 	notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsSet, unix.MAP_GROWSDOWN | unix.MAP_LOCKED | unix.MAP_DROPPABLE}),
 	notify(unix.SYS_MADVISE, condition{2, bpf.JumpGreaterOrEqual, unix.MADV_DONTFORK}, condition{2, bpf.JumpLessOrEqual, unix.MADV_KEEPONFORK}),
+	notify(unix.SYS_MADVISE, condition{2, bpf.JumpEqual, unix.MADV_FREE}), // for vm.FreedRanges
 	notify(unix.SYS_PROCESS_MADVISE),
 	notify(unix.SYS_MLOCK),
 	notify(unix.SYS_MLOCK2),

@@ -1498,11 +1498,10 @@ func (x *File) GetIsStale() bool {
 type Fingerprint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	// Of samples. Images of the first release have no further field.
+	// Of samples. Only images of the first release need it, and they have no further field.
 	Hash uint64 `protobuf:"varint,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The host's identity of the file.
-	Source                      *FileIdentity `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	ModificationTimeNanoseconds int64         `protobuf:"varint,5,opt,name=modification_time_nanoseconds,json=modificationTimeNanoseconds,proto3" json:"modification_time_nanoseconds,omitempty"`
+	Source *FileIdentity `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	// Of all the bytes. It is empty if there are too many.
 	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1558,13 +1557,6 @@ func (x *Fingerprint) GetSource() *FileIdentity {
 		return x.Source
 	}
 	return nil
-}
-
-func (x *Fingerprint) GetModificationTimeNanoseconds() int64 {
-	if x != nil {
-		return x.ModificationTimeNanoseconds
-	}
-	return 0
 }
 
 func (x *Fingerprint) GetDigest() []byte {
@@ -3290,13 +3282,12 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\bKIND_JOB\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_SAVED\x10\x03\x12\r\n" +
-	"\tKIND_PROC\x10\x04\"\xc9\x01\n" +
+	"\tKIND_PROC\x10\x04\"\x8b\x01\n" +
 	"\vFingerprint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x04R\x04hash\x120\n" +
-	"\x06source\x18\x04 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x06source\x12B\n" +
-	"\x1dmodification_time_nanoseconds\x18\x05 \x01(\x03R\x1bmodificationTimeNanoseconds\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digestJ\x04\b\x03\x10\x04\"\x97\x01\n" +
+	"\x06source\x18\x04 \x01(\v2\x18.gang.vm.v1.FileIdentityR\x06source\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digestJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\x97\x01\n" +
 	"\bHostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x0e\n" +

@@ -1,0 +1,111 @@
+// Records the path of each host file whose inode number stat has returned, so that a restore on a host with
+// its own copy of the file can keep that number. Package fileview reads the log (stat_log.go).
+//
+// Any thread or signal handler of the VM can record at any time, and be killed or restored meanwhile.
+#include <fcntl.h>
+#include <limits.h>
+#include <linux/magic.h>
+#include <stdatomic.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+
+#include "kernel_amd64.h"
+#include "library.h"
+
+enum { SLOT_BITS = 16, SLOT_COUNT = 1 << SLOT_BITS, MAX_KEY_COUNT = SLOT_COUNT / 2, TEXT_BYTES = 4 << 20, MAX_PROBE_COUNT = 256 };
+
+// Zeros when a VM starts or is restored.
+static struct stat_log {
+  _Atomic uint64_t text_length, key_count;
+  _Atomic uint64_t keys[SLOT_COUNT];  // A hash set of the recorded files and the ignored devices.
+  char text[TEXT_BYTES];              // Paths, each with its NUL.
+} *stat_log;
+
+// The generation keeps a key that was computed before a restore from matching a file after it.
+static uint64_t compute_key(uint64_t generation, uint64_t device, uint64_t number) {
+  const uint64_t multiplier = 0x9e3779b97f4a7c15;
+  uint64_t key = (generation ^ device) * multiplier;
+  key = (key ^ key >> 32 ^ number) * multiplier;
+  return key ? key : 1;
+}
+
+// Returns the slot that holds key, or else the free one for it, or NULL.
+static _Atomic uint64_t *find_slot(uint64_t key) {
+  for (uint64_t count = 0; count < MAX_PROBE_COUNT; count++) {
+    _Atomic uint64_t *slot = &stat_log->keys[((key >> (64 - SLOT_BITS)) + count) % SLOT_COUNT];
+    uint64_t value = *slot;
+    if (value == key || value == 0) return slot;
+  }
+  return NULL;
+}
+
+static bool has_key(uint64_t key) {
+  _Atomic uint64_t *slot = find_slot(key);
+  return slot && *slot == key;
+}
+
+// A key that loses the race for its slot is added at the next call for its file.
+static void add_key(uint64_t key) {
+  _Atomic uint64_t *slot = find_slot(key);
+  if (slot && atomic_compare_exchange_strong(slot, &(uint64_t){0}, key)) stat_log->key_count++;
+}
+
+// Reports whether a file system's inode numbers need no record: they come from a server, describe the
+// kernel's objects, or are in the checkpoint with the VM's own files.
+static bool is_ignored(const struct statfs *file_system) {
+  enum { LUSTRE_MAGIC = 0x0bd00bd0, GPFS_MAGIC = 0x47504653, BEEGFS_MAGIC = 0x19830326 };
+  switch ((uint32_t)file_system->f_type) {
+    case FUSE_SUPER_MAGIC: case NFS_SUPER_MAGIC: case CEPH_SUPER_MAGIC: case CIFS_SUPER_MAGIC: case SMB2_SUPER_MAGIC:
+    case LUSTRE_MAGIC: case GPFS_MAGIC: case BEEGFS_MAGIC:
+    case PROC_SUPER_MAGIC: case SYSFS_MAGIC: case CGROUP_SUPER_MAGIC: case CGROUP2_SUPER_MAGIC:
+    case PIPEFS_MAGIC: case SOCKFS_MAGIC: case ANON_INODE_FS_MAGIC: case NSFS_MAGIC:
+      return true;
+    case TMPFS_MAGIC:
+      return !(file_system->f_flags & ST_RDONLY);
+    default:
+      return false;
+  }
+}
+
+// Appends the path of descriptor, without symbolic links. A buffer of PATH_MAX could overflow a signal stack.
+static void append_path(int descriptor) {
+  enum { SHORT_PATH_BYTES = 256 };
+  char link[40] = "/proc/thread-self/fd/", *end = link + strlen(link) + 1, path[SHORT_PATH_BYTES];
+  for (int rest = descriptor; rest >= 10; rest /= 10) end++;
+  for (int rest = descriptor; end[-1] != '/'; rest /= 10) *--end = '0' + rest % 10;
+  long length = invoke_syscall(SYS_readlink, (long[5]){(long)link, (long)path, sizeof path}, 0);
+  if (length <= 0) return;
+  uint64_t size = length < SHORT_PATH_BYTES ? length + 1 : PATH_MAX, offset = atomic_fetch_add(&stat_log->text_length, size);
+  if (offset > TEXT_BYTES - size) return;
+  if (length < SHORT_PATH_BYTES) {
+    memcpy(stat_log->text + offset, path, length);
+  } else {
+    invoke_syscall(SYS_readlink, (long[5]){(long)link, (long)(stat_log->text + offset), size - 1}, 0);
+  }
+}
+
+void record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags) {
+  uint64_t device_key = compute_key(generation, device, 0), file_key = compute_key(generation, device, inode);
+  if (!stat_log || has_key(device_key) || has_key(file_key) || stat_log->key_count >= MAX_KEY_COUNT) return;
+  bool is_open = (!path || !*path) && directory != AT_FDCWD;
+  long open_flags = O_PATH | O_CLOEXEC | (flags & AT_SYMLINK_NOFOLLOW ? O_NOFOLLOW : 0);
+  long descriptor = is_open ? directory : invoke_syscall(SYS_openat, (long[5]){directory, (long)(path && *path ? path : "."), open_flags}, 0);
+  if (descriptor < 0) return;
+  struct statfs file_system;
+  if (invoke_syscall(SYS_fstatfs, (long[5]){descriptor, (long)&file_system}, 0) == 0) {
+    if (!is_ignored(&file_system)) append_path(descriptor);
+    add_key(is_ignored(&file_system) ? device_key : file_key);
+  }
+  if (!is_open) call_kernel(SYS_close, descriptor, 0, 0, 0, 0, 0);
+}
+
+__attribute__((constructor)) static void map_stat_log(void) {
+  long descriptor = invoke_syscall(SYS_open, (long[5]){(long)"/.gang/stat-log", O_RDWR | O_CLOEXEC}, 0);  // StatLogPath in ../guest.go
+  if (descriptor < 0) return;
+  long address = invoke_syscall(SYS_mmap, (long[5]){0, sizeof *stat_log, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor}, 0);
+  if (address > 0) stat_log = (struct stat_log *)address;
+  call_kernel(SYS_close, descriptor, 0, 0, 0, 0, 0);
+}

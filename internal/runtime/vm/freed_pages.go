@@ -1,0 +1,69 @@
+package vm
+
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// A page that MADV_FREE has released stays mapped until the kernel needs it, and a restore would make it an
+// ordinary page. Only the kernel knows whether it has been written since. So a snapshot first has the
+// kernel reclaim such ranges, which frees exactly the unwritten pages. See journal/freed-pages.md.
+
+// FreedRanges collects the addresses that any process of a VM passes to MADV_FREE. The zero value is
+// empty. It is safe for concurrent use.
+type FreedRanges struct {
+	mu      sync.Mutex
+	united  []sparse.Extent
+	pending []sparse.Extent
+}
+
+// RecordAdvice takes the arguments of a madvise call, before it runs. It reports whether they are MADV_FREE.
+func (f *FreedRanges) RecordAdvice(arguments [6]uint64) (isFree bool) {
+	const minPendingCount = 1024
+	start, length := arguments[0], arguments[1]
+	if isFree = int32(arguments[2]) == unix.MADV_FREE; !isFree || start%sparse.PageSize != 0 || start >= addressSpaceEnd {
+		return isFree
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pending = append(f.pending, sparse.Extent{Offset: start, Length: (min(length, addressSpaceEnd) + sparse.PageSize - 1) &^ (sparse.PageSize - 1)})
+	if len(f.pending) >= max(minPendingCount, len(f.united)) {
+		f.united, f.pending = uniteExtents(f.united, f.pending), nil
+	}
+	return true
+}
+
+// takeRanges returns the sorted ranges since the previous call. f may be nil.
+func (f *FreedRanges) takeRanges() []sparse.Extent {
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ranges := uniteExtents(f.united, f.pending)
+	f.united, f.pending = nil, nil
+	return ranges
+}
+
+// reclaimFreedPages precedes the capture of pages.
+func (c *capture) reclaimFreedPages() error {
+	ranges := c.vm.config.FreedRanges.takeRanges()
+	if len(ranges) == 0 {
+		return nil
+	}
+	for _, p := range c.processes {
+		var batch ptrace.Batch
+		for _, extent := range intersectExtents(listAnonymousExtents(p.mappings), ranges) {
+			// It fails for a mapping that has been locked since.
+			batch.Add("reclaim freed pages", unix.SYS_MADVISE, extent.Offset, extent.Length, unix.MADV_PAGEOUT).AllowFailure()
+		}
+		if err := p.run(&batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
