@@ -99,14 +99,17 @@ func (x *Checkpoint) DescribeUnsavedOutput(cause string) string {
 		cause, x.GetId(), x.GetCutTime().AsTime().Format(time.RFC3339))
 }
 
-// ListCheckpoints returns the job's checkpoint and its retained checkpoint, as far as it has them.
+// ListCheckpoints returns every checkpoint that the job keeps.
 func (x *Job) ListCheckpoints() []*Checkpoint {
-	return slices.DeleteFunc([]*Checkpoint{x.GetCheckpoint(), x.GetRetainedCheckpoint()}, func(checkpoint *Checkpoint) bool { return checkpoint == nil })
+	return slices.DeleteFunc([]*Checkpoint{x.GetCheckpoint(), x.GetRetainedCheckpoint(), x.GetPreOomCheckpoint()}, func(checkpoint *Checkpoint) bool { return checkpoint == nil })
 }
 
 // ListImages returns every image that the job keeps.
-func (x *Job) ListImages() []*SavedImage {
-	return append(x.GetCheckpoint().ListImages(), x.GetRetainedCheckpoint().ListImages()...)
+func (x *Job) ListImages() (images []*SavedImage) {
+	for _, checkpoint := range x.ListCheckpoints() {
+		images = append(images, checkpoint.ListImages()...)
+	}
+	return images
 }
 
 // EndsIncarnation reports whether the commit of a checkpoint with this continuation ends the incarnation.

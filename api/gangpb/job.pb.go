@@ -1125,6 +1125,11 @@ type Job struct {
 	// A second saved state. While a job that did not succeed is ended, it is the newest state from which
 	// the job can run, and checkpoint is its output. Resuming exchanges the two, until the next commit.
 	RetainedCheckpoint *Checkpoint `protobuf:"bytes,40,opt,name=retained_checkpoint,json=retainedCheckpoint" json:"retained_checkpoint,omitempty"`
+	// The newest saved state from before the kernel killed a process at its memory limit, if later ones have been saved.
+	// A job that fails with CAUSE_KIND_MEMORY_LIMIT resumes from it.
+	PreOomCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=pre_oom_checkpoint,json=preOomCheckpoint" json:"pre_oom_checkpoint,omitempty"`
+	// The job has ended, and no copy of its output remains. Filled in replies, not stored.
+	IsOutputLost bool `protobuf:"varint,601,opt,name=is_output_lost,json=isOutputLost" json:"is_output_lost,omitempty"`
 	// The job has ended and can be resumed. Filled in replies, not stored.
 	IsResumable bool `protobuf:"varint,41,opt,name=is_resumable,json=isResumable" json:"is_resumable,omitempty"`
 	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
@@ -1347,6 +1352,20 @@ func (x *Job) GetRetainedCheckpoint() *Checkpoint {
 		return x.RetainedCheckpoint
 	}
 	return nil
+}
+
+func (x *Job) GetPreOomCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.PreOomCheckpoint
+	}
+	return nil
+}
+
+func (x *Job) GetIsOutputLost() bool {
+	if x != nil {
+		return x.IsOutputLost
+	}
+	return false
 }
 
 func (x *Job) GetIsResumable() bool {
@@ -1787,9 +1806,11 @@ type Checkpoint struct {
 	// How long the ranks stood still for the cut.
 	Pause *durationpb.Duration `protobuf:"bytes,9,opt,name=pause" json:"pause,omitempty"`
 	// The time up to this cut, without rollbacks and recovery.
-	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeAccount *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
+	// The kernel had killed a process of some rank at its memory limit before this cut.
+	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1904,6 +1925,13 @@ func (x *Checkpoint) GetTimeAccount() *TimeAccount {
 		return x.TimeAccount
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetFollowsOomKill() bool {
+	if x != nil {
+		return x.FollowsOomKill
+	}
+	return false
 }
 
 // SavedImage names an image and the stores that hold a synced, pinned copy of all its blocks.
@@ -2513,7 +2541,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xf8\r\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xe3\x0e\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2543,7 +2571,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x15fetched_checkpoint_id\x18\x90\x03 \x01(\x04R\x13fetchedCheckpointId\x12>\n" +
 	"\frequeue_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x12#\n" +
 	"\rhas_only_logs\x18\x8c\x01 \x01(\bR\vhasOnlyLogs\x12D\n" +
-	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12!\n" +
+	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12B\n" +
+	"\x12pre_oom_checkpoint\x18\xd8\x04 \x01(\v2\x13.gang.v1.CheckpointR\x10preOomCheckpoint\x12%\n" +
+	"\x0eis_output_lost\x18\xd9\x04 \x01(\bR\fisOutputLost\x12!\n" +
 	"\fis_resumable\x18) \x01(\bR\visResumable\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +
@@ -2584,7 +2614,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xcf\x04\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xfa\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -2602,7 +2632,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vcommit_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12/\n" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
-	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\xc0\x01\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12)\n" +
+	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
@@ -2755,40 +2786,41 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	24, // 24: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
 	31, // 25: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
 	19, // 26: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	32, // 27: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	33, // 28: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	31, // 29: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	10, // 30: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	21, // 31: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	34, // 32: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	2,  // 33: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	32, // 34: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	18, // 35: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	20, // 36: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	20, // 37: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	20, // 38: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	20, // 39: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	20, // 40: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	31, // 41: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	31, // 42: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	29, // 43: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	24, // 44: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	22, // 45: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 46: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	29, // 47: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	29, // 48: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	29, // 49: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	24, // 50: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	31, // 51: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	27, // 52: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	28, // 53: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	32, // 54: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	15, // 55: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	19, // 27: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	32, // 28: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	33, // 29: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	31, // 30: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	10, // 31: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	21, // 32: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	34, // 33: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	2,  // 34: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	32, // 35: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	18, // 36: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	20, // 37: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	20, // 38: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	20, // 39: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	20, // 40: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	20, // 41: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	31, // 42: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	31, // 43: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	29, // 44: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	24, // 45: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	22, // 46: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	20, // 47: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	29, // 48: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	29, // 49: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	29, // 50: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	24, // 51: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	31, // 52: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	27, // 53: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	28, // 54: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	32, // 55: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	15, // 56: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

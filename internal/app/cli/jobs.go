@@ -151,7 +151,7 @@ func newJobView(job *gangpb.Job) jobView {
 		v.Reason = cmp.Or(v.Reason, "the input is being uploaded")
 	}
 	if job.GetState().IsFinal() {
-		v.ExitCode, v.HasUnfetchedOutput, v.IsResumable = new(getExitCode(job)), job.GetHasUnfetchedOutput(), job.GetIsResumable()
+		v.ExitCode, v.HasUnfetchedOutput, v.IsResumable = new(getExitCode(job)), job.GetHasUnfetchedOutput() && !job.GetIsOutputLost(), job.GetIsResumable()
 	}
 	if limit := job.GetSpec().GetTimeLimit(); limit != nil {
 		v.TimeLimitSeconds = new(limit.AsDuration().Seconds())
@@ -213,15 +213,17 @@ func (v jobView) writeText(output io.Writer, hasHeader bool) error {
 	if v.ExitCode != nil {
 		fields.addField("Exit code", strconv.Itoa(*v.ExitCode))
 	}
-	switch delivery := v.job.GetOutputDelivery(); {
-	case v.job.IsDeliveryPending():
+	switch state, detail := v.job.DescribeOutput(); state {
+	case gangpb.OutputBeingWritten:
 		fields.addField("Files", "being written to the output directory")
-		fields.addField("Delayed because", delivery.GetReason())
-	case delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN:
-		fields.addField("Files", strings.Join(append([]string{"written to the output directory"}, delivery.GetWarnings()...), "; "))
-	case v.job.AwaitsFetch():
+		fields.addField("Delayed because", detail)
+	case gangpb.OutputWritten:
+		fields.addField("Files", strings.TrimSuffix("written to the output directory; "+detail, "; "))
+	case gangpb.OutputNotFetched:
 		fields.addField("Files", "not fetched yet; `gang wait` or `gang fetch` writes them")
-		fields.addField("Not written because", delivery.GetReason())
+		fields.addField("Not written because", detail)
+	default:
+		fields.addField("Files", string(state))
 	}
 	if v.IsResumable {
 		fields.addField("Resumable", "until it expires, normally 7 days after its end; `gang resume` continues it, and `gang remove` frees its checkpoint")

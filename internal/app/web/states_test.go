@@ -17,7 +17,11 @@ func TestJobViewDescribesOutput(t *testing.T) {
 		"":                          {State: gangpb.JobState_JOB_STATE_FAILED},
 		"written":                   {State: canceled, Checkpoint: saved, OutputDelivery: &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}},
 		"not fetched: no directory": {State: canceled, Checkpoint: saved, OutputDelivery: failed},
-		"fetched":                   {State: succeeded, Checkpoint: saved, OutputDelivery: failed},
+		"lost":                      {State: succeeded, Checkpoint: saved, HasUnfetchedOutput: true, IsOutputLost: true, OutputDelivery: failed},
+		"written: result is in result.job-output": {State: succeeded, Checkpoint: saved, HasUnfetchedOutput: true, OutputDelivery: &gangpb.OutputDelivery{
+			State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN, Warnings: []string{"result is in result.job-output"},
+		}},
+		"fetched": {State: succeeded, Checkpoint: saved, OutputDelivery: failed},
 	} {
 		job.Incarnation = 1
 		if actual := new(server).newJobView(job).Output; actual != expected {

@@ -127,19 +127,11 @@ func newHostView(host *gangpb.Host) hostView {
 }
 
 func describeOutput(job *gangpb.Job) string {
-	switch delivery := job.GetOutputDelivery(); {
-	case !job.GetState().IsFinal() || job.GetCheckpoint().GetId() == 0 || job.GetHasOnlyLogs():
-		return ""
-	case job.IsDeliveryPending():
-		return "being written"
-	case job.AwaitsFetch() && delivery.GetReason() != "":
-		return "not fetched: " + delivery.GetReason()
-	case job.AwaitsFetch():
-		return "not fetched"
-	case delivery.GetState() == gangpb.DeliveryState_DELIVERY_STATE_WRITTEN:
-		return "written"
+	state, detail := job.DescribeOutput()
+	if detail == "" {
+		return string(state)
 	}
-	return "fetched"
+	return string(state) + ": " + detail
 }
 
 func describeState(job *gangpb.Job) string {

@@ -66,9 +66,10 @@ type cut struct {
 	freezeTime time.Time
 	wasHeld    bool
 	// These are set from cutResuming on. resumeAccount is the job's time account at resumeTime.
-	captured      results
-	resumeTime    time.Time
-	resumeAccount *gangpb.TimeAccount
+	captured       results
+	followsOOMKill bool
+	resumeTime     time.Time
+	resumeAccount  *gangpb.TimeAccount
 	// localSaveHosts is set while those hosts run the first of two Save steps.
 	localSaveHosts []string
 	// checkpoint is set in cutCommitting.
@@ -172,6 +173,7 @@ func (t *cut) completeStep(c *Coordinator, answers results) {
 		c.runStep(t, c.listHosts(), pauseTimeout, newCaptureCommand())
 	case cutCapturing:
 		t.phase, t.captured, t.resumeTime, t.resumeAccount = cutResuming, answers, c.now, c.ledger.ComputeAccount()
+		t.followsOOMKill = c.job.Checkpoint.GetFollowsOomKill() || slices.ContainsFunc(answers, (*workerpb.Result).GetFollowsOomKill)
 		c.mitigator.RecordPause(t.freezeTime, t.resumeTime)
 		if t.keepsRanksFrozen() {
 			t.save(c)
@@ -235,7 +237,7 @@ func (t *cut) commit(c *Coordinator, saved results) {
 		c.failOperation(t, stepfailure.New(workerpb.Broken, err))
 		return
 	}
-	checkpoint.CutTime = timestamppb.New(t.freezeTime)
+	checkpoint.CutTime, checkpoint.FollowsOomKill = timestamppb.New(t.freezeTime), t.followsOOMKill
 	checkpoint.Pause = durationpb.New(t.resumeTime.Sub(t.freezeTime))
 	if t.presave != nil {
 		checkpoint.StoredBytes += t.presave.storedBytes

@@ -18,8 +18,8 @@ func (c *Core) recordAbortedCut(j *job, request *gangpb.PlanCheckpointRequest) {
 		return
 	}
 	j.record.AbortedGeneration = aborted
-	// A retained checkpoint may share images with the other one.
-	if request.GetWasDiskFull() && j.GetRetainedCheckpoint() == nil {
+	// Several checkpoints may share images.
+	if request.GetWasDiskFull() && len(j.ListCheckpoints()) == 1 {
 		c.dropSurplusCopies(j)
 	}
 	c.saveJob(j)
@@ -89,7 +89,10 @@ func listAbandonedGenerations(record *statepb.JobRecord) (ranges []*gangpb.Gener
 			ranges = append(ranges, &gangpb.GenerationRange{After: after, Before: before})
 		}
 	}
-	addRange(bounds[0], slices.MaxFunc(bounds, (*gangpb.Generation).Compare))
+	slices.SortFunc(bounds, (*gangpb.Generation).Compare)
+	for index, bound := range bounds[1:] {
+		addRange(bounds[index], bound)
+	}
 	// The generations between a backup and its restore may have an output that a host has yet to report.
 	bounds = append(bounds, &gangpb.Generation{Incarnation: record.GetRestoredIncarnation()})
 	addRange(slices.MaxFunc(bounds, (*gangpb.Generation).Compare), getCommitFloor(record))

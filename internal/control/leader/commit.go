@@ -33,6 +33,7 @@ func (c *Core) CommitCheckpoint(caller string, request *gangpb.CommitCheckpointR
 	if err := cmp.Or(validateSuccession(j, request), c.validateCopies(j, request.GetCheckpoint())); err != nil {
 		return status.Errorf(codes.Aborted, "commit checkpoint %d of job %s: %v", request.GetCheckpoint().GetId(), j.GetId(), err)
 	}
+	j.retainPreOOMCheckpoint(request.GetCheckpoint())
 	j.RetainedCheckpoint = nil
 	if request.GetCheckpoint().IsOutput() {
 		j.RetainedCheckpoint = j.GetCheckpoint()

@@ -166,6 +166,9 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 
 // getResumePoint returns the saved state from which the job would run next, or nil if it has none.
 func (j *job) getResumePoint() *gangpb.Checkpoint {
+	if j.resumesBeforeOOMKill() {
+		return j.GetPreOomCheckpoint()
+	}
 	if j.GetCheckpoint().IsOutput() {
 		return j.GetRetainedCheckpoint()
 	}
@@ -174,7 +177,7 @@ func (j *job) getResumePoint() *gangpb.Checkpoint {
 
 // dropResumePoint leaves the job only its output.
 func (j *job) dropResumePoint() {
-	j.RetainedCheckpoint = nil
+	j.RetainedCheckpoint, j.PreOomCheckpoint = nil, nil
 	if j.GetCheckpoint() != nil {
 		j.Checkpoint.Ranks, j.Checkpoint.HostFiles = nil, nil
 	}

@@ -67,7 +67,7 @@ func iterateImages(checkpoint *gangpb.Checkpoint) iter.Seq2[imageName, *gangpb.S
 	}
 }
 
-// imageKey names an image among those of both of a job's checkpoints.
+// imageKey names an image among those of all of a job's checkpoints.
 type imageKey struct {
 	// incarnation and operation are the checkpoint's generation.
 	incarnation, operation uint64
@@ -105,8 +105,10 @@ func iterateJobImages(record *gangpb.Job) iter.Seq2[imageKey, *gangpb.SavedImage
 // getRetentionFloor returns the oldest generation whose pins record needs.
 func getRetentionFloor(record *gangpb.Job) *gangpb.Generation {
 	floor := record.GetCheckpoint().GetGeneration()
-	if retained := record.GetRetainedCheckpoint(); retained != nil && retained.GetGeneration().Compare(floor) < 0 {
-		return retained.GetGeneration()
+	for _, checkpoint := range record.ListCheckpoints() {
+		if checkpoint.GetGeneration().Compare(floor) < 0 {
+			floor = checkpoint.GetGeneration()
+		}
 	}
 	return floor
 }

@@ -146,6 +146,9 @@ func (c *Core) requeueJob(j *job) {
 	if j.GetCheckpoint().IsOutput() {
 		j.exchangeCheckpoints()
 	}
+	if j.resumesBeforeOOMKill() {
+		j.revertToPreOOMCheckpoint()
+	}
 	if j.isBatch() {
 		// It starts over from its input.
 		j.Ranks, j.Coordinator, j.record.RunTime = nil, "", nil

@@ -33,7 +33,7 @@ func (c *Core) ListJobs(activeOnly bool) []*gangpb.Job {
 		view := c.buildBaseView(j)
 		hideSecrets(view)
 		hideSharedInputs(view)
-		view.RetainedCheckpoint = nil
+		view.RetainedCheckpoint, view.PreOomCheckpoint = nil, nil
 		if view.GetCheckpoint() != nil {
 			view.Checkpoint = copyShallow(view.GetCheckpoint())
 			view.Checkpoint.Ranks, view.Checkpoint.Directory, view.Checkpoint.Logs, view.Checkpoint.HostFiles = nil, nil, nil, nil
@@ -140,7 +140,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	}
 	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.waitReason, c.explainBlockedDrain(j)))
 	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && c.isDirectoryLost(j) {
-		view.Reason = joinClauses("; ", view.GetReason(), "no copy of the output remains")
+		view.IsOutputLost, view.Reason = true, joinClauses("; ", view.GetReason(), "no copy of the output remains")
 	}
 	return view
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -119,7 +120,7 @@ func (r *Rank) captureFrozen(ctx context.Context, scope vnet.Scope, writer spars
 	}
 	for index, state := range listMemberStates(saved.state) {
 		m := r.members[index]
-		state.ExitCode = r.getExitCode(m)
+		state.ExitCode, state.WasOomKilled = r.getExitCode(m), r.wasOOMKilled(m)
 		tasks.Go(func() error { return m.channels.capture(ctx, r.ctx, files, state) })
 	}
 	tasks.Go(func() (err error) {
@@ -193,6 +194,11 @@ func (r *Rank) captureRunning(ctx context.Context, writer sparse.Writer, capture
 		return nil, fmt.Errorf("copy memory: %w", err)
 	}
 	return &snapshot{state: &rankpb.State{MainPid: int32(r.vmConfig.Sandbox.MainPID)}, libraries: r.libraries, machine: machine}, nil
+}
+
+// FollowsOOMKill implements worker.OOMObserver.
+func (s *snapshot) FollowsOOMKill() bool {
+	return s.state.GetExit().GetExceededMemoryLimit() || slices.ContainsFunc(listMemberStates(s.state), (*rankpb.State).GetWasOomKilled)
 }
 
 // GetChangedBytes implements worker.SizedSnapshot.

@@ -86,7 +86,7 @@ func (r *Rank) describeMemberExitLocked(m *member, status sandbox.ExitStatus, le
 		exit.Code, exit.Description = 1, leftovers.Failure
 	case m.abortCode != nil:
 		exit.Code, exit.Description = int32(*m.abortCode&0xff), fmt.Sprintf("called MPI_Abort with code %d", *m.abortCode)
-	case exit.Code != 0 && m.slot.WasOOMKilled():
+	case exit.Code != 0 && m.wasOOMKilledLocked():
 		exit.ExceededMemoryLimit = true
 		exit.Description += fmt.Sprintf(": it exceeded its memory limit of %s (--memory-per-rank)", humanize.IBytes(r.getSpec().GetRankMemoryLimit(m.rank)))
 	case status.Signal != 0:

@@ -25,14 +25,14 @@ type member struct {
 	timing           *guest.TimingPage
 	stopObserving    func()
 	channels         *channels
-	// postponedCutCount belongs to checkWrappedPrograms.
-	postponedCutCount int
 
 	// exited is closed when status is set, and aborted when abortCode is.
 	exited, aborted chan struct{}
 
 	// Rank.mu guards the remaining fields.
 	pid int
+	// hadOOMKill comes from the image from which the rank was restored.
+	hadOOMKill bool
 	// status is set only in a shared VM. A rank that is alone ends with its VM.
 	status   *sandbox.ExitStatus
 	exitTime time.Time
@@ -58,6 +58,15 @@ func (r *Rank) addMember(ctx context.Context, rank int) (err error) {
 		m.stopObserving = r.group.host.Pacer.ObserveRank(r.group.config.Job.GetId(), m.timing)
 	}
 	return err
+}
+
+// wasOOMKilledLocked reports whether the kernel has killed a process of m at its memory limit.
+func (m *member) wasOOMKilledLocked() bool { return m.hadOOMKill || m.slot.WasOOMKilled() }
+
+func (r *Rank) wasOOMKilled(m *member) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return m.wasOOMKilledLocked()
 }
 
 func (m *member) getSlotUsage() guest.SlotUsage {

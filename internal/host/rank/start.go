@@ -143,6 +143,9 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 		for descriptor, id := range state.FileIds {
 			files[id] = m.channels.guestFiles[descriptor]
 		}
+		r.mu.Lock()
+		m.hadOOMKill = state.WasOomKilled
+		r.mu.Unlock()
 		if state.ExitCode != nil {
 			r.setPID(m, 0)
 			r.recordMemberExit(index, sandbox.ExitStatus{Code: int(*state.ExitCode)})

@@ -7,26 +7,15 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
 
-// maxPostponedCutCount cuts are refused after the kernel has killed an unknown process for lack of memory.
-const maxPostponedCutCount = 16
-
 // checkWrappedPrograms keeps a frozen VM whose program has died below a wrapper script from replacing a
 // checkpoint that can be resumed. The wrapper may run on, and start the program again, until the job is held.
 func (r *Rank) checkWrappedPrograms() error {
 	for _, m := range r.members {
-		pid := m.channels.session.GetUnfinalizedPID()
-		switch {
-		case pid != 0 && !r.frozen.HasLiveProcess(pid):
+		if pid := m.channels.session.GetUnfinalizedPID(); pid != 0 && !r.frozen.HasLiveProcess(pid) {
 			if r.group.hold.isDue() {
 				r.reportWrappedExit(m)
 			}
 			return fmt.Errorf("the MPI process of rank %d has ended without calling MPI_Finalize", m.rank)
-		case m.postponedCutCount == maxPostponedCutCount || !m.slot.WasOOMKilled():
-		case pid != 0 || r.group.hold.isDue():
-			m.postponedCutCount = maxPostponedCutCount // The rank goes on without the killed process.
-		default:
-			m.postponedCutCount++
-			return fmt.Errorf("a process of rank %d was killed at its memory limit", m.rank)
 		}
 	}
 	return nil
@@ -35,7 +24,7 @@ func (r *Rank) checkWrappedPrograms() error {
 // reportWrappedExit fails the rank as the exit of its wrapper would.
 func (r *Rank) reportWrappedExit(m *member) {
 	status := sandbox.ExitStatus{Code: 1}
-	if m.slot.WasOOMKilled() {
+	if r.wasOOMKilled(m) {
 		status = sandbox.ExitStatus{Signal: syscall.SIGKILL}
 	}
 	r.mu.Lock()

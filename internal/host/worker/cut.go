@@ -67,6 +67,9 @@ func (j *job) finishCapture(current *operation, isAlone bool, result *workerpb.R
 		if snapshot == nil {
 			return nil
 		}
+		if observer, ok := snapshot.(OOMObserver); ok && observer.FollowsOOMKill() {
+			current.update(func() { result.FollowsOomKill = true })
+		}
 		series := current.series[m.index]
 		series.images.snapshot = snapshot
 		if current.isCut() {

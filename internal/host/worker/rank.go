@@ -117,6 +117,11 @@ type SizedSnapshot interface {
 	GetChangedBytes() uint64
 }
 
+// OOMObserver is a Snapshot that knows whether the kernel had killed a process of its ranks at the memory limit.
+type OOMObserver interface {
+	FollowsOOMKill() bool
+}
+
 // HostFileUser is a Snapshot that refers to entries of GroupConfig.HostFiles. A cut closes the others.
 type HostFileUser interface {
 	ListHostFiles() []*hostfile.File

@@ -1609,6 +1609,8 @@ type Result struct {
 	Repinned []*RepinnedRank `protobuf:"bytes,40,rep,name=repinned" json:"repinned,omitempty"`
 	// From Capture.
 	WorkAtRisk *WorkAtRisk `protobuf:"bytes,9,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
+	// From Capture: the kernel has killed a process of a rank at its memory limit.
+	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
 	// From Scan.
 	Changes        []*MemoryChange `protobuf:"bytes,16,rep,name=changes" json:"changes,omitempty"`
 	ProbeReference []byte          `protobuf:"bytes,17,opt,name=probe_reference,json=probeReference" json:"probe_reference,omitempty"`
@@ -1739,6 +1741,13 @@ func (x *Result) GetWorkAtRisk() *WorkAtRisk {
 		return x.WorkAtRisk
 	}
 	return nil
+}
+
+func (x *Result) GetFollowsOomKill() bool {
+	if x != nil {
+		return x.FollowsOomKill
+	}
+	return false
 }
 
 func (x *Result) GetChanges() []*MemoryChange {
@@ -2672,7 +2681,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xa2\a\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xcd\a\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2688,7 +2697,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x128\n" +
 	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
 	"\fwork_at_risk\x18\t \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
-	"workAtRisk\x126\n" +
+	"workAtRisk\x12)\n" +
+	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x126\n" +
 	"\achanges\x18\x10 \x03(\v2\x1c.gang.worker.v1.MemoryChangeR\achanges\x12'\n" +
 	"\x0fprobe_reference\x18\x11 \x01(\fR\x0eprobeReference\x12(\n" +
 	"\x10bytes_per_second\x18\x12 \x01(\x01R\x0ebytesPerSecond\x12:\n" +

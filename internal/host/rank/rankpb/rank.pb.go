@@ -39,7 +39,9 @@ type State struct {
 	StdinWasReadable bool `protobuf:"varint,6,opt,name=stdin_was_readable,json=stdinWasReadable" json:"stdin_was_readable,omitempty"`
 	// Set if the rank shares its VM and has exited before it.
 	ExitCode *int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode" json:"exit_code,omitempty"`
-	// Fields 3 to 7 describe the VM's first rank. These have the same fields for its other ranks.
+	// The kernel has killed a process of the rank at its memory limit.
+	WasOomKilled bool `protobuf:"varint,9,opt,name=was_oom_killed,json=wasOomKilled" json:"was_oom_killed,omitempty"`
+	// Fields 3 to 7 and 9 describe the VM's first rank. These have the same fields for its other ranks.
 	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks" json:"other_ranks,omitempty"`
 	// The guest PID of the main process, or 0 for the default.
 	MainPid       int32 `protobuf:"varint,30,opt,name=main_pid,json=mainPid" json:"main_pid,omitempty"`
@@ -126,6 +128,13 @@ func (x *State) GetExitCode() int32 {
 	return 0
 }
 
+func (x *State) GetWasOomKilled() bool {
+	if x != nil {
+		return x.WasOomKilled
+	}
+	return false
+}
+
 func (x *State) GetOtherRanks() []*State {
 	if x != nil {
 		return x.OtherRanks
@@ -197,7 +206,7 @@ var File_internal_host_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\x81\x03\n" +
+	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\xa7\x03\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
@@ -205,7 +214,8 @@ const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\x0estream_offsets\x18\x04 \x03(\x04R\rstreamOffsets\x12\x19\n" +
 	"\bfile_ids\x18\x05 \x03(\x04R\afileIds\x12,\n" +
 	"\x12stdin_was_readable\x18\x06 \x01(\bR\x10stdinWasReadable\x12\"\n" +
-	"\texit_code\x18\a \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode\x124\n" +
+	"\texit_code\x18\a \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode\x12$\n" +
+	"\x0ewas_oom_killed\x18\t \x01(\bR\fwasOomKilled\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
 	"otherRanks\x12\x19\n" +
 	"\bmain_pid\x18\x1e \x01(\x05R\amainPidJ\x04\b\f\x10\r\"7\n" +
