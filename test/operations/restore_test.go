@@ -1,13 +1,21 @@
 package operations
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/pki"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 	"github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
@@ -32,13 +40,48 @@ func replaceManagers(ctx context.Context, t *testing.T, c *testcluster.Cluster, 
 	return previousDirectory
 }
 
-func restoreManagers(ctx context.Context, t *testing.T, c *testcluster.Cluster, backupPath string) (previousDirectory string) {
+// restoreManagers also deletes every host's copy of the records of lostJobIDs.
+func restoreManagers(ctx context.Context, t *testing.T, c *testcluster.Cluster, backupPath string, lostJobIDs ...string) (previousDirectory string) {
 	t.Helper()
 	return replaceManagers(ctx, t, c, func(name string) {
-		if name != "authority" {
+		if name == "authority" {
+			deleteRecordCopies(ctx, t, c, lostJobIDs)
+		} else {
 			testcluster.Must(c.Run(ctx, "restore", backupPath, "--data-dir", filepath.Join(c.Directory, name), "--authority-dir", filepath.Join(c.Directory, "authority")))(t)
 		}
 	})
+}
+
+func deleteRecordCopies(ctx context.Context, t *testing.T, c *testcluster.Cluster, jobIDs []string) {
+	for index := 0; index < restoreHostCount && len(jobIDs) > 0; index++ {
+		host := fmt.Sprint("host-", index)
+		testcluster.MustSucceed(t, c.KillNode(ctx, host))
+		for _, id := range jobIDs {
+			testcluster.MustSucceed(t, os.RemoveAll(filepath.Join(c.Directory, host, "records", id)))
+		}
+	}
+}
+
+// waitForRecordCopies returns once two hosts have a sealed record of the job for which isCurrent holds.
+func waitForRecordCopies(ctx context.Context, t *testing.T, c *testcluster.Cluster, name string, isCurrent func(*gangpb.Job) bool) {
+	t.Helper()
+	id, authority := testcluster.Must(c.GetStatus(ctx, name))(t).ID, testcluster.Must(pki.LoadAuthority(filepath.Join(c.Directory, "authority")))(t)
+	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "two hosts have the record of job "+name, func() (bool, error) {
+		paths, err := filepath.Glob(filepath.Join(c.Directory, "host-*", "records", id))
+		return len(slices.DeleteFunc(paths, func(path string) bool {
+			encoded, err := os.ReadFile(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return true
+			}
+			stored, record := &gangpb.RecordCopy{}, &statepb.JobRecord{}
+			testcluster.MustSucceed(t, errors.Join(err, proto.Unmarshal(encoded, stored)))
+			testcluster.MustSucceed(t, proto.Unmarshal(testcluster.Must(authority.Unseal("gang job record "+id, stored.GetSealedRecord()))(t), record))
+			if environment := record.GetJob().GetSpec().GetEnvironment(); bytes.Contains(encoded, []byte(environment[len(environment)-1])) {
+				t.Errorf("%s has the job's environment as plain text", path)
+			}
+			return !isCurrent(record.GetJob())
+		})) >= 2, err
+	}))
 }
 
 func countStoringHosts(t *testing.T, c *testcluster.Cluster, jobID string) int {
@@ -63,20 +106,18 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 		t.Fatal("a restore into the directory of a running manager succeeded")
 	}
 
+	checkpointID := uint64(testcluster.Must(c.GetStatus(ctx, "advanced"))(t).Checkpoint.ID)
+	waitForRecordCopies(ctx, t, c, "advanced", func(job *gangpb.Job) bool { return job.GetCheckpoint().GetId() >= checkpointID })
+	waitForRecordCopies(ctx, t, c, "new", func(*gangpb.Job) bool { return true })
+
 	originalDirectory := restoreManagers(ctx, t, c, backupPath)
-	for _, job := range testcluster.Must(c.ListJobs(ctx))(t) {
-		if job.State != "suspended" || job.Name == "new" {
-			t.Errorf("job %s is %s, expected only the backup's jobs, suspended", job.Name, job.State)
-		}
+	jobs := testcluster.Must(c.ListJobs(ctx))(t)
+	if len(jobs) != 3 || jobs[2].Name != "new" || uint64(jobs[1].Checkpoint.ID) < checkpointID || slices.ContainsFunc(jobs, func(job testcluster.Status) bool { return job.State != "suspended" }) {
+		t.Fatalf("jobs are %+v, expected all three, suspended, and job advanced at checkpoint %d or later", jobs, checkpointID)
 	}
-	testcluster.Must(c.Run(ctx, "resume", "unchanged", "advanced"))(t)
-	program.finish(ctx, t, c, "unchanged")
-	// The hosts have released the backup's checkpoint. Either it is still whole, or the job fails.
-	if status := testcluster.Must(c.WaitForStatus(ctx, "advanced", testcluster.Status.HasEnded))(t); status.State == "succeeded" {
-		program.finish(ctx, t, c, "advanced")
-	} else {
-		t.Log(status.Reason)
-		expectSubstring(t, status.Reason, "checkpoint")
+	testcluster.Must(c.Run(ctx, "resume", "unchanged", "advanced", "new"))(t)
+	for _, job := range jobs {
+		program.finish(ctx, t, c, job.Name)
 	}
 
 	// The original managers still find every newer checkpoint.
@@ -86,21 +127,18 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 	program.finish(ctx, t, c, "advanced")
 	program.finish(ctx, t, c, "new")
 
-	// Hosts keep the records of the outputs that nobody has fetched.
 	program.submit(ctx, t, c, "unfetched")
 	program.finish(ctx, t, c, "unfetched")
-	testcluster.Must(c.Run(ctx, "wait", "new"))(t)
-	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "two hosts each keep the records of two jobs", func() (bool, error) {
-		paths, err := filepath.Glob(filepath.Join(c.Directory, "host-*", "outputs", "j*"))
-		return len(paths) == 4, err
-	}))
+	for _, name := range []string{"advanced", "unfetched"} {
+		waitForRecordCopies(ctx, t, c, name, func(job *gangpb.Job) bool {
+			// The record of the undone restore has the Unix time as its incarnation.
+			return job.GetState() == gangpb.JobState_JOB_STATE_SUCCEEDED && job.GetIncarnation() < uint64(job.GetSubmitTime().GetSeconds())
+		})
+	}
 
-	// Only the end of a restore deletes what the backup does not know, and it keeps those outputs.
-	restoreManagers(ctx, t, c, backupPath)
-	testcluster.MustSucceed(t, testcluster.WaitUntil(ctx, "both outputs are recovered", func() (bool, error) {
-		jobs, err := c.ListJobs(ctx)
-		return len(slices.DeleteFunc(jobs, func(job testcluster.Status) bool { return job.State != "succeeded" })) == 2, err
-	}))
+	// Only the end of a restore deletes a job of which no record remains, and it keeps the other outputs.
+	restoreManagers(ctx, t, c, backupPath, newID)
+	testcluster.Must(c.WaitForState(ctx, "unfetched", "succeeded"))(t)
 	if count := countStoringHosts(t, c, newID); count < 2 {
 		t.Fatalf("job %s is stored on %d hosts, expected at least 2", newID, count)
 	}

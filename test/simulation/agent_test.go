@@ -128,7 +128,10 @@ func (a *agent) openSession() {
 	open.send(&a.host.node, t.process, func() {
 		t.apply(func() {
 			var err error
-			if open.id, err = t.core.Connect(a.host.name, report); err != nil {
+			if open.id, err = t.core.Connect(a.host.name, report); status.Code(err) == codes.Aborted {
+				// The leader has not noticed the end of the previous agent.
+				open.isClosed = true
+			} else if err != nil {
 				a.reportViolation("connect %s: %v", a.host.name, err)
 			}
 			t.sessions = append(t.sessions, open)

@@ -7,7 +7,7 @@
 //   - Every other protocol admits only agents.
 //
 // Revoking a certificate closes its connections, accepted or dialed. Its later connections reach only
-// ProtocolGRPC, where each call fails with the reason.
+// ProtocolGRPC, where each call fails with the reason. The expiry of a client's certificate also closes its connections.
 package transport
 
 import (

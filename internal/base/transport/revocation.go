@@ -5,14 +5,16 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/base/pki"
 )
 
-// revocableConn is the socket below a TLS connection. It closes when the peer's certificate is revoked.
+// revocableConn is the socket below a TLS connection. It closes when the peer's certificate is revoked, or if it is a client's, expires.
 type revocableConn struct {
 	*net.TCPConn
 	stopWatching func()
+	expiryTimer  *time.Timer
 }
 
 // watchPeer returns the peer of secure, or an error if it is already revoked. It must be called after
@@ -22,6 +24,10 @@ func (c *revocableConn) watchPeer(secure *tls.Conn, node *pki.Credentials) (pki.
 	if err != nil {
 		return peer, err
 	}
+	// A call is authorized once, and may last for hours. A node renews its certificate and keeps its connections.
+	if peer.Role == pki.RoleUser || peer.Role == pki.RoleAdmin {
+		c.expiryTimer = time.AfterFunc(time.Until(secure.ConnectionState().PeerCertificates[0].NotAfter), func() { _ = c.TCPConn.Close() })
+	}
 	c.stopWatching, err = node.WatchRevocation(peer, func() { _ = c.TCPConn.Close() })
 	return peer, err
 }
@@ -29,6 +35,9 @@ func (c *revocableConn) watchPeer(secure *tls.Conn, node *pki.Credentials) (pki.
 func (c *revocableConn) Close() error {
 	if c.stopWatching != nil {
 		c.stopWatching()
+	}
+	if c.expiryTimer != nil {
+		c.expiryTimer.Stop()
 	}
 	return c.TCPConn.Close()
 }

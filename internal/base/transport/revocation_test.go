@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net"
 	"path/filepath"
@@ -88,4 +89,44 @@ func TestRevocationClosesConnectionsInBothDirections(t *testing.T) {
 			t.Errorf("the revoked %s has a new connection", revokedName)
 		}
 	}
+}
+
+func TestOpenStreamEndsWithTheCredentialsOfItsUser(t *testing.T) {
+	for _, isRevoked := range []bool{true, false} {
+		authority := pkitest.NewAuthority(t)
+		node := startNode(t, authority, pki.RoleManager, "manager-0")
+		var stream gangpb.Cluster_WatchJobClient
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		// A slow machine needs a longer lifetime to open the stream before the expiry.
+		for lifetime := 2 * time.Second; stream == nil && ctx.Err() == nil; lifetime *= 2 {
+			credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleUser, Name: "ada"}, map[bool]time.Duration{true: time.Hour, false: lifetime}[isRevoked])
+			if err == nil {
+				stream = openEndlessStream(ctx, t, node, credentials)
+			}
+		}
+		if stream == nil {
+			t.Fatal("no stream opened")
+		}
+		if isRevoked {
+			node.mux.credentials.Revoke(newRevocation(false, "ada"))
+		}
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("isRevoked %t: the stream ended with %v, expected a closed connection", isRevoked, err)
+		}
+		cancel()
+	}
+}
+
+// openEndlessStream returns nil unless the stream has delivered its first message.
+func openEndlessStream(ctx context.Context, t *testing.T, node *testNode, credentials *pki.Credentials) gangpb.Cluster_WatchJobClient {
+	conn := dialTestLeader(t, credentials, node.getAddress())
+	conn.SetRetryTimeout(time.Second)
+	stream, err := gangpb.NewClusterClient(conn).WatchJob(ctx, &gangpb.JobRequest{Job: endlessJob})
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	if err != nil {
+		return nil
+	}
+	return stream
 }

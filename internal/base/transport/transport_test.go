@@ -22,6 +22,9 @@ func TestMain(m *testing.M) {
 	goleak.VerifyTestMain(m)
 }
 
+// The stream of WatchJob stays open for endlessJob.
+const endlessJob = "endless"
+
 // testNode answers with its own name as the job ID and the caller's name as the owner.
 type testNode struct {
 	gangpb.UnimplementedClusterServer
@@ -43,7 +46,10 @@ func (n *testNode) WatchJob(request *gangpb.JobRequest, stream grpc.ServerStream
 	if err != nil {
 		return err
 	}
-	return stream.Send(job)
+	if err = stream.Send(job); request.GetJob() == endlessJob {
+		<-stream.Context().Done()
+	}
+	return err
 }
 
 func startNode(t *testing.T, authority *pki.Authority, role pki.Role, name string) *testNode {

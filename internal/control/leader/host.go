@@ -34,6 +34,8 @@ type host struct {
 	hasReportedRecords bool
 	// recordVersions is the sum of the session's gangpb.HostReport.RecordVersions.
 	recordVersions map[string]uint64
+	// firstAttemptTimes holds, by instance ID, the uptime at which another agent first tried to connect as this host.
+	firstAttemptTimes map[string]time.Duration
 	// connectedAt is the uptime at which the newest session began.
 	connectedAt time.Duration
 

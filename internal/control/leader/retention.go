@@ -20,6 +20,8 @@ const (
 	// MaxFinishedJobs bounds the finished jobs of each kind, and apart from them the resumable ones, so
 	// that batch jobs displace no output and successes displace no checkpoint.
 	MaxFinishedJobs = 1000
+	// MaxIrreplaceableJobs bounds the finished jobs of one user that no newer ones displace. It refuses further jobs.
+	MaxIrreplaceableJobs = 5000
 	// maxRemovedEventCount keeps a change within one etcd transaction.
 	maxRemovedEventCount = 100
 )
@@ -143,7 +145,7 @@ func (c *Core) expireJobs(include func(*job) bool) {
 			newerCount = newerCounts[owner]
 		}
 		isOld := c.now.Sub(j.GetEndTime().AsTime()) > FinishedJobRetention && c.uptime-j.waitingSince > time.Hour
-		if (isOld || newerCount >= MaxFinishedJobs) && c.findDependent(j) == nil {
+		if (isOld || newerCount >= MaxFinishedJobs && !j.isIrreplaceable()) && c.findDependent(j) == nil {
 			c.expireJob(j)
 		}
 	}
@@ -152,6 +154,25 @@ func (c *Core) expireJobs(include func(*job) bool) {
 // hasSavedWork reports whether the finished job has work that no client is known to have a copy of.
 func (j *job) hasSavedWork() bool {
 	return j.GetCheckpoint().GetId() > 0 && (j.isResumable() || j.GetState() == stateCanceled)
+}
+
+// isIrreplaceable reports whether the finished job has a cut from which it can continue, or output that nobody has fetched.
+func (j *job) isIrreplaceable() bool {
+	return j.isResumable() && len(j.getResumePoint().GetRanks()) > 0 || j.AwaitsFetch()
+}
+
+// checkIrreplaceableJobs refuses a new job of owner, who has MaxIrreplaceableJobs that only expire by age.
+func (c *Core) checkIrreplaceableJobs(owner string) error {
+	count := 0
+	for _, j := range c.jobs {
+		if j.GetOwner().GetName() == owner && j.mayExpire() && j.isIrreplaceable() {
+			count++
+		}
+	}
+	if count >= MaxIrreplaceableJobs {
+		return status.Errorf(codes.ResourceExhausted, "%s has %d failed or canceled jobs with a checkpoint or unfetched output, and the limit is %d; `gang remove` some", owner, count, MaxIrreplaceableJobs)
+	}
+	return nil
 }
 
 // expireJob records an event if the job has saved work.

@@ -43,8 +43,8 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		}
 		return 0, status.Errorf(codes.FailedPrecondition, "the leader refuses host %s: %v", name, err)
 	}
-	if h != nil && h.session != 0 && !h.isDown() && report.GetIssueTimeNanoseconds() < h.issueTimeNanoseconds {
-		return 0, status.Errorf(codes.FailedPrecondition, "another agent has connected as host %s; stop one of the two", name)
+	if err := c.refuseSecondAgent(h, report); err != nil {
+		return 0, err
 	}
 	if h == nil {
 		h = c.addHost(&statepb.HostRecord{Description: description, Down: true})
@@ -71,6 +71,7 @@ func (c *Core) applyDescription(h *host, description *gangpb.HostDescription) {
 			c.recordNewInstance(h)
 		}
 		c.requireVerifications(h.name)
+		h.firstAttemptTimes = nil
 		// The silence before a new process is no sign of overload.
 		h.liveness.reportedAt = c.uptime
 	}

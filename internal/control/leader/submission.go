@@ -51,6 +51,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	if err := c.resolveDependencies(caller, spec); err != nil {
 		return nil, err
 	}
+	if err := c.checkIrreplaceableJobs(caller.Name); err != nil {
+		return nil, err
+	}
 	if activeCount >= MaxActiveJobs {
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has reached its limit of %d jobs that are unfinished or have unfetched output; fetch or remove some", MaxActiveJobs)
 	}

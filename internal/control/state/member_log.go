@@ -30,21 +30,41 @@ var errNoRaftLeader = errors.New("no other manager is the Raft leader")
 type acknowledgedIndexes map[string]uint64
 
 // getAcknowledgedIndexes returns nil unless server is the Raft leader. etcd exports them only through expvar.
-func getAcknowledgedIndexes(server *etcdserver.EtcdServer) acknowledgedIndexes {
+//
+// An election resets them to 0, which by itself says nothing about a member's log. So they count only after a
+// linearizable read, which needs a commit in the leader's term. If a member's index is then still 0, a quorum
+// of the others has every committed entry, and no entry depends on that member's log.
+func getAcknowledgedIndexes(ctx context.Context, server *etcdserver.EtcdServer) acknowledgedIndexes {
+	initial := readRaftStatus()
 	if server.Leader() != server.MemberID() {
 		return nil
 	}
-	var status struct {
-		ID       string
-		Progress map[string]struct{ Match uint64 }
+	if _, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(versionKey)}); err != nil {
+		return nil
 	}
-	indexes := acknowledgedIndexes{}
-	if json.Unmarshal([]byte(expvar.Get("raft.status").String()), &status) == nil && status.ID == server.MemberID().String() {
-		for id, progress := range status.Progress {
-			indexes[id] = progress.Match
-		}
+	status, indexes := readRaftStatus(), acknowledgedIndexes{}
+	// Only a leader's status has the progress of members.
+	if status.ID != server.MemberID().String() || status.Term != initial.Term || len(status.Progress) == 0 {
+		return nil
+	}
+	for id, progress := range status.Progress {
+		indexes[id] = progress.Match
 	}
 	return indexes
+}
+
+type raftStatus struct {
+	ID       string
+	Term     uint64
+	Progress map[string]struct{ Match uint64 }
+}
+
+// readRaftStatus returns that of the process's newest member, or the zero value if it is unreadable.
+func readRaftStatus() (status raftStatus) {
+	if json.Unmarshal([]byte(expvar.Get("raft.status").String()), &status) != nil {
+		return raftStatus{}
+	}
+	return status
 }
 
 func (e *embedded) getStartingPath() string {

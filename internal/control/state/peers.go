@@ -146,7 +146,7 @@ func (p *peerService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case member == nil:
 		http.Error(w, "the etcd member is not running", http.StatusServiceUnavailable)
 	case r.URL.Path == indexesPath:
-		_ = json.NewEncoder(w).Encode(getAcknowledgedIndexes(member.server))
+		_ = json.NewEncoder(w).Encode(getAcknowledgedIndexes(r.Context(), member.server))
 	case r.URL.Path == digestPath:
 		revision, _ := strconv.ParseInt(r.URL.Query().Get("revision"), 10, 64)
 		// An empty reply is no answer.

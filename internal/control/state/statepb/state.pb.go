@@ -398,8 +398,10 @@ type HostRecord struct {
 	Drain       Drain                   `protobuf:"varint,3,opt,name=drain,enum=gang.state.v1.Drain" json:"drain,omitempty"`
 	// The host's disk may have changed unobserved, and not all of its copies have been verified since.
 	NeedsVerification bool `protobuf:"varint,20,opt,name=needs_verification,json=needsVerification" json:"needs_verification,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The instance IDs of agents that ran beside the described one, with the same credentials. The newest is first.
+	DuplicateInstanceIds []string `protobuf:"bytes,21,rep,name=duplicate_instance_ids,json=duplicateInstanceIds" json:"duplicate_instance_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostRecord) Reset() {
@@ -458,6 +460,13 @@ func (x *HostRecord) GetNeedsVerification() bool {
 		return x.NeedsVerification
 	}
 	return false
+}
+
+func (x *HostRecord) GetDuplicateInstanceIds() []string {
+	if x != nil {
+		return x.DuplicateInstanceIds
+	}
+	return nil
 }
 
 // JobRecord is a job and the leader's private state for it.
@@ -963,13 +972,14 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
 	"revocation\x12'\n" +
-	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\"\xb7\x01\n" +
+	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\"\xed\x01\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
 	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\x12-\n" +
-	"\x12needs_verification\x18\x14 \x01(\bR\x11needsVerification\"\xd4\n" +
+	"\x12needs_verification\x18\x14 \x01(\bR\x11needsVerification\x124\n" +
+	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\"\xd4\n" +
 	"\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
