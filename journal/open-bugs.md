@@ -10,7 +10,6 @@ The README's known issues give each trigger, effect and test. K numbers are thos
 | file-beside-input-stays-old | [Mounting the file's directory](bug-mounted-file-stays-old-after-replacement.md) would hide the private `$HOME` or `/tmp` there |
 | unhashed-host-file-differs-after-resume (K12) | [The bound was raised](bug-large-host-file-differs-after-resume.md), so the first reproducer passes. The cause remains |
 | Read-only links, and refused patterns | Regressions of the fixes of relinked-directory-keeps-old-target and pattern-matches-only-mounted-files. Those stay, because the old bugs silently gave wrong data |
-| old-manager-disk-answers-clients (K4) | [Refusing calls until a host connects](bug-stale-host-validates-old-manager-disk.md) would lock the operator out. Rejected on paper |
 | blocked-vfork-fails-job, named pipes between VMs (K28) | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
 
 ## Not tried

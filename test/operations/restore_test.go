@@ -106,13 +106,13 @@ func TestRestoreOfAnOlderBackup(t *testing.T) {
 		t.Fatal("a restore into the directory of a running manager succeeded")
 	}
 
-	checkpointID := uint64(testcluster.Must(c.GetStatus(ctx, "advanced"))(t).Checkpoint.ID)
+	checkpointID := testcluster.Must(c.GetStatus(ctx, "advanced"))(t).Checkpoint.ID
 	waitForRecordCopies(ctx, t, c, "advanced", func(job *gangpb.Job) bool { return job.GetCheckpoint().GetId() >= checkpointID })
 	waitForRecordCopies(ctx, t, c, "new", func(*gangpb.Job) bool { return true })
 
 	originalDirectory := restoreManagers(ctx, t, c, backupPath)
 	jobs := testcluster.Must(c.ListJobs(ctx))(t)
-	if len(jobs) != 3 || jobs[2].Name != "new" || uint64(jobs[1].Checkpoint.ID) < checkpointID || slices.ContainsFunc(jobs, func(job testcluster.Status) bool { return job.State != "suspended" }) {
+	if len(jobs) != 3 || jobs[2].Name != "new" || jobs[1].Checkpoint.ID < checkpointID || slices.ContainsFunc(jobs, func(job testcluster.Status) bool { return job.State != "suspended" }) {
 		t.Fatalf("jobs are %+v, expected all three, suspended, and job advanced at checkpoint %d or later", jobs, checkpointID)
 	}
 	testcluster.Must(c.Run(ctx, "resume", "unchanged", "advanced", "new"))(t)
