@@ -16,9 +16,18 @@ func TestSetUpCallsAreNotInterrupted(t *testing.T) {
 // A static helper runs beside each rank, and answers at each step whether its CPU clocks have gone back.
 func TestStaticProgramKeepsCPUTime(t *testing.T) {
 	t.Parallel()
+	compareStaticHelperWithMpirun(t, "static_clocks.c")
+}
+
+func TestSignalsInterruptOnlyWaitingCallsOfStaticProgram(t *testing.T) {
+	t.Parallel()
+	compareStaticHelperWithMpirun(t, "static_signals.c")
+}
+
+func compareStaticHelperWithMpirun(t *testing.T, source string) {
 	mpi := mpitest.FindMPICH(t)
 	helper := filepath.Join(t.TempDir(), "helper")
-	if output, err := exec.Command("cc", "-static", "-o", helper, "testdata/static_clocks.c").CombinedOutput(); err != nil {
+	if output, err := exec.Command("cc", "-static", "-pthread", "-o", helper, "testdata/"+source).CombinedOutput(); err != nil {
 		t.Fatalf("compile the helper: %v\n%s", err, output)
 	}
 	s := newScenario(t, mpi, "helper_client.c")

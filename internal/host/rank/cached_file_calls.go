@@ -56,3 +56,10 @@ func (r *Rank) prepareCachedFileCall(call vnet.DelegatedCall) {
 		call.RunNatively()
 	}
 }
+
+// correctOffset implements jobfs.MountConfig.CorrectOffset.
+func (r *Rank) correctOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func()) {
+	if machine := r.waitForMachine(); machine != nil {
+		machine.CorrectOffset(threadID, descriptor, assumedOffset, trueOffset, reply)
+	}
+}

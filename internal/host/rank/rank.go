@@ -72,6 +72,8 @@ type Rank struct {
 	// unsupportedCount counts the captures in a row that found state that cannot be saved.
 	unsupportedCount int
 
+	// started is closed once machine is set.
+	started chan struct{}
 	// exited is closed once the VM has ended and its output is flushed, or it is disconnected.
 	exited chan struct{}
 
@@ -86,7 +88,7 @@ type Rank struct {
 
 // AddRank implements worker.Group.
 func (g *group) AddRank(ctx context.Context, index int, isRestored bool) (worker.Rank, error) {
-	r := &Rank{group: g, index: index, exited: make(chan struct{})}
+	r := &Rank{group: g, index: index, started: make(chan struct{}), exited: make(chan struct{})}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if err := r.acquireResources(ctx, isRestored); err != nil {
 		r.Close()
@@ -119,7 +121,7 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 		return err
 	}
 	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
-	mountConfig.ReportsMappings = r.hasOtherVMs()
+	mountConfig.ReportsMappings, mountConfig.CorrectOffset = r.hasOtherVMs(), r.correctOffset
 	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
 	config.HostEntries = vnet.FormatHostEntries(r.getSpec().CountRanks(), r.getSpec().GetVMSize(), r.index)
-	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = vnet.NotifiedSyscalls, true, r.members[0].slot.Attach
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = listNotifiedSyscalls(), true, r.members[0].slot.Attach
 	config.NotifiesExclusiveLocks, config.NotifiesCachedFileCalls = r.hasOtherVMs(), r.hasOtherVMs()
 	config.TemporaryBytes *= uint64(len(r.members))
 	config.OnMemberExit = r.recordMemberExit

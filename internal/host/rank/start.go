@@ -6,8 +6,6 @@ import (
 	"maps"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
@@ -104,10 +102,7 @@ func (r *Rank) launch(ctx context.Context) (err error) {
 		commands = append(commands, r.buildCommand(m))
 	}
 	r.endpoint = r.group.network.AddEndpoint(r.index)
-	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
-	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
-	r.endpoint.SetSocketResolver(r.findPMISocket)
-	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
+	r.delegateSyscalls()
 	var machine *vm.VM
 	if r.isShared() {
 		machine, err = vm.LaunchMembers(ctx, r.vmConfig, commands, guest.BuildEnvironment(0), r.endpoint.Serve)
@@ -153,10 +148,7 @@ func (r *Rank) finishRestore(ctx context.Context, operation uint64) (err error) 
 	}
 	restoration := r.restoration
 	r.endpoint.Delegate(vm.ListTranslatedSyscalls(), func(call vnet.DelegatedCall) { restoration.ServeTranslatedSyscall(call) })
-	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
-	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
-	r.endpoint.SetSocketResolver(r.findPMISocket)
-	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
+	r.delegateSyscalls()
 	r.endpoint.Serve(r.restoration.GetListener())
 	r.endpoint.SetGuestPID(r.restoration.GetPID())
 	return r.endpoint.ReconnectAndInstall(ctx, operation, func(sockets map[uint64]*os.File) error {
@@ -219,6 +211,7 @@ func (r *Rank) attachMachine(machine *vm.VM) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.machine = machine
+	close(r.started)
 	r.tasks.Go(func() { r.waitForExit(machine) })
 	for _, m := range r.members {
 		if pid := m.pid; m.status == nil {

@@ -2,7 +2,6 @@ package vm
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,8 +11,7 @@ import (
 )
 
 const (
-	guestLibraryName = "libgang.so"
-	clockTick        = 10 * time.Millisecond
+	clockTick = 10 * time.Millisecond
 	// The fields of a clock ID from clock_getcpuclockid or pthread_getcpuclockid.
 	clockTypeMask, clockTypeScheduler, clockThreadBit, clockIDShift = 3, 2, 4, 3
 )
@@ -37,10 +35,8 @@ func (r *Restoration) ServeTranslatedSyscall(call fileview.Call) {
 // which would add it itself.
 func (vm *VM) serveCPUTimeCall(call fileview.Call) {
 	threadID, number, arguments := call.GetRequest()
-	mappings, mappingError := procfs.ReadMappings(threadID)
-	status, statusError := procfs.ReadStatus(threadID)
-	hasLibrary := slices.ContainsFunc(mappings, func(mapping procfs.Mapping) bool { return strings.Contains(mapping.Path, guestLibraryName) })
-	if mappingError != nil || statusError != nil || hasLibrary {
+	status, err := procfs.ReadStatus(threadID)
+	if err != nil || !lacksGuestLibrary(threadID) {
 		call.RunNatively()
 		return
 	}
@@ -54,7 +50,7 @@ func (vm *VM) serveCPUTimeCall(call fileview.Call) {
 			return unix.Access(procfs.FormatPath(threadID, "root"+procfs.FormatPath(int(pid), "")), unix.F_OK) == nil
 		})
 	}
-	vm.view.RunAndUpdate(call, func() {
+	vm.runAndUpdate(call, func() {
 		switch first := int32(arguments[0]); {
 		case number == unix.SYS_GETRUSAGE:
 			earlier := getTime(int(first), 0)

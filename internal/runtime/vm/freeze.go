@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/proctree"
-	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
@@ -49,13 +48,12 @@ func (vm *VM) Freeze(ctx context.Context) (*Frozen, error) {
 }
 
 func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
-	tracer, err := vm.startTracer()
+	tracer, err := vm.beginFreeze()
 	if err != nil {
 		return nil, err
 	}
 	f := &freezer{vm: vm, tracer: tracer, threads: map[int]*ptrace.Thread{}, vdsos: map[int]ptrace.VDSO{}, waits: map[int]ptrace.Wait{}}
 	err = tracer.Do(func() error {
-		defer func() { vm.previousTracerTID = unix.Gettid() }()
 		if err := f.stopTree(ctx); err != nil {
 			return errors.Join(err, f.abort())
 		}
@@ -63,7 +61,7 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 		return nil
 	})
 	if err != nil {
-		vm.closeTracer()
+		vm.isFrozen.Store(false)
 		if errors.Is(err, ptrace.ErrClosed) {
 			err = ErrExited
 		}
@@ -75,16 +73,13 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 	return &Frozen{vm: vm, tracer: tracer, processes: f.processes}, nil
 }
 
-func (vm *VM) startTracer() (*ptrace.Tracer, error) {
-	vm.mu.Lock()
-	defer vm.mu.Unlock()
+func (vm *VM) beginFreeze() (*ptrace.Tracer, error) {
 	switch {
 	case vm.hasExited():
 		return nil, ErrExited
-	case vm.tracer != nil:
+	case vm.isFrozen.Swap(true):
 		return nil, errors.New("freeze: the VM is already frozen")
 	}
-	vm.tracer = ptrace.NewTracer()
 	return vm.tracer, nil
 }
 
@@ -226,20 +221,10 @@ func (f *freezer) visitProcess(pid int, parentPID int32) error {
 	return f.visitProcesses(children, p.getGuestPID())
 }
 
-// seizeThread attaches to a thread unless it is exiting.
-func (f *freezer) seizeThread(pid, tid int) error {
+// seizeThread attaches to a thread unless it is exiting. It tries several times. A failure may concern a
+// tracer that has detached since, or a thread whose ID execve has given to another.
+func (f *freezer) seizeThread(pid, tid int) (seizeError error) {
 	delete(f.threads, tid)
-	err := f.vm.view.GuardAttach(tid, func() error { return f.attachThread(pid, tid) })
-	if errors.Is(err, fileview.ErrThreadBusy) {
-		f.isUnstable = true
-		return nil
-	}
-	return err
-}
-
-// attachThread tries several times. A failure may concern a tracer that has detached since, or a thread
-// whose ID execve has given to another.
-func (f *freezer) attachThread(pid, tid int) (seizeError error) {
 	const maxAttemptCount = 4
 	for range maxAttemptCount {
 		var thread *ptrace.Thread
@@ -251,8 +236,9 @@ func (f *freezer) attachThread(pid, tid int) (seizeError error) {
 		switch {
 		case err != nil:
 			return err
-		case status.TracerTID != 0 && (status.TracerTID == f.vm.previousTracerTID || f.vm.config.Watchdog.ReleaseTracees(status.TracerTID)):
-			return fileview.ErrThreadBusy
+		case f.vm.config.Watchdog.ReleaseTracees(status.TracerTID):
+			f.isUnstable = true
+			return nil
 		case status.IsZombie || status.TracerTID == unix.Gettid():
 			return nil
 		case status.TracerTID == 0:
@@ -288,13 +274,12 @@ func (f *freezer) normalizeSeized() error {
 	return nil
 }
 
-// abort resumes the threads that have stopped. The end of the tracer releases the others.
+// abort resumes the threads, of which some may not have stopped.
 func (f *freezer) abort() error {
 	var errs []error
 	for tid, thread := range f.threads {
 		errs = append(errs, thread.Resume(f.vdsos[tid]))
 	}
-	f.tracer.WaitForKilledThreads()
 	for tid, wait := range f.vm.waits {
 		if _, found := f.waits[tid]; !found {
 			f.waits[tid] = wait

@@ -155,13 +155,12 @@ func (f *Frozen) resumeLocked() error {
 				errs = append(errs, thread.Resume(p.vdso))
 			}
 		}
-		f.tracer.WaitForKilledThreads()
 		return errors.Join(errs...)
 	})
 	if errors.Is(err, ptrace.ErrClosed) {
 		return fmt.Errorf("resume: %w", ErrExited)
 	}
-	f.vm.closeTracer()
+	f.vm.isFrozen.Store(false)
 	if err != nil {
 		return fmt.Errorf("resume: %w", err)
 	}

@@ -170,10 +170,7 @@ func visitMappings(pid int, visit func([]memory.Mapping)) error {
 func (vm *VM) runWhileFrozen(ctx context.Context, function func() error) error {
 	vm.freezeMu.Lock()
 	defer vm.freezeMu.Unlock()
-	vm.mu.Lock()
-	isFrozen := vm.tracer != nil
-	vm.mu.Unlock()
-	if isFrozen {
+	if vm.isFrozen.Load() {
 		return function()
 	}
 	if vm.config.BeginFreeze != nil {

@@ -76,7 +76,7 @@ func PrepareRestore(ctx context.Context, config Config) (*Restoration, error) {
 		return nil, err
 	}
 	r := &Restoration{vm: newVM(config, box), root: -1, sender: -1, substitutes: map[uint64]*hostfile.File{}}
-	r.tracer, _ = r.vm.startTracer() // A new VM is neither frozen nor exited.
+	r.tracer, _ = r.vm.beginFreeze() // A new VM is neither frozen nor exited.
 	go r.vm.releaseAfterExit()
 	if err := r.runStep(ctx, "start the restorer", func() error { return r.startMainRestorer(ctx) }); err != nil {
 		r.Close()
@@ -299,6 +299,9 @@ func (r *Restoration) Finish(ctx context.Context, files map[FileID]*os.File) (*V
 	frozen := &Frozen{vm: r.vm, tracer: r.tracer}
 	for _, p := range r.restorers {
 		frozen.processes = append(frozen.processes, p.process)
+	}
+	if err := r.tracer.Do(frozen.superviseRestoredProcesses); err != nil {
+		return nil, nil, fmt.Errorf("finish the restore: %w", ErrExited)
 	}
 	if r.hasEnded.Swap(true) {
 		return nil, nil, fmt.Errorf("finish the restore: %w", ErrExited)

@@ -129,11 +129,9 @@ type VM struct {
 	earlierCPUTimes    []CPUTime       // set by the restore, under mu
 	restoredSessions   map[int32]int32 // likewise; by guest TID
 
-	// Only the thread of the current tracer accesses these.
-	waits map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID
-	// previousTracerTID keeps the threads that never stopped attached, until it has exited.
-	previousTracerTID int
-	externalIDs       map[FileID]bool // the files that are known to be external
+	// Only the tracer's thread accesses these.
+	waits       map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID
+	externalIDs map[FileID]bool     // the files that are known to be external
 
 	diagnostics socketDiagnostics
 	view        fileview.View
@@ -153,8 +151,10 @@ type VM struct {
 
 	freezeMu sync.Mutex // held while the VM changes between running and frozen
 
-	mu     sync.Mutex
-	tracer *ptrace.Tracer // set while the VM is frozen
+	isFrozen atomic.Bool
+	tracer   *ptrace.Tracer
+
+	mu sync.Mutex
 }
 
 // Launch starts command in a new sandbox. onListener, which may be nil, receives the seccomp
@@ -186,12 +186,14 @@ func launch(ctx context.Context, config Config, onListener func(*os.File), run f
 
 func newVM(config Config, box *sandbox.Sandbox) *VM {
 	config.Watchdog.AddSandbox(box.GetInitPID())
-	return &VM{
-		view:   fileview.View{ReleaseTracees: config.Watchdog.ReleaseTracees},
+	vm := &VM{
+		tracer: ptrace.NewTracer(),
 		config: config, sandbox: box, paths: newPathClassifier(config).addJobRoots(config), exited: make(chan struct{}),
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}
+	vm.view.RunAndUpdate = vm.runAndUpdate
+	return vm
 }
 
 func (vm *VM) run(ctx context.Context, command sandbox.Command) (err error) {
@@ -224,7 +226,7 @@ func (vm *VM) releaseAfterExit() {
 	vm.sandbox.Wait()
 	vm.config.Watchdog.RemoveSandbox(vm.sandbox.GetInitPID())
 	close(vm.exited)
-	vm.closeTracer()
+	vm.tracer.Close()
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
 	vm.closeTrackers(func(int32) bool { return true })
@@ -237,15 +239,6 @@ func (vm *VM) hasExited() bool {
 		return true
 	default:
 		return false
-	}
-}
-
-func (vm *VM) closeTracer() {
-	vm.mu.Lock()
-	defer vm.mu.Unlock()
-	if vm.tracer != nil {
-		vm.tracer.Close()
-		vm.tracer = nil
 	}
 }
 
@@ -270,13 +263,13 @@ func (vm *VM) recordJobControl(signal syscall.Signal) {
 // Kill kills the VM, frozen or not, and returns once every process is gone.
 func (vm *VM) Kill() {
 	vm.sandbox.BeginKill() // The init must not see the end of the guest, and save its files.
-	vm.closeTracer()
+	vm.tracer.Close()
 	vm.sandbox.Wait()
 }
 
 // Stop is Kill for a VM whose results are kept: it saves the files of the home directory.
 func (vm *VM) Stop() {
-	vm.closeTracer()
+	vm.tracer.Close()
 	vm.sandbox.Stop()
 }
 

@@ -35,6 +35,9 @@ type MountConfig struct {
 	RunsDuringCuts bool
 	// ReportsMappings means that the user calls PrepareMapping. Otherwise any read into the page cache counts as a mapping.
 	ReportsMappings bool
+	// CorrectOffset, if set, calls reply, which answers an append. The kernel then sets the offset of the thread's
+	// descriptor to assumedOffset, and CorrectOffset must change it to trueOffset before the thread continues.
+	CorrectOffset func(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func())
 }
 
 // Mount is one rank's view of the job directory.

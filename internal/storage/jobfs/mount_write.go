@@ -159,11 +159,17 @@ func (m *Mount) replyWrite(request fusedev.Request, input fuse.WriteIn, offset u
 		fusedev.Reply(request, &fuse.WriteOut{Size: input.Size})
 	default:
 		go func() {
-			if call := request.ReadSystemCall(); call.Arguments[5] == appendReportMark^call.Arguments[1] {
-				m.device.WriteCallerWord(call, call.Arguments[4], end)
-			}
 			m.device.RaiseFileSize(request.NodeId, end)
-			fusedev.Reply(request, &fuse.WriteOut{Size: input.Size})
+			reply := func() { fusedev.Reply(request, &fuse.WriteOut{Size: input.Size}) }
+			switch call := request.ReadSystemCall(); {
+			case call.Arguments[5] == appendReportMark^call.Arguments[1]:
+				m.device.WriteCallerWord(call, call.Arguments[4], end)
+				reply()
+			case call.UsesDescriptorOffset() && m.config.CorrectOffset != nil:
+				m.config.CorrectOffset(int(request.Pid), int(int32(call.Arguments[0])), input.Offset+uint64(input.Size), end, reply)
+			default:
+				reply()
+			}
 		}()
 	}
 }

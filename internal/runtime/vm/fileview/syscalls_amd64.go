@@ -12,12 +12,6 @@ var (
 	directorySyscalls = []int{unix.SYS_GETDENTS, unix.SYS_GETDENTS64}
 )
 
-// hasSucceeded reports whether the system call from which a traced thread is returning gave no error.
-func hasSucceeded(threadID int) bool {
-	var registers unix.PtraceRegs
-	return unix.PtraceGetRegs(threadID, &registers) == nil && int64(registers.Rax) >= 0
-}
-
 // appendRecord appends a struct linux_dirent64, or a struct linux_dirent if number is that of getdents.
 func appendRecord(buffer []byte, number int, entry record) []byte {
 	length := getRecordLength(entry.name)

@@ -34,8 +34,8 @@ type Call interface {
 
 // View is one guest's view of its files. The zero value translates nothing. It is safe for concurrent use.
 type View struct {
-	// ReleaseTracees, if set, reports whether a tracer of another process is about to detach from its tracees.
-	ReleaseTracees func(tracerTID int) bool
+	// RunAndUpdate lets the thread make call itself, and runs update after a success, before the thread continues.
+	RunAndUpdate func(call Call, update func())
 
 	table atomic.Pointer[Table]
 
@@ -43,9 +43,6 @@ type View struct {
 	// listings holds the directories whose offsets come from an earlier file system, by native key.
 	listings      map[Key]*listing
 	nativeDevices []uint64
-
-	attachMu sync.Mutex
-	attached map[int]bool // the threads that Serve traces
 }
 
 // ListSyscalls returns the numbers of the system calls that Serve handles.

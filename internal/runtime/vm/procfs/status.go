@@ -21,7 +21,7 @@ type Status struct {
 	SeccompFilterCount int
 	HasShadowStack     bool
 	// PendingSignals includes those of the process.
-	PendingSignals, IgnoredSignals uint64
+	PendingSignals, IgnoredSignals, CaughtSignals, BlockedSignals uint64
 }
 
 // ReadStatus returns the status of a thread.
@@ -59,6 +59,10 @@ func parseStatus(text string) (Status, error) {
 			status.PendingSignals |= parser.parseUnsigned(value, 16)
 		case "SigIgn":
 			status.IgnoredSignals = parser.parseUnsigned(value, 16)
+		case "SigCgt":
+			status.CaughtSignals = parser.parseUnsigned(value, 16)
+		case "SigBlk":
+			status.BlockedSignals = parser.parseUnsigned(value, 16)
 		case "x86_Thread_features":
 			status.HasShadowStack = strings.Contains(value, "shstk")
 		}

@@ -222,11 +222,24 @@ func (t *Thread) RunOne(vdso VDSO, operation string, number uint64, arguments ..
 	if err != nil {
 		return err
 	}
+	if err := t.runAt(address, call, 0); err != nil {
+		return err
+	}
+	return call.GetError()
+}
+
+// runAt runs call with the instruction at address, and sets its result. signal, unless it is 0, is the one that the
+// thread has stopped for.
+func (t *Thread) runAt(address uint64, call *Call, signal unix.Signal) error {
 	if err := t.setRegisters(t.buildCallRegisters(address, call)); err != nil {
 		return err
 	}
-	for stopCount := 0; stopCount < 2; { // at the entry and at the exit of the call
-		if err := t.continueToEvent(unix.PTRACE_SYSCALL); err != nil {
+	for stopCount := 0; stopCount < 2; signal = 0 { // at the entry and at the exit of the call
+		t.hasEvent = false
+		if err := unix.PtraceSyscall(t.TID, int(signal)); err != nil && !t.hasExited {
+			return fmt.Errorf("run a system call in thread %d: %w", t.TID, err)
+		}
+		if err := t.waitForEvent(); err != nil {
 			return err
 		}
 		if t.isInSyscallStop() {
@@ -238,11 +251,8 @@ func (t *Thread) RunOne(vdso VDSO, operation string, number uint64, arguments ..
 		}
 	}
 	registers, err := t.getRegisters()
-	if err != nil {
-		return err
-	}
 	call.Result = getSyscallResult(&registers)
-	return call.GetError()
+	return err
 }
 
 // MapWorkArea creates the work area of the thread's process.

@@ -108,6 +108,7 @@ func (w Wait) getRemainingTimeout() time.Duration { return max(w.deadline-readCl
 // Normalize prepares a thread that has just stopped for injection and for GetCPUState. previous is
 // what it returned at the thread's previous stop, or the zero value.
 func (t *Thread) Normalize(vdso VDSO, previous Wait) (Wait, error) {
+	previous, t.wait = cmp.Or(t.wait, previous), Wait{} // A supervised thread has stops of which the caller does not know.
 	if err := t.abortCriticalSection(); err != nil {
 		return Wait{}, err
 	}

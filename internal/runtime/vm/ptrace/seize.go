@@ -20,12 +20,21 @@ const (
 	killedThreadTimeout = 5 * time.Second
 )
 
-// Seize attaches to thread tid of process pid, and asks it to stop.
+// Seize attaches to thread tid of process pid, and asks it to stop. That request lasts until Thread.Resume.
 func (t *Tracer) Seize(pid, tid int) (*Thread, error) {
-	if thread := t.threads[tid]; thread != nil && thread.hasEvent && !thread.isHeld && !thread.hasExited {
-		return thread, nil // It was seized under the ID that it had before execve.
+	thread, err := t.interruptThread(pid, tid)
+	if err == nil {
+		thread.isRequested = true
 	}
-	stopReaping := t.startReaping()
+	return thread, err
+}
+
+func (t *Tracer) interruptThread(pid, tid int) (*Thread, error) {
+	// The thread may be supervised, or have been seized under the ID that it had before execve.
+	if thread := t.threads[tid]; thread != nil && !thread.isHeld && !thread.hasExited && (thread.hasEvent || unix.PtraceInterrupt(tid) == nil) {
+		return thread, nil
+	}
+	stopReaping := t.startReaping(pid)
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(tid), 0, unix.PTRACE_O_TRACEEXEC, 0, 0)
 	if stopReaping(); errno != 0 {
 		return nil, fmt.Errorf("attach to thread %d: %w", tid, errno)
@@ -38,13 +47,13 @@ func (t *Tracer) Seize(pid, tid int) (*Thread, error) {
 	return thread, nil
 }
 
-// startReaping reaps killed threads from another thread of this process, while the tracer's is blocked.
-func (t *Tracer) startReaping() (stop func()) {
+// startReaping reaps the killed threads of pid from another thread of this process, while the tracer's is blocked.
+func (t *Tracer) startReaping(pid int) (stop func()) {
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(blockedSeizeInterval, func() {
 		defer close(stopped)
 		for {
-			t.reapKilledThreads()
+			t.reapKilledThreads(pid)
 			select {
 			case <-stopping:
 				return
@@ -59,13 +68,16 @@ func (t *Tracer) startReaping() (stop func()) {
 	}
 }
 
-func (t *Tracer) reapKilledThreads() {
-	for tid, thread := range t.threads {
+// reapKilledThreads lists the threads, because the kernel may have attached some that have had no event.
+func (t *Tracer) reapKilledThreads(pid int) {
+	tids, _ := procfs.ListThreads(pid)
+	for _, tid := range tids {
 		if status, _ := procfs.ReadStatus(tid); !status.IsZombie || status.PID == tid {
 			continue
 		}
-		if reaped, _ := unix.Wait4(tid, &thread.event, unix.WALL|unix.WNOHANG, nil); reaped == tid {
-			thread.hasExited = true
+		var event unix.WaitStatus
+		if reaped, _ := unix.Wait4(tid, &event, unix.WALL|unix.WNOHANG, nil); reaped == tid && t.threads[tid] != nil {
+			t.threads[tid].event, t.threads[tid].hasExited = event, true
 			delete(t.threads, tid)
 		}
 	}

@@ -32,6 +32,12 @@ type Thread struct {
 	hasExited      bool
 	diesWithTracer bool // PTRACE_O_EXITKILL applies
 	hasStopPending bool // SIGSTOP is sent when the thread resumes
+	isRequested    bool // the caller of Seize handles its next stop
+	isSupervised   bool
+	isResuming     bool // its next stop is the one that Resume has requested
+	hasTriedLock   bool // tryLock has failed for the signal that is delivered next
+	// correct is the pending function of Intercept.
+	correct func(*Thread)
 }
 
 func (t *Thread) request(request int, address uintptr, data unsafe.Pointer) (int, error) {
@@ -51,7 +57,7 @@ func (t *Thread) hold() error {
 	if err := unix.PtraceSetOptions(t.TID, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL); err != nil {
 		return fmt.Errorf("set options of thread %d: %w", t.TID, err)
 	}
-	t.diesWithTracer = true
+	t.diesWithTracer, t.isResuming = true, false
 	var err error
 	if t.registers, err = t.getRegisters(); err != nil {
 		return err
@@ -110,10 +116,8 @@ func (t *Thread) startRunning(request int) error {
 }
 
 func (t *Thread) waitForEvent() error {
-	for !t.hasEvent && !t.hasExited {
-		if _, err := t.tracer.receiveEvent(0); err != nil {
-			return err
-		}
+	if err := t.tracer.waitUntil(func() bool { return t.hasEvent || t.hasExited }); err != nil {
+		return err
 	}
 	if t.hasExited {
 		return fmt.Errorf("thread %d has wait status %#x: %w", t.TID, t.event, ErrThreadExited)
@@ -121,25 +125,36 @@ func (t *Thread) waitForEvent() error {
 	return nil
 }
 
-// Resume reinstates the registers and the signal mask, and detaches. vdso is the thread's vDSO.
-// Resuming a thread that has exited does nothing.
+// Resume reinstates the registers and the signal mask, and detaches unless the thread is supervised. vdso is the
+// thread's vDSO. A thread that has not stopped yet continues once it does. One that cannot be resumed is killed.
 func (t *Thread) Resume(vdso VDSO) error {
-	if !t.isHeld || t.hasExited {
+	if t.isRequested = false; !t.isHeld || t.hasExited {
+		t.tracer.reported = append(t.tracer.reported, t)
 		return nil
 	}
-	t.isHeld = false
-	err := errors.Join(t.setRegisters(t.prepareContinuation(vdso)), t.setSignalMask(t.SignalMask))
+	err := t.reinstateState(t.prepareContinuation(vdso))
+	if err == nil && t.isSupervised {
+		// Unlike a detach, PTRACE_CONT alone neither restarts an interrupted call nor reinstates a group stop.
+		err, t.isResuming = unix.PtraceInterrupt(t.TID), true
+	}
+	if err == nil {
+		err = t.continueOrDetach(0)
+	}
+	if err == nil || errors.Is(err, unix.ESRCH) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("resume thread %d: %w", t.TID, err), unix.Kill(t.TID, unix.SIGKILL))
+}
+
+// reinstateState undoes hold.
+func (t *Thread) reinstateState(registers unix.PtraceRegs) error {
+	t.isHeld, t.hasEvent = false, false
+	err := errors.Join(t.setRegisters(registers), t.setSignalMask(t.SignalMask))
 	if err == nil && t.hasStopPending {
-		err = unix.Kill(t.TID, unix.SIGSTOP)
+		err, t.hasStopPending = unix.Kill(t.TID, unix.SIGSTOP), false
 	}
-	if err == nil {
-		_, err = t.request(unix.PTRACE_DETACH, 0, nil)
-	}
-	if err == nil {
-		delete(t.tracer.threads, t.TID)
-	}
-	if errors.Is(err, unix.ESRCH) {
-		return nil
+	if err == nil && t.isSupervised {
+		err, t.diesWithTracer = unix.PtraceSetOptions(t.TID, supervisionOptions), false
 	}
 	return err
 }
@@ -152,14 +167,7 @@ func (t *Thread) Kill() error {
 	return t.waitForExit()
 }
 
-func (t *Thread) waitForExit() error {
-	for !t.hasExited {
-		if _, err := t.tracer.receiveEvent(0); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (t *Thread) waitForExit() error { return t.tracer.waitUntil(func() bool { return t.hasExited }) }
 
 // ListPendingSignals returns the siginfo_t of each signal that is queued for the thread or, with
 // isShared, for its process.

@@ -2,19 +2,17 @@
 // tell that they were stopped.
 //
 // The kernel ties a tracee to one thread of the tracer. A Tracer owns such a thread, and every
-// method of Thread, and Seize and WaitForStops, must be called inside Tracer.Do.
+// method of Thread, and Seize and WaitForStops, must be called inside Tracer.Do. A thread
+// has only one tracer, so a VM uses one Tracer for its freezes, interceptions and supervision.
 package ptrace
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/gang-cluster/gang/internal/base/osthread"
 
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
@@ -27,10 +25,6 @@ var (
 )
 
 const (
-	// reapInterval bounds how long a tracee that is killed while the tracer is idle stays a zombie.
-	// Its parent learns of the exit only after the tracer has.
-	reapInterval = 50 * time.Millisecond
-
 	minPollInterval = 10 * time.Microsecond
 	maxPollInterval = time.Millisecond
 
@@ -42,65 +36,24 @@ const (
 
 // Tracer is an operating system thread that traces other threads.
 type Tracer struct {
-	requests  chan func()
-	closing   chan struct{}
-	closeOnce sync.Once
+	queue requestQueue
 
 	// Only the tracer's thread accesses these.
 	threads map[int]*Thread
-	cloned  []*Thread // attached by CLONE_PTRACE and not yet returned by WaitForClones
+	cloned  []*Thread // attached by the kernel and not yet returned by WaitForClones
+	// reported contains at least the threads with a stop that nothing has handled.
+	reported []*Thread
 }
 
-// NewTracer starts a tracer.
+// NewTracer returns a tracer without tracees.
 func NewTracer() *Tracer {
-	tracer := &Tracer{requests: make(chan func()), closing: make(chan struct{}), threads: map[int]*Thread{}}
-	StartDisposableThread(tracer.serveRequests)
-	return tracer
-}
-
-// StartDisposableThread is osthread.StartDisposableThread.
-func StartDisposableThread(function func()) { osthread.StartDisposableThread(function) }
-
-// serveRequests wakes periodically only while it has tracees, which a running VM's tracer has not.
-func (t *Tracer) serveRequests() {
-	var reapDue <-chan time.Time
-	for {
-		select {
-		case request := <-t.requests:
-			request()
-			if reapDue == nil {
-				reapDue = time.After(reapInterval)
-			}
-		case <-reapDue:
-			if reapDue = nil; t.CollectEvents() {
-				reapDue = time.After(reapInterval)
-			}
-		case <-t.closing:
-			return
-		}
-	}
-}
-
-// Do runs function on the tracer's thread and returns its result.
-func (t *Tracer) Do(function func() error) error {
-	result := make(chan error, 1)
-	select {
-	case t.requests <- func() { result <- function() }:
-		return <-result
-	case <-t.closing:
-		return ErrClosed
-	}
-}
-
-// Close makes the tracer's thread exit after the current call of Do, and does not wait for that.
-// The kernel then kills each tracee that had stopped and was not resumed, and detaches the others.
-func (t *Tracer) Close() {
-	t.closeOnce.Do(func() { close(t.closing) })
+	return &Tracer{queue: requestQueue{added: make(chan struct{}, 1), closing: make(chan struct{})}, threads: map[int]*Thread{}}
 }
 
 // WaitForStops returns once each of the seized threads has stopped or exited.
 func (t *Tracer) WaitForStops(ctx context.Context, threads []*Thread) error {
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		t.queue.runUrgentRequests()
 		t.CollectEvents()
 		runningCount := 0
 		for _, thread := range threads {
@@ -138,17 +91,9 @@ func (t *Thread) completeStop(isOverdue bool) error {
 			t.hasExited = procfs.IsProcessGone(err) || err == nil && (status.IsZombie || status.TracerTID == 0)
 		}
 	case t.isInEventStop():
-		t.IsGroupStopped = t.event.StopSignal() != unix.SIGTRAP
-		err = t.hold()
+		err = t.holdAndCorrect()
 	default:
-		// A signal or the end of execve came before the request to stop. Any stop cancels that request.
-		signal := t.event.StopSignal()
-		if t.hasEvent = false; t.event>>16 == unix.PTRACE_EVENT_EXEC {
-			signal = 0
-		}
-		if err = unix.PtraceInterrupt(t.TID); err == nil {
-			err = unix.PtraceCont(t.TID, int(signal))
-		}
+		err = t.passEvent()
 	}
 	if errors.Is(err, unix.ESRCH) {
 		t.hasEvent = false // It was killed; the next event is its exit.
@@ -160,14 +105,13 @@ func (t *Thread) completeStop(isOverdue bool) error {
 // WaitForClones returns the count threads or processes that tracees have created with CLONE_PTRACE.
 // They are stopped before their first instruction.
 func (t *Tracer) WaitForClones(count int) ([]*Thread, error) {
-	for len(t.cloned) < count {
-		if _, err := t.receiveEvent(0); err != nil {
-			return nil, err
-		}
+	if err := t.waitUntil(func() bool { return len(t.cloned) >= count }); err != nil {
+		return nil, err
 	}
 	threads := t.cloned
 	t.cloned = nil
 	for _, thread := range threads {
+		thread.isSupervised = false
 		if err := thread.hold(); err != nil {
 			return nil, err
 		}
@@ -190,7 +134,7 @@ func (t *Tracer) receiveEvent(options int) (received bool, err error) {
 	var status unix.WaitStatus
 	tid, err := unix.Wait4(-1, &status, waitOptions|options, nil)
 	if errors.Is(err, unix.EINTR) {
-		return t.receiveEvent(options)
+		return false, nil
 	}
 	if err != nil {
 		return false, fmt.Errorf("wait for traced threads: %w", err)
@@ -203,13 +147,21 @@ func (t *Tracer) receiveEvent(options int) (received bool, err error) {
 		thread.hasExited, thread = true, nil // execve has given its ID to another thread.
 	}
 	if thread == nil {
-		thread = &Thread{TID: tid, tracer: t}
+		thread = &Thread{TID: tid, tracer: t, isSupervised: true} // The kernel attaches what a supervised thread creates.
 		t.threads[tid], t.cloned = thread, append(t.cloned, thread)
 	}
 	thread.event, thread.hasEvent = status, true
 	if !status.Stopped() {
 		thread.hasExited = true
 		delete(t.threads, tid)
+	} else if !thread.isHeld {
+		t.reported = append(t.reported, thread)
+	}
+	if status>>16 == unix.PTRACE_EVENT_EXEC {
+		if formerTID, err := unix.PtraceGetEventMsg(tid); err == nil && int(formerTID) != tid && t.threads[int(formerTID)] != nil {
+			t.threads[int(formerTID)].hasExited = true
+			delete(t.threads, int(formerTID))
+		}
 	}
 	return true, nil
 }

@@ -74,6 +74,10 @@ func listRules(config *Config) []rule {
 	if config.IsRestorable {
 		rules = append(rules, restorableRules...)
 	}
+	if slices.Contains(config.NotifySyscalls, unix.SYS_ARCH_PRCTL) {
+		const setThreadPointer = 0x1002 // ARCH_SET_FS
+		rules = append(rules, rule{number: unix.SYS_ARCH_PRCTL, action: unix.SECCOMP_RET_ALLOW, conditions: []condition{{0, bpf.JumpNotEqual, setThreadPointer}}})
+	}
 	if config.NotifiesExclusiveLocks {
 		isExclusive, isUnmarked := condition{1, bpf.JumpBitsSet, unix.LOCK_EX}, condition{5, bpf.JumpNotEqual, translatedCallMark}
 		rules = append(rules, allowInjected(unix.SYS_FLOCK), notify(unix.SYS_FLOCK, isExclusive, isUnmarked))

@@ -2,10 +2,14 @@ package watchdog
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
 
@@ -19,8 +23,7 @@ type hold struct {
 	stopped  map[*ptrace.Thread]ptrace.VDSO
 }
 
-// stopThreads seizes the threads below initPIDs. It skips those that have a tracer: the agent has stopped
-// them, or they stop at their next event because their tracer is stopped.
+// stopThreads seizes the threads below initPIDs, or makes them wait for the agent if that is their tracer.
 func (h *hold) stopThreads(initPIDs map[int]bool) {
 	if h.tracer == nil {
 		h.tracer, h.stopped = ptrace.NewTracer(), map[*ptrace.Thread]ptrace.VDSO{}
@@ -29,7 +32,9 @@ func (h *hold) stopThreads(initPIDs map[int]bool) {
 		for initPID := range initPIDs {
 			for _, pid := range proctree.ListTree(initPID)[1:] {
 				for _, tid := range proctree.ListThreads(pid) {
-					if thread, err := h.tracer.Seize(pid, tid); err == nil && !slices.Contains(h.stopping, thread) {
+					if thread, err := h.tracer.Seize(pid, tid); err != nil {
+						stopAgentTracee(pid, tid)
+					} else if !slices.Contains(h.stopping, thread) {
 						h.stopping = append(h.stopping, thread)
 					}
 				}
@@ -38,6 +43,21 @@ func (h *hold) stopThreads(initPIDs map[int]bool) {
 		h.collectStops()
 		return nil
 	})
+}
+
+// stopAgentTracee sends a running tracee of the agent a signal that it ignores. It stays stopped for that signal
+// while the agent does not run.
+func stopAgentTracee(pid, tid int) {
+	stat, _ := proctree.ReadStat(tid)
+	status, err := procfs.ReadStatus(tid)
+	if err != nil || stat.State == 't' || status.TracerTID == 0 || unix.Tgkill(unix.Getppid(), status.TracerTID, 0) != nil {
+		return
+	}
+	const jobControlSignals = 1<<(unix.SIGCONT-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
+	ignored := status.IgnoredSignals&^jobControlSignals | ptrace.DefaultIgnoredSignals&^status.CaughtSignals
+	if usable := ignored &^ status.BlockedSignals; usable != 0 {
+		_ = unix.Tgkill(pid, tid, unix.Signal(1+bits.TrailingZeros64(usable))) // It fails only if the thread has exited.
+	}
 }
 
 func (h *hold) collectStops() {

@@ -74,6 +74,17 @@ func (c SystemCall) isVectoredWrite() bool {
 	return c.Number == unix.SYS_WRITEV || c.Number == unix.SYS_PWRITEV || c.Number == unix.SYS_PWRITEV2
 }
 
+// UsesDescriptorOffset reports whether the call is a read or write that advances the offset of its first argument.
+func (c SystemCall) UsesDescriptorOffset() bool {
+	switch c.Number {
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV:
+		return c.threadID != 0
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		return int64(c.Arguments[3]) == -1
+	}
+	return false
+}
+
 // MayContinueAfter reports whether the call is a write whose first request, of byteCount bytes, may not be its last.
 func (c SystemCall) MayContinueAfter(byteCount int) bool {
 	if c.isVectoredWrite() { // Each vector can begin and end with a part of a page.

@@ -1,0 +1,37 @@
+package rank
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
+)
+
+func listNotifiedSyscalls() []int {
+	return append(slices.Clone(vnet.NotifiedSyscalls), vm.ProgramStartSyscall)
+}
+
+// delegateSyscalls must precede the endpoint's Serve.
+func (r *Rank) delegateSyscalls() {
+	r.endpoint.SetSocketResolver(r.findPMISocket)
+	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
+	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
+	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
+	r.endpoint.Delegate([]int{vm.ProgramStartSyscall}, func(call vnet.DelegatedCall) {
+		if machine := r.waitForMachine(); machine != nil {
+			machine.ServeProgramStart(call)
+		}
+	})
+}
+
+// waitForMachine serves the calls that a guest makes before its launch has returned. It returns nil once the rank is disconnected.
+func (r *Rank) waitForMachine() *vm.VM {
+	select {
+	case <-r.started:
+		return r.getMachine()
+	case <-r.ctx.Done():
+		return nil
+	}
+}

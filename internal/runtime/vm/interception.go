@@ -1,0 +1,107 @@
+package vm
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+)
+
+const (
+	guestLibraryName = "libgang.so"
+	// errRestartSyscall is the kernel's ERESTARTSYS. Only a thread that is about to stop may get it.
+	errRestartSyscall = unix.Errno(512)
+)
+
+// ProgramStartSyscall is the call for ServeProgramStart. Each program sets its thread pointer with it once its
+// libraries are loaded, and before it can have a signal handler. With it in Sandbox.NotifySyscalls, the VM
+// supervises the processes that lack the guest library, which repeats the notified calls that a signal interrupts.
+const ProgramStartSyscall = unix.SYS_ARCH_PRCTL
+
+// intercept is Tracer.Intercept. It waits until the watchdog has handed the thread over, and repeats any
+// other failure once, because that tracer may have detached before its ID was read.
+func (vm *VM) intercept(threadID int, release func(), correct func(*ptrace.Thread)) error {
+	for failureCount := 0; ; {
+		err := vm.tracer.Intercept(threadID, release, correct)
+		if !errors.Is(err, unix.EPERM) {
+			return err
+		}
+		if status, _ := procfs.ReadStatus(threadID); vm.config.Watchdog.ReleaseTracees(status.TracerTID) {
+			failureCount = 0
+		} else if failureCount++; failureCount == 2 {
+			return err
+		}
+	}
+}
+
+// runAndCorrect lets the thread make call itself, so that paths, permissions and errors are exactly its own,
+// and runs correct before the thread returns to user mode.
+func (vm *VM) runAndCorrect(call fileview.Call, correct func(*ptrace.Thread)) {
+	threadID, _, _ := call.GetRequest()
+	if err := vm.intercept(threadID, call.RunNatively, correct); errors.Is(err, ptrace.ErrHeld) {
+		call.Respond(0, errRestartSyscall)
+	} else if err != nil {
+		call.RunNatively() // The thread was killed, or a debugger traces it.
+	}
+}
+
+// runAndUpdate is runAndCorrect for the result of a successful call.
+func (vm *VM) runAndUpdate(call fileview.Call, update func()) {
+	vm.runAndCorrect(call, func(thread *ptrace.Thread) {
+		if thread.GetResult() >= 0 {
+			update()
+		}
+	})
+}
+
+// CorrectOffset calls release, which lets a thread return from a write. If that leaves the offset of descriptor at
+// assumedOffset, the thread then seeks to trueOffset. Any other offset is the work of another thread.
+func (vm *VM) CorrectOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, release func()) {
+	if err := vm.intercept(threadID, release, func(thread *ptrace.Thread) {
+		if info, err := procfs.ReadDescriptorInfo(threadID, descriptor); err == nil && uint64(info.Offset) == assumedOffset {
+			// It fails only if the thread was killed or the descriptor closed.
+			_ = thread.RunAtInterception("set the offset", unix.SYS_LSEEK, uint64(descriptor), trueOffset, unix.SEEK_SET)
+		}
+	}); err != nil {
+		release()
+	}
+}
+
+// lacksGuestLibrary returns false if the thread has exited.
+func lacksGuestLibrary(threadID int) bool {
+	mappings, err := procfs.ReadFile(threadID, "maps")
+	return err == nil && !strings.Contains(mappings, guestLibraryName)
+}
+
+// ServeProgramStart answers a call of ProgramStartSyscall.
+func (vm *VM) ServeProgramStart(call fileview.Call) {
+	if threadID, _, _ := call.GetRequest(); lacksGuestLibrary(threadID) {
+		vm.runAndCorrect(call, (*ptrace.Thread).Supervise)
+	} else {
+		call.RunNatively()
+	}
+}
+
+// superviseRestoredProcesses does what ServeProgramStart did before the processes were saved.
+func (f *Frozen) superviseRestoredProcesses() error {
+	if !slices.Contains(f.vm.config.Sandbox.NotifySyscalls, ProgramStartSyscall) {
+		return nil
+	}
+	return f.superviseProcesses()
+}
+
+func (f *Frozen) superviseProcesses() error {
+	for _, p := range f.listLiveProcesses() {
+		if lacksGuestLibrary(p.pid) {
+			for _, thread := range p.threads {
+				thread.Supervise()
+			}
+		}
+	}
+	return nil
+}
