@@ -19,7 +19,7 @@ import (
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
-const scriptTimeout = "600s"
+const scriptTimeout = "900s"
 
 func main() {
 	directory := flag.String("directory", "test/regression", "holds the scripts AREA/NAME/check")

@@ -1,5 +1,5 @@
 // Rank 1 sends 500,000 bytes and closes its socket. Rank 0 reads them after the gate "receive".
-#include "gate.h"
+#include "ranks.h"
 
 int main(void) {
   static char buffer[500000];
