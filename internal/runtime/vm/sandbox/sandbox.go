@@ -55,7 +55,7 @@ type Sandbox struct {
 	callMu  sync.Mutex         // Held from a request until its reply.
 	replies chan receivedReply // Closed once the init can send no more.
 
-	exited    chan struct{} // Closed once the init is reaped.
+	exited    chan struct{} // Closed after waitForInit.
 	status    ExitStatus    // Valid once exited is closed.
 	leftovers Leftovers     // Valid once exited is closed.
 }
@@ -160,7 +160,7 @@ func (s *Sandbox) receiveReplies() {
 	}
 	s.control.close()
 	close(s.replies)
-	_, _ = s.init.Wait() // The status of the init itself has no meaning.
+	s.waitForInit()
 	close(s.exited)
 }
 
