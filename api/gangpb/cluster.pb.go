@@ -210,7 +210,9 @@ type CreateJobRequest struct {
 	// Random. A repeated request with the same value returns the same job.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
 	// Validate and test admission without recording a job.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun" json:"dry_run,omitempty"`
+	// With dry_run: jobs that are to be submitted in this order. The call fails if one with no_queue would not fit beside the earlier ones.
+	JointSpecs    []*JobSpec `protobuf:"bytes,600,rep,name=joint_specs,json=jointSpecs" json:"joint_specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *CreateJobRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *CreateJobRequest) GetJointSpecs() []*JobSpec {
+	if x != nil {
+		return x.JointSpecs
+	}
+	return nil
 }
 
 type CreateJobResponse struct {
@@ -986,12 +995,14 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\fearlier_jobs\x18\x01 \x03(\v2\f.gang.v1.JobR\vearlierJobs\x12,\n" +
 	"\n" +
 	"successors\x18\x02 \x03(\v2\f.gang.v1.JobR\n" +
-	"successors\"p\n" +
+	"successors\"\xa4\x01\n" +
 	"\x10CreateJobRequest\x12$\n" +
 	"\x04spec\x18\x01 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x81\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x122\n" +
+	"\vjoint_specs\x18\xd8\x04 \x03(\v2\x10.gang.v1.JobSpecR\n" +
+	"jointSpecs\"\x81\x01\n" +
 	"\x11CreateJobResponse\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12!\n" +
 	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\x12)\n" +
@@ -1118,71 +1129,72 @@ var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	16, // 0: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
 	16, // 1: gang.v1.ListRelatedOutputsResponse.successors:type_name -> gang.v1.Job
 	17, // 2: gang.v1.CreateJobRequest.spec:type_name -> gang.v1.JobSpec
-	16, // 3: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
-	6,  // 4: gang.v1.JobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	18, // 5: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
-	19, // 6: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
-	20, // 7: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
-	6,  // 8: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	16, // 9: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
-	6,  // 10: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
-	6,  // 11: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	21, // 12: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	22, // 13: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	23, // 14: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	3,  // 15: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	5,  // 16: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
-	5,  // 17: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	5,  // 18: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	8,  // 19: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	5,  // 20: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	5,  // 21: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
-	7,  // 22: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
-	5,  // 23: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	10, // 24: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	5,  // 25: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	5,  // 26: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	5,  // 27: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	11, // 28: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 29: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	1,  // 30: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
-	5,  // 31: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	24, // 32: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	12, // 33: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	12, // 34: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	12, // 35: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	14, // 36: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	24, // 37: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	24, // 38: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	4,  // 39: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	24, // 40: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	16, // 41: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	16, // 42: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	9,  // 43: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	16, // 44: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	16, // 45: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	16, // 46: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	16, // 47: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	16, // 48: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	16, // 49: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	16, // 50: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	16, // 51: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	24, // 52: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	24, // 53: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	2,  // 54: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
-	24, // 55: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	13, // 56: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	21, // 57: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	21, // 58: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	24, // 59: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	15, // 60: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	25, // 61: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	24, // 62: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	39, // [39:63] is the sub-list for method output_type
-	15, // [15:39] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 3: gang.v1.CreateJobRequest.joint_specs:type_name -> gang.v1.JobSpec
+	16, // 4: gang.v1.CreateJobResponse.job:type_name -> gang.v1.Job
+	6,  // 5: gang.v1.JobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	18, // 6: gang.v1.InitialJobState.state:type_name -> gang.v1.JobState
+	19, // 7: gang.v1.UpdateJobRequest.time_limit:type_name -> google.protobuf.Duration
+	20, // 8: gang.v1.UpdateJobRequest.output_identities:type_name -> gang.v1.DirectoryIdentity
+	6,  // 9: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	16, // 10: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
+	6,  // 11: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
+	6,  // 12: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	21, // 13: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	22, // 14: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	23, // 15: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	3,  // 16: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	5,  // 17: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	5,  // 18: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	5,  // 19: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	8,  // 20: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	5,  // 21: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	5,  // 22: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	7,  // 23: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	5,  // 24: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	10, // 25: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	5,  // 26: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	5,  // 27: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	5,  // 28: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	11, // 29: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 30: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	1,  // 31: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
+	5,  // 32: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	24, // 33: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	12, // 34: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	12, // 35: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	12, // 36: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	14, // 37: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	24, // 38: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	24, // 39: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	4,  // 40: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	24, // 41: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	16, // 42: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	16, // 43: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	9,  // 44: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	16, // 45: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	16, // 46: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	16, // 47: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	16, // 48: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	16, // 49: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	16, // 50: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	16, // 51: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	16, // 52: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	24, // 53: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	24, // 54: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	2,  // 55: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
+	24, // 56: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	13, // 57: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	21, // 58: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	21, // 59: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	24, // 60: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	15, // 61: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	25, // 62: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	24, // 63: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	40, // [40:64] is the sub-list for method output_type
+	16, // [16:40] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/client"
@@ -101,7 +103,30 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 			a.printMessage("warning: several jobs have the output directory %s, where a later job's file moves an earlier one of the same name to NAME.replaced", spec.GetOutputDirectory())
 		}
 	}
+	if err := checkJointAdmission(ctx, cluster, jobs); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return jobs, nil
+}
+
+// checkJointAdmission tests whether the jobs with no_queue fit together.
+func checkJointAdmission(ctx context.Context, cluster *client.Client, jobs []fileJob) error {
+	request := &gangpb.CreateJobRequest{DryRun: true}
+	for _, job := range jobs {
+		if len(job.spec.GetAfter()) > 0 {
+			continue
+		}
+		spec := proto.CloneOf(job.spec)
+		spec.Environment, request.JointSpecs = nil, append(request.JointSpecs, spec)
+		if spec.GetNoQueue() {
+			request.Spec = spec
+		}
+	}
+	if request.Spec == nil {
+		return nil
+	}
+	_, err := cluster.CreateJob(ctx, request)
+	return err
 }
 
 func readFileJobs(path string) ([]fileJob, error) {
@@ -165,6 +190,10 @@ func (a *application) submitJobs(ctx context.Context, cluster *client.Client, jo
 		if err == nil {
 			err = a.printJobID(job)
 		}
+		if status.Code(err) == codes.ResourceExhausted || job.GetCause().GetKind() == gangpb.CauseRefused {
+			// Another job has taken the slots since the dry run.
+			ids = a.withdrawJobs(ctx, cluster, ids)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("submit %s, after %d of %d jobs: %w", spec.GetName(), len(ids), len(jobs), err)
 		}
@@ -174,4 +203,16 @@ func (a *application) submitJobs(ctx context.Context, cluster *client.Client, jo
 		}
 	}
 	return ids, nil
+}
+
+// withdrawJobs kills the jobs, the last one first, and returns the IDs of those that remain.
+func (a *application) withdrawJobs(ctx context.Context, cluster *client.Client, ids []string) []string {
+	for index, id := range slices.Backward(ids) {
+		if _, err := cluster.KillJob(ctx, &gangpb.JobRequest{Job: id}); err != nil {
+			a.printMessage("cancel job %s: %s", id, formatError(err))
+			return ids[:index+1]
+		}
+		a.printMessage("canceled job %s, because a later job of the file was refused", id)
+	}
+	return nil
 }

@@ -74,7 +74,7 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		return nil, err
 	}
 	if request.GetDryRun() {
-		return &gangpb.CreateJobResponse{Job: record.GetJob(), DependencyRoots: c.listDependencyRoots(spec)}, nil
+		return &gangpb.CreateJobResponse{Job: record.GetJob(), DependencyRoots: c.listDependencyRoots(spec)}, c.checkJointAdmission(request.GetJointSpecs())
 	}
 	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)
@@ -186,7 +186,7 @@ func (c *Core) checkCanEverFit(request scheduler.Request) error {
 
 // checkGangAdmission refuses an MPI job that cannot fit. Otherwise it returns the upload hosts.
 func (c *Core) checkGangAdmission(spec *gangpb.JobSpec) (uploadHosts []string, err error) {
-	request := scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), KeepSpare: true}
+	request := buildAdmissionRequest(spec)
 	if err := c.checkCanEverFit(request); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,37 @@
+package leader
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+)
+
+func buildAdmissionRequest(spec *gangpb.JobSpec) scheduler.Request {
+	return scheduler.Request{RankCount: spec.CountVMs(), RanksPerVM: spec.GetVMSize(), Demand: computeDemand(spec), KeepSpare: true}
+}
+
+// checkJointAdmission refuses jobs that are to be submitted in this order, if one with no_queue would not fit beside the earlier ones.
+func (c *Core) checkJointAdmission(specs []*gangpb.JobSpec) error {
+	if len(specs) == 0 {
+		return nil
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	for _, spec := range specs {
+		spec, err := NormalizeSpec(spec)
+		if err != nil {
+			return convertSpecError(err)
+		}
+		if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI {
+			continue
+		}
+		request := buildAdmissionRequest(spec)
+		if hosts, err := cluster.Place(request); err == nil {
+			cluster.Reserve(hosts, request.Demand)
+		} else if spec.GetNoQueue() {
+			return status.Errorf(codes.ResourceExhausted, "job %s cannot start now beside the jobs before it: %v", spec.GetName(), err)
+		}
+	}
+	return nil
+}
