@@ -258,7 +258,10 @@ type JobSpec struct {
 	// Absolute paths of the input's links that are uploaded as links: those that the job replaces, and those to scripts that need their real path.
 	ReplacedLinks []string `protobuf:"bytes,144,rep,name=replaced_links,json=replacedLinks" json:"replaced_links,omitempty"`
 	// What the job may change besides working_directory. The client library adds what symbolic links lead to.
-	Roots         []*Root `protobuf:"bytes,160,rep,name=roots" json:"roots,omitempty"`
+	Roots []*Root `protobuf:"bytes,160,rep,name=roots" json:"roots,omitempty"`
+	// For standard output and error: the path in the job directory of the input file to which the client writes that stream, or "".
+	// Ranks see their output arrive there, as under mpirun.
+	LogFiles      []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +516,13 @@ func (x *JobSpec) GetReplacedLinks() []string {
 func (x *JobSpec) GetRoots() []*Root {
 	if x != nil {
 		return x.Roots
+	}
+	return nil
+}
+
+func (x *JobSpec) GetLogFiles() []string {
+	if x != nil {
+		return x.LogFiles
 	}
 	return nil
 }
@@ -2464,7 +2474,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd9\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\n" +
 	"\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
@@ -2502,7 +2512,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x10data_directories\x18\x8e\x01 \x03(\tR\x0fdataDirectories\x12\"\n" +
 	"\fcopied_files\x18\x8f\x01 \x03(\tR\vcopiedFiles\x12&\n" +
 	"\x0ereplaced_links\x18\x90\x01 \x03(\tR\rreplacedLinks\x12$\n" +
-	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\"3\n" +
+	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\"3\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\"F\n" +

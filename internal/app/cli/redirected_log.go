@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
 
 // redirectedLog is a regular file that receives this command's standard output, error, or both. Unlike a pipe, it can give
@@ -39,6 +42,23 @@ func openRedirectedLog(writer io.Writer) *redirectedLog {
 		return nil
 	}
 	return &redirectedLog{file: file, startOffset: info.Size()}
+}
+
+// listLogFiles returns the value of JobSpec.LogFiles.
+func listLogFiles(workingDirectory string, streams ...io.Writer) []string {
+	directory, err := filepath.EvalSymlinks(workingDirectory)
+	if err != nil {
+		return nil
+	}
+	jobPaths := make([]string, len(streams))
+	for index, stream := range streams {
+		if log := openRedirectedLog(stream); log != nil {
+			if path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", log.file.Fd())); err == nil {
+				jobPaths[index] = dirformat.GetJobPath(directory, path)
+			}
+		}
+	}
+	return jobPaths
 }
 
 func (l *redirectedLog) isSameFile(other *redirectedLog) bool {

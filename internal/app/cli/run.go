@@ -158,6 +158,9 @@ func (a *application) newBatchCommand() *cobra.Command {
 }
 
 func (a *application) launchJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) error {
+	if !options.detach && !options.dryRun {
+		spec.LogFiles = listLogFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)
+	}
 	job, err := a.submitJob(ctx, cluster, spec, options)
 	switch {
 	case err != nil:

@@ -59,6 +59,9 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 	if err != nil {
 		return d, err
 	}
+	if j.log != nil {
+		j.log.CopyToFiles(d.server, j.description.Spec.GetLogFiles())
+	}
 	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory})
 	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory})
 	owner := j.description.Owner

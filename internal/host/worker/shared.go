@@ -95,6 +95,7 @@ func (j *job) openLog(ctx context.Context, shared *sharedState, description *gan
 	shared.log, err = joblog.Open(ctx, filepath.Join(j.directory, "log"), image)
 	if err == nil {
 		shared.log.SetDamageHandler(j.recordFailure)
+		shared.log.CopyToFiles(shared.files, description.Spec.GetLogFiles())
 	}
 	if err != nil || image != nil || !description.Spec.GetForwardStdin() {
 		return err

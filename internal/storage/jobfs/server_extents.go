@@ -130,7 +130,7 @@ func (s *Server) leaseRanges(c *call, request *jobfspb.RangeRequest) error {
 	if !dirformat.IsRegular(node.mode) || request.Length > dirformat.MaxFileSize || request.Offset > dirformat.MaxFileSize-request.Length {
 		return guestError(unix.EINVAL)
 	}
-	if hasMapping, _ := sharing.findMappings(); hasMapping || c.mount.isRestoring || !s.hasExtentCapacity(node) {
+	if hasMapping, _ := sharing.findMappings(); hasMapping || c.mount.isRestoring || sharing.isLogFile || !s.hasExtentCapacity(node) {
 		return nil
 	}
 	required := extent{request.Offset, request.Offset + request.Length, c.session.number}

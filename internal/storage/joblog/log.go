@@ -52,6 +52,9 @@ type Log struct {
 
 	records *spool
 	stdin   *spool
+	// directory and fileInodes belong to CopyToFiles.
+	directory  Directory
+	fileInodes []uint64
 
 	mu            sync.Mutex
 	tails         map[streamKey]tail
@@ -87,7 +90,7 @@ func Open(ctx context.Context, directory string, image sparse.Reader) (*Log, err
 	log := &Log{
 		admitStdin: diskspace.NewGuard(directory, diskspace.MPI),
 		records:    records, stdin: stdin, tails: map[streamKey]tail{},
-		publishedSize: state.RecordsSize, stdinEnded: state.StdinEnded, changed: make(chan struct{}),
+		publishedSize: state.RecordsSize, stdinEnded: state.StdinEnded, fileInodes: state.FileInodes, changed: make(chan struct{}),
 	}
 	for _, record := range state.Tails {
 		log.tails[streamKey{record.Rank, record.Stream}] = tail{record.Offset, record.Data}
@@ -128,6 +131,7 @@ func (l *Log) Append(output *gangpb.LogRecord, endOfStream bool) error {
 		if err := l.records.appendBytes(encoded.Bytes()); err != nil {
 			return err
 		}
+		l.appendToFileLocked(key, record.Data)
 	}
 	l.tails[key] = tail{current.offset + uint64(length), bytes.Clone(data[length:])}
 	return nil

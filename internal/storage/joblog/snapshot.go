@@ -33,7 +33,7 @@ type Snapshot struct {
 func (l *Log) Snapshot() *Snapshot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	state := &joblogpb.State{RecordsSize: l.records.size, StdinSize: l.stdin.size, StdinEnded: l.stdinEnded}
+	state := &joblogpb.State{RecordsSize: l.records.size, StdinSize: l.stdin.size, StdinEnded: l.stdinEnded, FileInodes: l.fileInodes}
 	for key, tail := range l.tails {
 		state.Tails = append(state.Tails, &gangpb.LogRecord{Rank: key.rank, Stream: key.stream, Offset: tail.offset, Data: tail.data})
 	}

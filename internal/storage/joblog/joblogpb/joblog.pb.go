@@ -28,9 +28,11 @@ type State struct {
 	// Length of the sequence of size-delimited LogRecord messages.
 	RecordsSize uint64 `protobuf:"varint,1,opt,name=records_size,json=recordsSize,proto3" json:"records_size,omitempty"`
 	// For each output stream, the bytes after its last complete line. The data may be empty.
-	Tails         []*gangpb.LogRecord `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
-	StdinSize     uint64              `protobuf:"varint,3,opt,name=stdin_size,json=stdinSize,proto3" json:"stdin_size,omitempty"`
-	StdinEnded    bool                `protobuf:"varint,4,opt,name=stdin_ended,json=stdinEnded,proto3" json:"stdin_ended,omitempty"`
+	Tails      []*gangpb.LogRecord `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
+	StdinSize  uint64              `protobuf:"varint,3,opt,name=stdin_size,json=stdinSize,proto3" json:"stdin_size,omitempty"`
+	StdinEnded bool                `protobuf:"varint,4,opt,name=stdin_ended,json=stdinEnded,proto3" json:"stdin_ended,omitempty"`
+	// For each output stream, the inode number of the file in the job directory that gets a copy, or 0.
+	FileInodes    []uint64 `protobuf:"varint,5,rep,packed,name=file_inodes,json=fileInodes,proto3" json:"file_inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,18 +95,27 @@ func (x *State) GetStdinEnded() bool {
 	return false
 }
 
+func (x *State) GetFileInodes() []uint64 {
+	if x != nil {
+		return x.FileInodes
+	}
+	return nil
+}
+
 var File_internal_storage_joblog_joblogpb_joblog_proto protoreflect.FileDescriptor
 
 const file_internal_storage_joblog_joblogpb_joblog_proto_rawDesc = "" +
 	"\n" +
-	"-internal/storage/joblog/joblogpb/joblog.proto\x12\x0egang.joblog.v1\x1a\x19api/gangpb/job_data.proto\"\x94\x01\n" +
+	"-internal/storage/joblog/joblogpb/joblog.proto\x12\x0egang.joblog.v1\x1a\x19api/gangpb/job_data.proto\"\xb5\x01\n" +
 	"\x05State\x12!\n" +
 	"\frecords_size\x18\x01 \x01(\x04R\vrecordsSize\x12(\n" +
 	"\x05tails\x18\x02 \x03(\v2\x12.gang.v1.LogRecordR\x05tails\x12\x1d\n" +
 	"\n" +
 	"stdin_size\x18\x03 \x01(\x04R\tstdinSize\x12\x1f\n" +
 	"\vstdin_ended\x18\x04 \x01(\bR\n" +
-	"stdinEndedB?Z=github.com/gang-cluster/gang/internal/storage/joblog/joblogpbb\x06proto3"
+	"stdinEnded\x12\x1f\n" +
+	"\vfile_inodes\x18\x05 \x03(\x04R\n" +
+	"fileInodesB?Z=github.com/gang-cluster/gang/internal/storage/joblog/joblogpbb\x06proto3"
 
 var (
 	file_internal_storage_joblog_joblogpb_joblog_proto_rawDescOnce sync.Once
