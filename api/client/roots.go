@@ -42,7 +42,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	spec, packOptions.Roots = proto.CloneOf(spec), layout.Roots
 	spec.Roots = nil
 	for _, root := range layout.Roots {
-		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile})
+		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path]})
 	}
 	for _, entry := range spec.GetPathEntries() {
 		delete(layout.PathEntries, entry.GetPath())

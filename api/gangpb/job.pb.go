@@ -531,8 +531,10 @@ func (x *JobSpec) GetLogFiles() []string {
 type Root struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absolute. In a record it has no symbolic links.
-	Path          string `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	IsFile        bool   `protobuf:"varint,2,opt,name=is_file,json=isFile" json:"is_file,omitempty"`
+	Path   string `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	IsFile bool   `protobuf:"varint,2,opt,name=is_file,json=isFile" json:"is_file,omitempty"`
+	// Equal for roots between which the submitter can rename and link. That of working_directory is 0.
+	FileSystem    uint32 `protobuf:"varint,3,opt,name=file_system,json=fileSystem" json:"file_system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *Root) GetIsFile() bool {
 		return x.IsFile
 	}
 	return false
+}
+
+func (x *Root) GetFileSystem() uint32 {
+	if x != nil {
+		return x.FileSystem
+	}
+	return 0
 }
 
 // PathEntry is a symbolic link or an empty directory that a VM has at an absolute path, unless something else is there.
@@ -2513,10 +2522,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fcopied_files\x18\x8f\x01 \x03(\tR\vcopiedFiles\x12&\n" +
 	"\x0ereplaced_links\x18\x90\x01 \x03(\tR\rreplacedLinks\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
-	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\"3\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\"T\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
-	"\ais_file\x18\x02 \x01(\bR\x06isFile\"F\n" +
+	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +
+	"\vfile_system\x18\x03 \x01(\rR\n" +
+	"fileSystem\"F\n" +
 	"\tPathEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12%\n" +
 	"\x0esymlink_target\x18\x02 \x01(\tR\rsymlinkTarget\"(\n" +

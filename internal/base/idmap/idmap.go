@@ -1,4 +1,4 @@
-// Package idmap reads which IDs the caller's user namespace maps.
+// Package idmap reads user and group IDs: those that the caller's user namespace maps, and those of a thread.
 package idmap
 
 import (

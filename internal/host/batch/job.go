@@ -16,10 +16,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/host/crossroot"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/zone"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vnet"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
+	"github.com/gang-cluster/gang/internal/storage/jobfs"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 )
 
@@ -105,7 +108,7 @@ func (j *job) run() {
 	// A process that waits for a request to the job directory cannot be killed.
 	defer context.AfterFunc(j.directoryCtx, directory.mount.Disconnect)()
 	j.openStdin = directory.openStdin
-	result := j.buildResult(j.runInZone(directory.mountPath))
+	result := j.buildResult(j.runInZone(directory))
 	close(j.ended)
 	err = j.writeOutput(directory, func(output Output) error { return j.config.Commit(j.ctx, j.description, output, result) })
 	if err != nil {
@@ -169,7 +172,7 @@ func (j *job) describeLostOutput(result *gangpb.JobResult, cause error) *gangpb.
 	return result
 }
 
-func (j *job) runInZone(mountPath string) (end ending, err error) {
+func (j *job) runInZone(directory *jobDirectory) (end ending, err error) {
 	group, err := j.config.Zones.NewBatchGroup(j.description.Id)
 	if err != nil {
 		return end, err
@@ -177,17 +180,18 @@ func (j *job) runInZone(mountPath string) (end ending, err error) {
 	defer group.Release()
 	j.group.Store(group)
 	defer j.group.Store(nil)
-	config, err := guestenv.BuildSandboxConfig(j.description, mountPath, j.config.HiddenPaths)
+	config, err := guestenv.BuildSandboxConfig(j.description, directory.mountPath, j.config.HiddenPaths)
 	if err != nil {
 		return end, err
 	}
 	config.Hostname, config.Attach = j.config.HostName, group.Attach
-	end.status, err = j.runInSandbox(config)
+	config.NotifySyscalls = crossroot.ListSyscalls(j.description.Spec)
+	end.status, err = j.runInSandbox(config, directory.mount)
 	end.cpuTime, end.wasOOMKilled = group.GetCPUTime(), group.WasOOMKilled()
 	return end, err
 }
 
-func (j *job) runInSandbox(config sandbox.Config) (status sandbox.ExitStatus, err error) {
+func (j *job) runInSandbox(config sandbox.Config, mount *jobfs.Mount) (status sandbox.ExitStatus, err error) {
 	var forwarders sync.WaitGroup
 	defer forwarders.Wait()
 	box, err := sandbox.Start(j.ctx, config)
@@ -195,6 +199,15 @@ func (j *job) runInSandbox(config sandbox.Config) (status sandbox.ExitStatus, er
 		return status, err
 	}
 	defer box.Kill()
+	if listener := box.GetListener(); listener != nil {
+		ctx, cancel := context.WithCancel(j.ctx)
+		defer cancel()
+		go func() {
+			if err := vnet.ServeCalls(ctx, listener, crossroot.NewServer(j.description.Spec, mount).ServeCall); err != nil && ctx.Err() == nil {
+				j.kill(fmt.Errorf("serve the command's system calls: %w", err))
+			}
+		}()
+	}
 	pid, err := j.startProgram(box, &forwarders)
 	if err != nil {
 		return status, err

@@ -5,12 +5,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/host/crossroot"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
 
-func listNotifiedSyscalls() []int {
-	return append(slices.Clone(vnet.NotifiedSyscalls), vm.ProgramStartSyscall)
+func (r *Rank) listNotifiedSyscalls() []int {
+	return slices.Concat(vnet.NotifiedSyscalls, []int{vm.ProgramStartSyscall}, crossroot.ListSyscalls(r.getSpec()))
 }
 
 // delegateSyscalls must precede the endpoint's Serve.
@@ -19,6 +20,7 @@ func (r *Rank) delegateSyscalls() {
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
 	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
 	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
+	r.endpoint.Delegate(crossroot.ListSyscalls(r.getSpec()), crossroot.NewServer(r.getSpec(), r.mount).ServeCall)
 	r.endpoint.Delegate([]int{vm.ProgramStartSyscall}, func(call vnet.DelegatedCall) {
 		if machine := r.waitForMachine(); machine != nil {
 			machine.ServeProgramStart(call)

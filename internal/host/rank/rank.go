@@ -150,7 +150,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	config.MainPID = sandbox.MainPID + r.index*((portablePIDLimit-sandbox.MainPID)/len(job.Ranks))
 	config.Hostname, config.Address = vnet.GetRankHostname(r.members[0].rank), vnet.GetRankAddress(r.index)
 	config.HostEntries = vnet.FormatHostEntries(r.getSpec().CountRanks(), r.getSpec().GetVMSize(), r.index)
-	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = listNotifiedSyscalls(), true, r.members[0].slot.Attach
+	config.NotifySyscalls, config.NotifiesFlagChanges, config.Attach = r.listNotifiedSyscalls(), true, r.members[0].slot.Attach
 	config.NotifiesExclusiveLocks, config.NotifiesCachedFileCalls = r.hasOtherVMs(), r.hasOtherVMs()
 	config.TemporaryBytes *= uint64(len(r.members))
 	config.OnMemberExit = r.recordMemberExit

@@ -193,6 +193,7 @@ func (c *descriptorCapture) captureOpenFile(ctx context.Context, pid int, d desc
 		return nil, err
 	}
 	reference.isDescriptor, reference.isPathOnly = true, flags&unix.O_PATH != 0
+	reference = c.vm.locateJobFile(reference)
 	file, err := c.files.describeFile(ctx, reference)
 	if err != nil {
 		return nil, err

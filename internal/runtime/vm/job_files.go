@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
@@ -73,6 +74,23 @@ func (c pathClassifier) leadsThroughJobDirectory(path, jobDirectory string) bool
 		}
 	}
 	return false
+}
+
+// locateJobFile gives a path in the job directory to a file of it that has none. /proc shows "/" for an open file
+// that was renamed out of the root by which it was opened. A restore finds the file by its inode.
+func (vm *VM) locateJobFile(reference fileReference) fileReference {
+	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
+	index := slices.IndexFunc(vm.config.Sandbox.Mounts, func(mount sandbox.Mount) bool { return mount.Subpath != "" })
+	if class, _ := vm.paths.classify(path); class == classJob || index < 0 {
+		return reference
+	}
+	var top unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, vm.config.Sandbox.Mounts[index].Source, unix.AT_STATX_DONT_SYNC, 0, &top) == nil && unix.Mkdev(top.Dev_major, top.Dev_minor) == reference.key.device {
+		if reference.path = filepath.Clean(vm.config.JobDirectory); isDeleted {
+			reference.path += deletedSuffix
+		}
+	}
+	return reference
 }
 
 // describeJobFile sends no request to the file system, because the kernel resolves ".." itself.

@@ -1,6 +1,8 @@
 package vnet
 
 import (
+	"context"
+	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +30,17 @@ func (e *Endpoint) delegateNotification(n *notification, handlers *sync.WaitGrou
 	return isDelegated
 }
 
+// ServeCalls passes every notification of a sandbox without an Endpoint to handle, until the sandbox or ctx ends.
+func ServeCalls(ctx context.Context, listener *os.File, handle func(DelegatedCall)) error {
+	descriptor, err := duplicateDescriptor(listener)
+	if err != nil {
+		return err
+	}
+	return serveNotifications(ctx, descriptor, func(n *notification, handlers *sync.WaitGroup) {
+		handlers.Go(func() { handle(DelegatedCall{n}) })
+	})
+}
+
 // GetRequest returns the host's ID of the calling thread, and the call's number and arguments.
 func (c DelegatedCall) GetRequest() (threadID, number int, arguments [6]uint64) {
 	return int(c.n.threadID), int(c.n.number), c.n.arguments
@@ -36,6 +49,11 @@ func (c DelegatedCall) GetRequest() (threadID, number int, arguments [6]uint64) 
 // FetchFirstArgument duplicates the descriptor that is the call's first argument.
 func (c DelegatedCall) FetchFirstArgument() (int, error) {
 	return c.n.fetchCallerDescriptor(c.n.getIntArgument(0))
+}
+
+// ReadMemory reads length bytes of the guest at address.
+func (c DelegatedCall) ReadMemory(address uint64, length int) ([]byte, error) {
+	return c.n.readMemory(address, length)
 }
 
 // WriteMemory writes data to the guest at address.

@@ -41,14 +41,14 @@ func (e *Endpoint) Serve(listener *os.File) {
 		return
 	}
 	e.goroutines.Go(func() {
-		if err := e.serveNotifications(descriptor); err != nil && e.ctx.Err() == nil {
+		if err := serveNotifications(e.ctx, descriptor, e.dispatchNotification); err != nil && e.ctx.Err() == nil {
 			_ = e.job.failStreams(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
 		}
 	})
 }
 
 // serveNotifications closes listener.
-func (e *Endpoint) serveNotifications(listener int) error {
+func serveNotifications(ctx context.Context, listener int, dispatch func(*notification, *sync.WaitGroup)) error {
 	err := unix.SetNonblock(listener, true)
 	file := os.NewFile(uintptr(listener), "seccomp-listener")
 	defer file.Close()
@@ -56,17 +56,17 @@ func (e *Endpoint) serveNotifications(listener int) error {
 	if err := errors.Join(err, rawError); err != nil {
 		return err
 	}
-	defer context.AfterFunc(e.ctx, func() { _ = file.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(ctx, func() { _ = file.SetReadDeadline(time.Now()) })()
 	var handlers sync.WaitGroup // They use listener, so they end before it is closed.
 	defer handlers.Wait()
 	return raw.Read(func(uintptr) bool {
-		for e.ctx.Err() == nil {
+		for ctx.Err() == nil {
 			// The receiving ioctl ignores O_NONBLOCK.
 			if events := pollDescriptor(listener, unix.POLLIN, 0); events&unix.POLLIN == 0 {
 				return events&unix.POLLHUP != 0
 			}
 			if n, err := receiveNotification(listener); err == nil {
-				e.dispatchNotification(n, &handlers)
+				dispatch(n, &handlers)
 			}
 		}
 		return true

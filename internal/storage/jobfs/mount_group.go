@@ -1,10 +1,7 @@
 package jobfs
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/gang-cluster/gang/internal/base/idmap"
@@ -34,8 +31,6 @@ func (m *Mount) isGroupMember(threadID, groupID uint32) bool {
 	if m.isSuperuser() || groupID == m.config.GID {
 		return true
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID)) // A thread that has exited gets no answer.
-	_, groups, _ := strings.Cut(string(status), "\nGroups:")
-	groups, _, _ = strings.Cut(groups, "\n")
-	return slices.Contains(strings.Fields(groups), fmt.Sprint(groupID))
+	caller, err := idmap.ReadCredentials(int(threadID))
+	return err == nil && slices.Contains(caller.Groups, int(groupID))
 }

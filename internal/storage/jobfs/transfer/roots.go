@@ -47,6 +47,8 @@ type RootRequest struct {
 type Layout struct {
 	// Roots is sorted. None lies in another or in the input directory, but one may contain the input directory.
 	Roots []Root
+	// FileSystems numbers the mounts that hold the roots, by root. That of the input directory is 0.
+	FileSystems map[string]uint32
 	// PathEntries has the links outside the roots by way of which a root is reached, with their targets, and
 	// the directories that ".." leaves on that way, with "".
 	PathEntries map[string]string
@@ -247,10 +249,16 @@ func (f *rootFinder) mergeFileRoots() bool {
 }
 
 func (f *rootFinder) buildLayout() Layout {
-	layout := Layout{PathEntries: f.pathEntries}
+	layout := Layout{PathEntries: f.pathEntries, FileSystems: map[string]uint32{}}
+	mounts := []mountIdentity{identifyMount(f.input.root)}
 	names := slices.Sorted(maps.Keys(f.roots))
 	for _, name := range names {
 		layout.Roots = append(layout.Roots, f.roots[name].Root)
+		mount := identifyMount(name)
+		if !slices.Contains(mounts, mount) {
+			mounts = append(mounts, mount)
+		}
+		layout.FileSystems[name] = uint32(slices.Index(mounts, mount))
 	}
 	maps.DeleteFunc(layout.PathEntries, func(name, _ string) bool { return f.isCovered(name) || isSystemPath(name) })
 	for _, name := range append(names, f.input.root) {
@@ -259,4 +267,21 @@ func (f *rootFinder) buildLayout() Layout {
 		}
 	}
 	return layout
+}
+
+// mountIdentity includes the device, because a rename between two subvolumes of Btrfs fails too.
+type mountIdentity struct {
+	id                       uint64
+	deviceMajor, deviceMinor uint32
+}
+
+func identifyMount(truePath string) mountIdentity {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, truePath, 0, unix.STATX_MNT_ID|unix.STATX_TYPE, &status) == nil && status.Mode&unix.S_IFMT != unix.S_IFDIR {
+		// In an overlay, a file may have the device of its layer.
+		if parent := identifyMount(path.Dir(truePath)); parent.id == status.Mnt_id {
+			return parent
+		}
+	}
+	return mountIdentity{status.Mnt_id, status.Dev_major, status.Dev_minor}
 }
