@@ -107,11 +107,15 @@ func (c *Client) readLogs(ctx context.Context, idOrName string, printer *joblog.
 		if saved := job.GetCheckpoint().GetLogs(); saved != nil {
 			return c.readFromAnyHolder(job, saved, read)
 		}
-		if err != nil && job.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_BATCH && job.GetState().IsFinal() {
-			// A batch log has one copy, so there is no other host to wait for.
+		switch {
+		case job.GetSpec().GetKind() != gangpb.JobKind_JOB_KIND_BATCH || !job.GetState().IsFinal() || len(job.GetRanks()) == 0:
+			return nil
+		case err != nil:
+			// An unsaved batch log has one copy, so there is no other host to wait for.
 			return fmt.Errorf("read the log of batch job %s: %s", job.GetId(), status.Convert(err).Message())
+		default:
+			return fmt.Errorf("the log of batch job %s is lost: its only copy was on host %s, which has been removed", job.GetId(), job.GetRanks()[0].GetHost())
 		}
-		return nil
 	})
 	return cmp.Or(err, printer.Flush())
 }

@@ -52,7 +52,9 @@ type ending struct {
 	stopRequest *gangpb.JobResult
 	// previousCheckpointID is the job's checkpoint when endCutting began.
 	previousCheckpointID uint64
-	exits                map[uint32]*workerpb.RankExit
+	// hasStopCut is set once the cut before the stop has committed, in this incarnation or an earlier one.
+	hasStopCut bool
+	exits      map[uint32]*workerpb.RankExit
 	// abnormalExitTime is when the first abnormal exit was reported.
 	abnormalExitTime time.Time
 	// result is set from endDecided on.
@@ -67,6 +69,11 @@ type ending struct {
 
 func (e *ending) isPending() bool {
 	return e.result != nil || e.stopRequest != nil || !e.abnormalExitTime.IsZero()
+}
+
+// isRepeatable reports whether the ranks got SIGTERM right after a checkpoint, so that a restart can repeat their end.
+func (e *ending) isRepeatable() bool {
+	return e.hasStopCut && !e.stopRequest.GetIsForced()
 }
 
 // decide sets the job's result, unless it has one.
@@ -136,6 +143,7 @@ func (c *Coordinator) advanceStopCut() {
 		return
 	}
 	if !c.isRunning() || e.stopRequest.IsForced || e.stopRequest.IsRepeated {
+		e.hasStopCut = e.stopRequest.IsRepeated
 		e.decideFromStopRequest("")
 		return
 	}
@@ -159,6 +167,7 @@ func (c *Coordinator) advanceStopCut() {
 	case c.job.Checkpoint.GetId() == e.previousCheckpointID:
 		e.decideFromStopRequest(fmt.Sprintf("no checkpoint could be saved before the stop, so the newest is %d", e.previousCheckpointID))
 	default:
+		e.hasStopCut = true
 		e.decideFromStopRequest("")
 	}
 }

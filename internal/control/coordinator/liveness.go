@@ -72,8 +72,9 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 			c.observeExit(exit)
 		}
 	}
-	// Once the job is ending, killed ranks break streams. The answers to Stop are the verdict then.
-	if report.Failure != nil && c.ending.result == nil {
+	// Once the job is ending, killed ranks break streams. The answers to Stop are the verdict then, unless
+	// a full disk keeps the ranks from using their grace period.
+	if report.Failure != nil && (c.ending.result == nil || c.ending.isRepeatable() && report.Failure.Cause.GetKind() == gangpb.CauseDiskFull) {
 		c.handleFailure(report.Failure)
 	}
 	c.confirmOutput(state)

@@ -120,20 +120,26 @@ func (o *outputSave) end(c *Coordinator, cause error) {
 	e.saveFailureTime = cmp.Or(e.saveFailureTime, c.now)
 	switch {
 	case e.saveCount < maxFinalSaveCount:
+	case e.isRepeatable() && !c.lacksReplicaHost(cause) && slices.Contains(e.outputHosts, getFaultyHost(cause)):
+		c.restartWithoutOutputHost(cause)
 	case e.stopRequest.GetState() == gangpb.JobState_JOB_STATE_CANCELED:
 		c.endWithoutOutput(e.stopRequest, cause)
 	case e.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED:
 		if !c.lacksReplicaHost(cause) {
-			failure := stepfailure.New(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
-			failure.Host = c.job.Coordinator
-			if faultyHost := getFaultyHost(cause); slices.Contains(e.outputHosts, faultyHost) {
-				failure.Host = faultyHost
-			}
-			c.restartAfter(failure)
+			c.restartWithoutOutputHost(cause)
 		}
 	case c.hasKillSignal() || c.now.Sub(e.saveFailureTime) >= getFinalSavePeriod(cause):
 		c.endWithoutOutput(e.result, cause)
 	}
+}
+
+func (c *Coordinator) restartWithoutOutputHost(cause error) {
+	failure := stepfailure.New(workerpb.Broken, fmt.Errorf("the output could not be saved: %w", cause))
+	failure.Host = c.job.Coordinator
+	if faultyHost := getFaultyHost(cause); slices.Contains(c.ending.outputHosts, faultyHost) {
+		failure.Host = faultyHost
+	}
+	c.restartAfter(failure)
 }
 
 func getFinalSavePeriod(cause error) time.Duration {
