@@ -1149,6 +1149,8 @@ type Job struct {
 	PreOomCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=pre_oom_checkpoint,json=preOomCheckpoint" json:"pre_oom_checkpoint,omitempty"`
 	// The job has ended, and no copy of its output remains. Filled in replies, not stored.
 	IsOutputLost bool `protobuf:"varint,601,opt,name=is_output_lost,json=isOutputLost" json:"is_output_lost,omitempty"`
+	// The time after start_time in which the job was suspended, ended or queued again. Replies include the current wait.
+	StoppedSeconds float64 `protobuf:"fixed64,602,opt,name=stopped_seconds,json=stoppedSeconds" json:"stopped_seconds,omitempty"`
 	// The job has ended and can be resumed. Filled in replies, not stored.
 	IsResumable bool `protobuf:"varint,41,opt,name=is_resumable,json=isResumable" json:"is_resumable,omitempty"`
 	// The typed form of reason. It is set while the job recovers, and once it has failed or was canceled.
@@ -1385,6 +1387,13 @@ func (x *Job) GetIsOutputLost() bool {
 		return x.IsOutputLost
 	}
 	return false
+}
+
+func (x *Job) GetStoppedSeconds() float64 {
+	if x != nil {
+		return x.StoppedSeconds
+	}
+	return 0
 }
 
 func (x *Job) GetIsResumable() bool {
@@ -2563,7 +2572,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xe3\x0e\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8d\x0f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2595,7 +2604,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\rhas_only_logs\x18\x8c\x01 \x01(\bR\vhasOnlyLogs\x12D\n" +
 	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12B\n" +
 	"\x12pre_oom_checkpoint\x18\xd8\x04 \x01(\v2\x13.gang.v1.CheckpointR\x10preOomCheckpoint\x12%\n" +
-	"\x0eis_output_lost\x18\xd9\x04 \x01(\bR\fisOutputLost\x12!\n" +
+	"\x0eis_output_lost\x18\xd9\x04 \x01(\bR\fisOutputLost\x12(\n" +
+	"\x0fstopped_seconds\x18\xda\x04 \x01(\x01R\x0estoppedSeconds\x12!\n" +
 	"\fis_resumable\x18) \x01(\bR\visResumable\x12$\n" +
 	"\x05cause\x182 \x01(\v2\x0e.gang.v1.CauseR\x05cause\x12,\n" +
 	"\asignals\x183 \x03(\v2\x12.gang.v1.JobSignalR\asignals\x12/\n" +

@@ -274,7 +274,7 @@ func (v jobView) formatElapsed() string {
 	if v.job.GetEndTime() != nil {
 		end = v.job.GetEndTime().AsTime()
 	}
-	return formatDuration(end.Sub(v.job.GetStartTime().AsTime()))
+	return formatDuration(max(end.Sub(v.job.GetStartTime().AsTime())-time.Duration(v.job.GetStoppedSeconds()*float64(time.Second)), 0))
 }
 
 func (v jobView) formatWorkAtRisk() string {

@@ -1,9 +1,11 @@
 package web
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 )
@@ -30,6 +32,8 @@ type eventLog struct {
 	incidents, checkpoints []eventView
 	// summaries covers the jobs that have an event in incidents.
 	summaries map[string]*jobSummary
+	// failureTimes has an entry for each host that has failed and not returned.
+	failureTimes map[string]time.Time
 }
 
 type jobSummary struct {
@@ -49,6 +53,7 @@ func (l *eventLog) add(event *gangpb.Event) error {
 		l.checkpoints = append(l.checkpoints[max(0, len(l.checkpoints)+1-maxCheckpointCount):], view)
 		return nil
 	}
+	l.trackOutageLocked(event, &view)
 	if len(l.incidents) == maxIncidentCount {
 		if oldest := l.incidents[0]; l.summaries[oldest.Job].lastSequence == oldest.sequence {
 			delete(l.summaries, oldest.Job)
@@ -58,6 +63,21 @@ func (l *eventLog) add(event *gangpb.Event) error {
 	l.incidents = append(l.incidents, view)
 	l.addToSummaryLocked(view)
 	return nil
+}
+
+// trackOutageLocked makes the return of a failed host an incident.
+func (l *eventLog) trackOutageLocked(event *gangpb.Event, view *eventView) {
+	host, eventTime := event.GetHost(), event.GetTime().AsTime()
+	switch failureTime, hasFailed := l.failureTimes[host]; {
+	case event.GetType() == gangpb.EventHostFailed && !hasFailed:
+		if l.failureTimes == nil {
+			l.failureTimes = map[string]time.Time{}
+		}
+		l.failureTimes[host] = eventTime
+	case event.GetType() == gangpb.EventHostJoined && hasFailed:
+		delete(l.failureTimes, host)
+		view.concernsCluster, view.Message = true, fmt.Sprintf("host %s returned after %v", host, eventTime.Sub(failureTime).Round(time.Second))
+	}
 }
 
 func (l *eventLog) addToSummaryLocked(event eventView) {

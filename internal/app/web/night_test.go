@@ -124,6 +124,8 @@ func TestBrowserShowsTheNightInTheMorning(t *testing.T) {
 	page.MustEval(`() => history.back()`)
 	expectText(t, page, `.choice [aria-pressed="true"]`, "Failed")
 	page.MustElement(`input[aria-label="Search jobs"]`).MustInput("report-204")
+	expectText(t, page, "#jobs", "No jobs.")
+	selectChoice(page, "Last 24 h")
 	expectText(t, page, "#jobs tbody tr:only-child", "b204")
 	page.MustEval(`() => { location.hash = "job=none"; }`)
 	page.MustElementR("#error", "does not exist")

@@ -72,3 +72,30 @@ func TestBrowserListsOldOutputAndEndsStragglerBands(t *testing.T) {
 		t.Errorf("the band ends at %d, expected 2, the time of the suspension", endTime)
 	}
 }
+
+func TestReturnOfAFailedHostIsAnIncident(t *testing.T) {
+	var log eventLog
+	for index, eventType := range []string{gangpb.EventHostJoined, gangpb.EventHostFailed, gangpb.EventHostJoined} {
+		_ = log.add(&gangpb.Event{Type: eventType, Host: "host-1", Time: timestamppb.New(time.Unix(int64(90*index), 0))})
+	}
+	if events, _ := log.listIncidents(10); len(events) != 2 || events[0].Message != "host host-1 returned after 1m30s" {
+		t.Errorf("the incidents are %v, expected the failure and a return after 1m30s", events)
+	}
+}
+
+func TestBrowserShowsWhyAJobEndsOnNarrowScreens(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.jobs = []*gangpb.Job{{
+		Id: "j0123456789", State: gangpb.JobState_JOB_STATE_RUNNING, StopRequest: &gangpb.JobResult{Reason: "canceled by root"},
+		Incarnation: 1, Spec: &gangpb.JobSpec{Name: "atlantic-forecast", Programs: []*gangpb.Program{{RankCount: 1}}},
+	}}
+	page := startBrowser(t).MustPage(<-startDashboard(t, cluster))
+	expectText(t, page, "#jobs", "canceled by root")
+	expectText(t, page, ".tiles", "1 rank,")
+	for _, width := range []int{390, 800} {
+		page.MustSetViewport(width, 800, 1, false)
+		if excess := page.MustEval(`() => { const jobs = document.getElementById("jobs"); return jobs.scrollWidth - jobs.clientWidth; }`).Int(); excess > 0 {
+			t.Errorf("at a width of %d px, %d px of the job table are off the screen, expected none", width, excess)
+		}
+	}
+}

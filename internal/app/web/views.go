@@ -60,6 +60,7 @@ type jobView struct {
 	SubmitMilliseconds int64         `json:"submit_milliseconds"`
 	StartMilliseconds  int64         `json:"start_milliseconds"`
 	EndMilliseconds    int64         `json:"end_milliseconds"`
+	StoppedSeconds     float64       `json:"stopped_seconds"`
 	StepSeconds        float64       `json:"step_seconds"`
 	QuietStepSeconds   float64       `json:"quiet_step_seconds"`
 	WorkAtRiskSeconds  float64       `json:"work_at_risk_seconds"`
@@ -141,6 +142,13 @@ func describeState(job *gangpb.Job) string {
 	return job.GetState().FormatName()
 }
 
+func describeReason(job *gangpb.Job) string {
+	if job.GetState().IsFinal() {
+		return job.GetReason()
+	}
+	return cmp.Or(job.GetStopRequest().GetReason(), job.GetReason())
+}
+
 // buildResumeCommand returns "" if the job cannot be resumed by itself.
 func buildResumeCommand(job *gangpb.Job) string {
 	kind := job.GetCause().GetKind()
@@ -163,7 +171,7 @@ func (s *server) newJobView(job *gangpb.Job) jobView {
 	eventCounts, requeueMilliseconds := s.events.summarizeJob(job.GetId())
 	return jobView{
 		ID: job.GetId(), Name: spec.GetName(), Owner: job.GetOwner().GetName(), State: describeState(job),
-		Reason: job.GetReason(), Mitigation: progress.GetMitigation(),
+		Reason: describeReason(job), StoppedSeconds: job.GetStoppedSeconds(), Mitigation: progress.GetMitigation(),
 		IsBatch: spec.GetKind() == gangpb.JobKind_JOB_KIND_BATCH, IsHeld: progress.GetHeld(),
 		RankCount: spec.CountRanks(), Priority: spec.GetPriority(), Incarnation: job.GetIncarnation(), Checkpoint: job.GetCheckpoint().GetId(),
 		SubmitMilliseconds: convertTime(job.GetSubmitTime()), StartMilliseconds: convertTime(job.GetStartTime()), EndMilliseconds: convertTime(job.GetEndTime()),

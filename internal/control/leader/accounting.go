@@ -18,6 +18,8 @@ func (c *Core) accountStateChange(j *job) {
 	checkpoint := j.GetCheckpoint()
 	switch {
 	case j.record.GetStateTime() == nil:
+	case isStopped(previous):
+		j.StoppedSeconds += c.getSecondsInState(j)
 	case previous.GetState() == stateRecovering:
 		j.TimeAccount = j.GetTimeAccount().Add(&gangpb.TimeAccount{RecoverySeconds: c.getSecondsInState(j)})
 	case previous.GetState() == stateRunning && j.GetState() == stateRecovering && previous.GetCheckpoint().GetId() == checkpoint.GetId():
@@ -25,6 +27,21 @@ func (c *Core) accountStateChange(j *job) {
 		j.TimeAccount = j.GetTimeAccount().Add(&gangpb.TimeAccount{RollbackSeconds: min(max(sinceCut, 0), c.getSecondsInState(j))})
 	}
 	j.record.StateTime = timestamppb.New(c.now)
+}
+
+// isStopped reports whether the job has started once, and is now suspended, ended or queued.
+func isStopped(record *gangpb.Job) bool {
+	state := record.GetState()
+	return record.GetStartTime() != nil && (state == stateSuspended || state == stateQueued || state.IsFinal())
+}
+
+// getStoppedSeconds returns the value of Job.stopped_seconds in a reply.
+func (c *Core) getStoppedSeconds(j *job) float64 {
+	saved := j.saved.GetJob()
+	if !isStopped(saved) || saved.GetState().IsFinal() || j.record.GetStateTime() == nil {
+		return saved.GetStoppedSeconds()
+	}
+	return saved.GetStoppedSeconds() + c.getSecondsInState(j)
 }
 
 func (c *Core) getSecondsInState(j *job) float64 {

@@ -33,3 +33,15 @@ func TestTimeAccountSurvivesRestartsAndFailovers(t *testing.T) {
 		t.Errorf("account is %v, expected 100 s productive, 1 s checkpoint, 20 s rollback and 6 s recovery", account)
 	}
 }
+
+func TestTimeBetweenAFailureAndItsResumptionCountsAsStopped(t *testing.T) {
+	h := newHarness(t, 2)
+	job := h.commitOutput(h.run(newSpec(2)), &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: 1})
+	h.advance(time.Minute)
+	h.check(h.update(job, &gangpb.UpdateJobRequest{Resume: true}))
+	h.check(h.reportStarted(h.getJob(job.GetId())))
+	h.advance(time.Minute)
+	if actual := h.getJob(job.GetId()).GetStoppedSeconds(); actual != 60 {
+		t.Errorf("stopped_seconds is %v, expected 60", actual)
+	}
+}

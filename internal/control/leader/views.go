@@ -134,7 +134,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	view := copyShallow(j.saved.GetJob())
 	view.Progress, view.TimeAccount, view.IsResumable = j.progress, c.buildTimeAccount(j), j.isResumable()
 	view.MayHaveNewerOutput = view.GetState() != stateSucceeded && j.predatesRestore(view.GetCheckpoint().GetGeneration())
-	view.OutputDelivery = j.buildDeliveryView(view.GetOutputDelivery())
+	view.OutputDelivery, view.StoppedSeconds = j.buildDeliveryView(view.GetOutputDelivery()), c.getStoppedSeconds(j)
 	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
 		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
 	}

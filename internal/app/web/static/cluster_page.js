@@ -2,7 +2,7 @@
 import {
   createCard, createChoice, createElement, createLegendEntry, createLimitedTable, createMeter, createSearchBox, createTile, updateChildren,
 } from "./elements.js";
-import { formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
+import { countNoun, formatBytes, formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
 import { HostMap } from "./hosts.js";
 import {
   createEventTable, createJobLink, createStateBadge, describeIncidents, describeJob, formatElapsed, formatGoodput, getGoodput, getTotalSeconds,
@@ -23,6 +23,7 @@ const jobSelections = [
   { label: "Last 24 h", matches: (job, now, chainedIDs) => awaitsFetch(job) || isRecent(job, now) && (!job.is_batch || hasFailed(job) || chainedIDs.has(job.id)) },
   { label: "Active", matches: (job) => isActive(job) && !job.is_batch },
   { label: "Failed", matches: hasFailed },
+  { label: "To fetch", matches: awaitsFetch },
   { label: "Batch", matches: (job) => job.is_batch },
   { label: "All", matches: () => true },
 ];
@@ -60,12 +61,12 @@ function createTiles({ hosts, jobs, time_milliseconds: now }) {
   const throttledCount = up.filter((host) => host.commodity_share < 1).length;
   return [
     ...createNightTiles(jobs, now),
-    createTile("Active jobs", formatCount(active.length), `${formatCount(sumBy(active, (job) => job.rank_count))} ranks, ` +
+    createTile("Active jobs", formatCount(active.length), `${countNoun(sumBy(active, (job) => job.rank_count), "rank")}, ` +
       `${jobs.filter(isQueued).length} queued, ${jobs.filter((job) => job.state === "suspended").length} suspended`),
     createTile("Hosts up", formatCount(up.length), `${hosts.length - up.length} down, ${up.filter((host) => host.state !== "ready").length} draining or drained`,
       [{ share: up.length / hosts.length, color: "productive" }, { share: 1 - up.length / hosts.length, color: "rollback" }]),
     createTile("Reserved CPUs in use", formatPercent(cpuShare),
-      `${formatCount(sumHosts("cpus_used"))} CPUs with ${formatBytes(sumHosts("memory_bytes_used"))}, ${formatCount(freeCPUCount)} free`,
+      `${countNoun(sumHosts("cpus_used"), "CPU")} with ${formatBytes(sumHosts("memory_bytes_used"))}, ${formatCount(freeCPUCount)} free`,
       [{ share: cpuShare, color: "productive" }]),
     createTile("Commodity zones throttled", formatCount(throttledCount), `batch jobs running: ${formatCount(sumHosts("batch_job_count"))}`,
       [{ share: throttledCount / up.length, color: "checkpoint" }]),
@@ -79,11 +80,12 @@ function describeProgress(job) {
 
 function createJobTable({ jobs, time_milliseconds: now }) {
   const chainedIDs = new Set(jobs.flatMap((job) => job.after.flatMap(({ id }) => [id, job.id])));
-  // A search covers all jobs.
-  const matches = filter.text ? (job) => `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text) : filter.selection.matches;
+  // A search covers all jobs, unless the user has chosen a selection.
+  const isSelected = filter.text && filter.selection === jobSelections[0] ? () => true : filter.selection.matches;
+  const matches = (job) => isSelected(job, now, chainedIDs) && `${job.name} ${job.id} ${job.owner} ${job.state}`.toLowerCase().includes(filter.text);
   return createLimitedTable({
     headers: ["Job", "ID", "Owner", "State", "Ranks", "Elapsed", "Step", "At risk or ended", "Goodput", "Note"],
-    items: jobs.filter((job) => matches(job, now, chainedIDs)).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
+    items: jobs.filter(matches).sort(compareJobs), maxRowCount: maxJobRowCount, emptyText: "No jobs.", advice: "Search for the others.",
     createRow: (job) => [
       createJobLink(job), job.id, job.owner, createStateBadge(job), formatCount(job.rank_count), formatElapsed(job, now),
       job.step_seconds ? formatDuration(job.step_seconds) : "–", describeProgress(job),

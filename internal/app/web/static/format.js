@@ -2,6 +2,8 @@
 
 export const formatCount = (count) => count.toLocaleString("en-US");
 
+export const countNoun = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
 export const formatPercent = (share, digitCount = 0) => `${(100 * share).toFixed(digitCount)}%`;
 
 export const formatClock = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");

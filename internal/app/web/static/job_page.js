@@ -32,7 +32,7 @@ function createTiles({ job, rank_hosts: rankHosts, time_milliseconds: now }) {
   const liveTiles = [
     createTile("Step time", job.step_seconds ? formatDuration(job.step_seconds) : "–",
       job.quiet_step_seconds ? `${formatDuration(job.quiet_step_seconds)} without noise` : "–"),
-    createTile("Work at risk", job.state === "running" && !job.is_batch ? formatDuration(job.work_at_risk_seconds) : "–",
+    createTile("Work at risk", ["running", "ending"].includes(job.state) && !job.is_batch ? formatDuration(job.work_at_risk_seconds) : "–",
       job.is_batch ? "no checkpoints" : `limit ${formatDuration(job.interval_seconds)}, ${checkpoint}`, listRiskSegments(job)),
   ];
   const finalTiles = [

@@ -1,6 +1,6 @@
 // What both pages show of jobs and events.
 import { createBadge, createElement, createLimitedTable } from "./elements.js";
-import { formatCount, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
+import { countNoun, formatDuration, formatPercent, formatTime, sumBy } from "./format.js";
 
 const maxEventRowCount = 1000;
 
@@ -37,7 +37,8 @@ export function listRiskSegments(job) {
 }
 
 export function formatElapsed(job, nowMilliseconds) {
-  return job.start_milliseconds ? formatDuration(Math.max(0, (job.end_milliseconds || nowMilliseconds) - job.start_milliseconds) / 1000) : "–";
+  const seconds = ((job.end_milliseconds || nowMilliseconds) - job.start_milliseconds) / 1000 - job.stopped_seconds;
+  return job.start_milliseconds ? formatDuration(Math.max(0, seconds)) : "–";
 }
 
 // describeJob returns why the job waits, is held or has failed, or else the latest remedy.
@@ -53,7 +54,7 @@ const incidentNames = {
 
 export function describeIncidents(jobs) {
   return Object.entries(incidentNames).map(([type, name]) => [name, sumBy(jobs, (job) => job.event_counts?.[type] ?? 0)]).filter(([, count]) => count)
-    .map(([name, count]) => `${formatCount(count)} ${name}${count === 1 ? "" : "s"}`).join(", ");
+    .map(([name, count]) => countNoun(count, name)).join(", ");
 }
 
 // createEventTable links each event to its job if jobsByID is given.
