@@ -69,6 +69,7 @@ func (c *fileCapture) describeLink(ctx context.Context, pid int, name string) (*
 
 // describeFile returns nil for a file that a precopy omits.
 func (c *fileCapture) describeFile(ctx context.Context, reference fileReference) (*vmpb.File, error) {
+	reference = c.vm.locateJobFile(reference)
 	if index, found := c.inodes[reference.key]; found {
 		return &vmpb.File{Kind: vmpb.File_KIND_SAVED, Inode: uint64(index)}, nil
 	}
