@@ -58,7 +58,7 @@ func TestFinalTransferUndoesAndFencesOneThatIsPausedAtAnyStep(t *testing.T) {
 	input := createFiles(t.TempDir(), map[string]string{
 		"restart": "input", "script": "input", "tiles/a": "a", "kept/b": "b", "grid": "-> " + outside + "/grid", "forcing": "-> " + outside + "/forcing",
 	})
-	job := startJob(t, input)
+	job := startCopiedLinkJob(t, input, nil)
 	mount := job.mount(0, 0)
 	job.runScript(t, mount, "umask 022; printf final >forecast; printf done >summary")
 	final := job.mergeImages()
@@ -68,33 +68,45 @@ func TestFinalTransferUndoesAndFencesOneThatIsPausedAtAnyStep(t *testing.T) {
 	expected := describeTree(input)
 	expected["forecast"], expected["summary"] = `644 "final"`, `644 "done"`
 	runOnEachFileSystem(t, func(t *testing.T, parent string) {
-		for pauseStep := int32(1); ; pauseStep++ {
-			directory := filepath.Join(parent, fmt.Sprint(pauseStep))
+		copyCount := 0
+		overtakeAtEachStep(t, stopped, final, nil, func() string {
+			copyCount++
+			directory := filepath.Join(parent, fmt.Sprint(copyCount))
 			check(exec.Command("cp", "-a", input, directory).Run())
-			var stepCount int32
-			_, err := applyWithLease(stopped, directory, transfer.ApplyOptions{}, func() {
-				// The goroutine that renews the lease may also report a step.
-				if !bytes.Contains(debug.Stack(), []byte("applyWithLease(")) {
-					return
-				}
-				if stepCount++; stepCount == pauseStep {
-					unlockLeases(directory)
-					must(applyWithLease(final, directory, transfer.ApplyOptions{IsFinal: true}, nil))
-					expectTree(t, directory, expected)
-				}
-			})
-			if stepCount < pauseStep {
-				check(err)
-				must(applyWithLease(final, directory, transfer.ApplyOptions{IsFinal: true}, nil))
-				expectTree(t, directory, expected)
+			return directory
+		}, func(directory string) { expectTree(t, directory, expected) })
+	})
+}
+
+// overtakeAtEachStep pauses the transfer of stopped at each step, in a new result of createDirectory, for that of final.
+func overtakeAtEachStep(t *testing.T, stopped, final sparse.Reader, roots []transfer.Root, createDirectory func() string, checkDirectory func(string)) {
+	for pauseStep := int32(1); ; pauseStep++ {
+		directory := createDirectory()
+		applyFinal := func() {
+			must(applyWithLease(final, directory, transfer.ApplyOptions{IsFinal: true, Roots: roots}, nil))
+			checkDirectory(directory)
+		}
+		var stepCount int32
+		_, err := applyWithLease(stopped, directory, transfer.ApplyOptions{Roots: roots}, func() {
+			// The goroutine that renews the lease may also report a step.
+			if !bytes.Contains(debug.Stack(), []byte("applyWithLease(")) {
 				return
 			}
-			if err != nil && !errors.Is(err, transfer.ErrLeaseRevoked) {
-				t.Fatalf("after a pause at step %d, the error is %v, expected ErrLeaseRevoked", pauseStep, err)
+			if stepCount++; stepCount == pauseStep {
+				unlockLeases(directory)
+				applyFinal()
 			}
-			expectTree(t, directory, expected)
+		})
+		if stepCount < pauseStep {
+			check(err)
+			applyFinal()
+			return
 		}
-	})
+		if err != nil && !errors.Is(err, transfer.ErrLeaseRevoked) {
+			t.Fatalf("after a pause at step %d, the error is %v, expected ErrLeaseRevoked", pauseStep, err)
+		}
+		checkDirectory(directory)
+	}
 }
 
 func TestResumedJobKeepsAnEqualFileOfAnotherJob(t *testing.T) {

@@ -3,6 +3,7 @@ package jobfs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
@@ -93,6 +96,40 @@ func checkConcurrentTransfers(t *testing.T, mountDirectory func(string) string) 
 		versions[description] = true
 	}
 	expectEqual(t, "number of versions", len(versions), jobCount*fileCount)
+}
+
+func TestOutputWithoutRenameFlagsKeepsAFileThatIsRenamedOntoItsPath(t *testing.T) {
+	directory := createFiles(t.TempDir(), map[string]string{"restart": "input", "restart.new": "other"})
+	job := startJob(t, directory)
+	job.runScript(t, job.mount(0, 0), "printf job >restart")
+	recorder, mountPoint := mountSyncRecorder(t, directory)
+	recorder.beforeRename.Store(new(func(oldName, newName string) {
+		if oldName == "restart" || newName == "restart" {
+			recorder.beforeRename.Store(nil)
+			check(os.Rename(filepath.Join(directory, "restart.new"), filepath.Join(directory, "restart")))
+		}
+	}))
+	expectEqual(t, "warning count", len(job.applyOutput(mountPoint).Warnings), 1)
+	expectTree(t, directory, map[string]string{"restart": `644 "job"`, "restart.replaced": `644 "other"`})
+}
+
+func TestTransferWithoutALeaseKeepsNewerResults(t *testing.T) {
+	directory := createFiles(t.TempDir(), map[string]string{"results/level": "input"})
+	job := startJob(t, directory)
+	mount := job.mount(0, 0)
+	job.runScript(t, mount, "umask 022; printf stopped >results/level")
+	stopped := job.mergeImages()
+	job.runScript(t, mount, "umask 022; printf final | tee results/level >results/summary")
+	results := filepath.Join(directory, "results")
+	check(errors.Join(unix.Mount(results, results, "", unix.MS_BIND, ""), unix.Mount(directory, directory, "", unix.MS_BIND|unix.MS_REC, "")))
+	t.Cleanup(func() {
+		check(errors.Join(unix.Unmount(directory, unix.MNT_DETACH), unix.Unmount(results, unix.MNT_DETACH)))
+	})
+	check(unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	expectEqual(t, "warning count", len(must(applyWithLease(job.mergeImages(), directory, transfer.ApplyOptions{IsFinal: true}, nil)).Warnings), 0)
+	// A host that was paused since the job was stopped continues.
+	expectEqual(t, "the output is partial", must(applyWithLease(stopped, directory, transfer.ApplyOptions{}, nil)).IsPartial, true)
+	expectTree(t, results, map[string]string{"level": `644 "final"`, "summary": `644 "final"`, "level.job-output": `644 "stopped"`})
 }
 
 func TestOutputOfAnEarlierCheckpointKeepsAReplacedInput(t *testing.T) {

@@ -25,6 +25,8 @@ type syncRecorder struct {
 	unsyncedNodes sync.Map
 	writeCount    atomic.Int32
 	isSyncFailing atomic.Bool
+	// beforeRename, if set, precedes each rename.
+	beforeRename atomic.Pointer[func(oldName, newName string)]
 }
 
 func mountSyncRecorder(t *testing.T, source string) (recorder *syncRecorder, mountPoint string) {
@@ -72,6 +74,9 @@ func (r *syncRecorder) Link(cancel <-chan struct{}, input *fuse.LinkIn, name str
 func (r *syncRecorder) Rename(cancel <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
 	if input.Flags != 0 {
 		return fuse.EINVAL
+	}
+	if hook := r.beforeRename.Load(); hook != nil {
+		(*hook)(oldName, newName)
 	}
 	r.unsyncedNodes.Store(input.NodeId, "new name "+newName)
 	return r.RawFileSystem.Rename(cancel, input, oldName, newName)

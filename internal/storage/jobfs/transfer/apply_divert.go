@@ -37,6 +37,8 @@ func (a *applier) selectLocalPath(entry *jobfspb.Entry) (string, fs.FileInfo, er
 			localPath, reason = path.Join(parent, name), "is not writable"
 		case existing != nil && !isDirectory && a.isProtectedByStickyBit(localPath, existing):
 			localPath, reason = localPath+divertedSuffix, "belongs to another user"
+		case existing != nil && !isDirectory && !a.mayReplace(entry, localPath, existing):
+			localPath, reason = localPath+divertedSuffix, "may be newer, and the output directory admits no lease"
 		default:
 			if localPath != preferredPath {
 				a.addWarning(fmt.Sprintf("the job's output for %q is in %q, because the former %s", preferredPath, localPath, reason))

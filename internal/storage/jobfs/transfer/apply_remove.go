@@ -123,6 +123,9 @@ func (a *applier) applyRemoval(candidate removal) error {
 			a.addWarning(fmt.Sprintf("kept %q, which the job removed, because it differs from the job's input", localPath))
 		}
 		return nil
+	case !a.lease.isFenced() && !a.options.IsFinal:
+		a.addWarning(fmt.Sprintf("kept %q, which the job removed, because the output directory admits no lease", localPath))
+		return nil
 	case candidate.input != nil && a.keepsInputs:
 		a.addWarning(fmt.Sprintf("kept %q, which the job removed, because a resume could not restore it", localPath))
 		return nil

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +10,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -57,6 +57,8 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 		case err != nil:
 		case existing == nil:
 			err = a.root.renameExclusively(temporaryPath, localPath)
+		case !a.mayReplace(entry, localPath, existing):
+			err = ErrLeaseRevoked // The path has changed since selectLocalPath.
 		case needsBackup:
 			err = a.replaceWithBackup(temporaryPath, localPath, existing)
 		default:
@@ -69,6 +71,13 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 			return kind, err
 		}
 	}
+}
+
+// mayReplace reports whether existing is certain to be no newer than entry. Without a lease file, nothing stops a
+// transfer that was paused, and it may find the output of the resumed job or of a successor.
+func (a *applier) mayReplace(entry *jobfspb.Entry, localPath string, existing fs.FileInfo) bool {
+	return a.lease.isFenced() || a.options.IsFinal && a.isOwnVersion(entry, localPath, existing) ||
+		a.readOrigin(localPath, existing).isOutput() && uint64(existing.Size()) == getLocalSize(entry) && hasModificationTime(existing, entry.ModificationTime)
 }
 
 // replaceWithBackup makes the backup as a hard link if it can, so that only the fenced rename changes localPath.
@@ -95,6 +104,9 @@ func (a *applier) replaceVersion(temporaryPath, localPath string, expected fs.Fi
 	case err != nil || a.hasVersion(temporaryPath, expected):
 		return err
 	}
+	if !a.lease.isFenced() {
+		return cmp.Or(a.root.renameWithFlags(temporaryPath, localPath, unix.RENAME_EXCHANGE), errVersionChanged)
+	}
 	if err := ignoreAbsence(a.createBackup(temporaryPath, localPath, a.root.renameExclusively)); err != nil {
 		// The caller removes temporaryPath.
 		return errors.Join(err, a.root.renameWithFlags(temporaryPath, localPath, unix.RENAME_EXCHANGE))
@@ -102,31 +114,37 @@ func (a *applier) replaceVersion(temporaryPath, localPath string, expected fs.Fi
 	return nil
 }
 
-// replaceWithoutExchange is replaceVersion for NFS. A hard link with a fixed name excludes other transfers,
-// and keeps the old version until it is certain that nobody has written to it.
+// replaceWithoutExchange is replaceVersion for NFS. A rename onto localPath would destroy a file that another program has
+// just renamed there. So the old version is moved away and examined, and localPath is absent between two calls.
 func (a *applier) replaceWithoutExchange(temporaryPath, localPath string, expected fs.FileInfo) error {
-	lockPath := path.Join(path.Dir(localPath), fmt.Sprintf("%slock-%016x", TemporaryPrefix, xxh3.HashString(path.Base(localPath))))
-	err := a.root.createHardLink(localPath, lockPath)
-	for deadline := time.Now().Add(leaseTimeout); errors.Is(err, fs.ErrExist); err = a.root.createHardLink(localPath, lockPath) {
-		if err := errors.Join(a.lease.checkValidity(), sleepWithContext(a.stream.ctx, leasePollInterval)); err != nil {
-			return err
-		}
-		if time.Now().After(deadline) && ignoreAbsence(a.root.Remove(lockPath)) != nil {
-			break
-		}
-	}
-	var locked fs.FileInfo
+	directory, err := a.lease.newTemporaryPath(path.Dir(localPath))
 	if err == nil {
-		defer func() { _ = a.root.Remove(lockPath) }()
-		locked, _ = a.root.Lstat(lockPath)
+		err = a.root.Mkdir(directory, ownerPermissions)
 	}
-	if !a.hasVersion(localPath, expected) {
-		return errVersionChanged
-	}
-	if err := a.root.Rename(temporaryPath, localPath); err != nil || locked == nil || a.hasVersion(lockPath, locked) {
+	if err != nil {
 		return err
 	}
-	return ignoreAbsence(a.createBackup(lockPath, localPath, a.root.createHardLink))
+	defer func() { _ = a.root.Remove(directory) }()
+	if err := a.lease.checkValidity(); err != nil {
+		return err
+	}
+	oldPath := path.Join(directory, "replaced")
+	if err := a.root.Rename(localPath, oldPath); errors.Is(err, fs.ErrNotExist) {
+		return errVersionChanged
+	} else if err != nil {
+		return err
+	}
+	err = errVersionChanged
+	if a.hasVersion(oldPath, expected) {
+		err = a.root.renameExclusively(temporaryPath, localPath)
+		if (err == nil || errors.Is(err, fs.ErrExist)) && a.hasVersion(oldPath, expected) {
+			return cmp.Or(a.root.Remove(oldPath), err)
+		}
+	}
+	if err == nil || a.root.renameExclusively(oldPath, localPath) != nil {
+		return cmp.Or(ignoreAbsence(a.createBackup(oldPath, localPath, a.root.renameExclusively)), err)
+	}
+	return err
 }
 
 // createBackup gives sourcePath the first unused backup name of localPath, with a function that overwrites nothing.

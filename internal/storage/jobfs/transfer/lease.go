@@ -232,6 +232,9 @@ func ignoreAbsence(err error) error {
 	return err
 }
 
+// isFenced reports whether a later transfer can stop this one.
+func (l *Lease) isFenced() bool { return l.file != nil }
+
 // checkValidity returns ErrLeaseRevoked if the lease file is gone. Unlike stat, open does not trust the cache of NFS.
 func (l *Lease) checkValidity() error {
 	if l.onProgress(); l.file == nil {
