@@ -373,11 +373,11 @@ type Stream struct {
 	Finished bool `protobuf:"varint,10,opt,name=finished,proto3" json:"finished,omitempty"`
 	// True if a finished end reports ECONNRESET after inbound.
 	ResetPending bool `protobuf:"varint,11,opt,name=reset_pending,json=resetPending,proto3" json:"reset_pending,omitempty"`
-	// True if a read would not have blocked. The guest may already know that from a poll.
+	// Only in images without arrived_bytes: true if a read would not have blocked.
 	WasReadable bool        `protobuf:"varint,12,opt,name=was_readable,json=wasReadable,proto3" json:"was_readable,omitempty"`
 	UrgentMark  *UrgentMark `protobuf:"bytes,13,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
-	// At the initiator: the stream uses TCP even within a host.
-	NeedsTcp      bool `protobuf:"varint,14,opt,name=needs_tcp,json=needsTcp,proto3" json:"needs_tcp,omitempty"`
+	// The prefix of inbound that was in the receive queue, plus 1 if the peer's FIN had arrived too.
+	ArrivedBytes  uint64 `protobuf:"varint,15,opt,name=arrived_bytes,json=arrivedBytes,proto3" json:"arrived_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,11 +503,11 @@ func (x *Stream) GetUrgentMark() *UrgentMark {
 	return nil
 }
 
-func (x *Stream) GetNeedsTcp() bool {
+func (x *Stream) GetArrivedBytes() uint64 {
 	if x != nil {
-		return x.NeedsTcp
+		return x.ArrivedBytes
 	}
-	return false
+	return 0
 }
 
 // UrgentMark identifies the byte of a stream that was sent with MSG_OOB.
@@ -745,7 +745,7 @@ type StreamCounters struct {
 	End      *StreamEnd             `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	Rank     uint32                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
 	Finished bool                   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
-	// True for TCP. An AF_UNIX socket has one queue and no cumulative counters.
+	// False for a finished end.
 	HasByteCounts bool   `protobuf:"varint,4,opt,name=has_byte_counts,json=hasByteCounts,proto3" json:"has_byte_counts,omitempty"`
 	WrittenBytes  uint64 `protobuf:"varint,5,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	ConsumedBytes uint64 `protobuf:"varint,6,opt,name=consumed_bytes,json=consumedBytes,proto3" json:"consumed_bytes,omitempty"`
@@ -862,7 +862,7 @@ const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	"isShutDown\"K\n" +
 	"\tStreamEnd\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
-	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xb1\x04\n" +
+	"\fis_initiator\x18\x02 \x01(\bR\visInitiator\"\xbf\x04\n" +
 	"\x06Stream\x12)\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -878,8 +878,8 @@ const file_internal_protocol_vnetpb_endpoint_proto_rawDesc = "" +
 	"\rreset_pending\x18\v \x01(\bR\fresetPending\x12!\n" +
 	"\fwas_readable\x18\f \x01(\bR\vwasReadable\x129\n" +
 	"\vurgent_mark\x18\r \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
-	"urgentMark\x12\x1b\n" +
-	"\tneeds_tcp\x18\x0e \x01(\bR\bneedsTcp\"=\n" +
+	"urgentMark\x12#\n" +
+	"\rarrived_bytes\x18\x0f \x01(\x04R\farrivedBytesJ\x04\b\x0e\x10\x0f\"=\n" +
 	"\n" +
 	"UrgentMark\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Ending is how a connection ended at one end, before its guest closed the socket.
+type Ending int32
+
+const (
+	// A FIN, a reset or a timeout.
+	Ending_ENDING_UNSPECIFIED Ending = 0
+	// A reset or a timeout.
+	Ending_ENDING_ABORTED Ending = 1
+	// A FIN, a reset or a timeout, after the peer had acknowledged the FIN of this end.
+	Ending_ENDING_AFTER_SHUTDOWN Ending = 2
+)
+
+// Enum value maps for Ending.
+var (
+	Ending_name = map[int32]string{
+		0: "ENDING_UNSPECIFIED",
+		1: "ENDING_ABORTED",
+		2: "ENDING_AFTER_SHUTDOWN",
+	}
+	Ending_value = map[string]int32{
+		"ENDING_UNSPECIFIED":    0,
+		"ENDING_ABORTED":        1,
+		"ENDING_AFTER_SHUTDOWN": 2,
+	}
+)
+
+func (x Ending) Enum() *Ending {
+	p := new(Ending)
+	*p = x
+	return p
+}
+
+func (x Ending) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ending) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_vnetpb_session_proto_enumTypes[0].Descriptor()
+}
+
+func (Ending) Type() protoreflect.EnumType {
+	return &file_internal_protocol_vnetpb_session_proto_enumTypes[0]
+}
+
+func (x Ending) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ending.Descriptor instead.
+func (Ending) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{0}
+}
+
 type Status int32
 
 const (
@@ -63,11 +116,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_vnetpb_session_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_vnetpb_session_proto_enumTypes[1].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_internal_protocol_vnetpb_session_proto_enumTypes[0]
+	return &file_internal_protocol_vnetpb_session_proto_enumTypes[1]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -76,7 +129,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{1}
 }
 
 // Hello opens a session between two hosts of a job.
@@ -162,7 +215,8 @@ type Request struct {
 	//	*Request_Reconnect
 	//	*Request_SendQueues
 	//	*Request_Probe
-	//	*Request_SocketState
+	//	*Request_Drain
+	//	*Request_HalfClose
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -262,10 +316,19 @@ func (x *Request) GetProbe() *ProbeRequest {
 	return nil
 }
 
-func (x *Request) GetSocketState() *SocketStateRequest {
+func (x *Request) GetDrain() *DrainRequest {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_SocketState); ok {
-			return x.SocketState
+		if x, ok := x.Kind.(*Request_Drain); ok {
+			return x.Drain
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetHalfClose() *HalfCloseRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_HalfClose); ok {
+			return x.HalfClose
 		}
 	}
 	return nil
@@ -291,8 +354,12 @@ type Request_Probe struct {
 	Probe *ProbeRequest `protobuf:"bytes,7,opt,name=probe,proto3,oneof"`
 }
 
-type Request_SocketState struct {
-	SocketState *SocketStateRequest `protobuf:"bytes,12,opt,name=socket_state,json=socketState,proto3,oneof"`
+type Request_Drain struct {
+	Drain *DrainRequest `protobuf:"bytes,8,opt,name=drain,proto3,oneof"`
+}
+
+type Request_HalfClose struct {
+	HalfClose *HalfCloseRequest `protobuf:"bytes,9,opt,name=half_close,json=halfClose,proto3,oneof"`
 }
 
 func (*Request_Connect) isRequest_Kind() {}
@@ -303,7 +370,9 @@ func (*Request_SendQueues) isRequest_Kind() {}
 
 func (*Request_Probe) isRequest_Kind() {}
 
-func (*Request_SocketState) isRequest_Kind() {}
+func (*Request_Drain) isRequest_Kind() {}
+
+func (*Request_HalfClose) isRequest_Kind() {}
 
 type ConnectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -375,12 +444,10 @@ func (x *ConnectRequest) GetDestination() *Address {
 
 // ReconnectRequest is sent by the initiator of a stream.
 type ReconnectRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	StreamId  uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	Operation uint64                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The bytes that the callee must write to the new connection first.
-	Preload       []byte      `protobuf:"bytes,3,opt,name=preload,proto3" json:"preload,omitempty"`
-	UrgentMark    *UrgentMark `protobuf:"bytes,4,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Operation     uint64                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	Preload       *Preload               `protobuf:"bytes,3,opt,name=preload,proto3" json:"preload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,18 +496,82 @@ func (x *ReconnectRequest) GetOperation() uint64 {
 	return 0
 }
 
-func (x *ReconnectRequest) GetPreload() []byte {
+func (x *ReconnectRequest) GetPreload() *Preload {
 	if x != nil {
 		return x.Preload
 	}
 	return nil
 }
 
-func (x *ReconnectRequest) GetUrgentMark() *UrgentMark {
+// Preload is what one end of a stream asks the other to write to their new connection first.
+type Preload struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Data       []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	UrgentMark *UrgentMark            `protobuf:"bytes,2,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
+	// How many bytes must be sent before the writer's guest resumes. A FIN counts as one.
+	AwaitedBytes uint64 `protobuf:"varint,3,opt,name=awaited_bytes,json=awaitedBytes,proto3" json:"awaited_bytes,omitempty"`
+	// True if the asking end has shut down its own direction.
+	IsWriteShutdown bool `protobuf:"varint,4,opt,name=is_write_shutdown,json=isWriteShutdown,proto3" json:"is_write_shutdown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Preload) Reset() {
+	*x = Preload{}
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preload) ProtoMessage() {}
+
+func (x *Preload) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preload.ProtoReflect.Descriptor instead.
+func (*Preload) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Preload) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Preload) GetUrgentMark() *UrgentMark {
 	if x != nil {
 		return x.UrgentMark
 	}
 	return nil
+}
+
+func (x *Preload) GetAwaitedBytes() uint64 {
+	if x != nil {
+		return x.AwaitedBytes
+	}
+	return 0
+}
+
+func (x *Preload) GetIsWriteShutdown() bool {
+	if x != nil {
+		return x.IsWriteShutdown
+	}
+	return false
 }
 
 // SendQueueRequest asks for the state of stream ends of frozen ranks.
@@ -453,7 +584,7 @@ type SendQueueRequest struct {
 
 func (x *SendQueueRequest) Reset() {
 	*x = SendQueueRequest{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[4]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +596,7 @@ func (x *SendQueueRequest) String() string {
 func (*SendQueueRequest) ProtoMessage() {}
 
 func (x *SendQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[4]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +609,7 @@ func (x *SendQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueueRequest.ProtoReflect.Descriptor instead.
 func (*SendQueueRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SendQueueRequest) GetEntries() []*SendQueueRequest_Entry {
@@ -491,7 +622,7 @@ func (x *SendQueueRequest) GetEntries() []*SendQueueRequest_Entry {
 // ProbeRequest tests reachability, and asks why connections ended at the caller.
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Ends  []*ConnectionEnd       `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends  []*EndQuery            `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
 	// The caller's ends whose peers are at the callee.
 	UndeliveredEnds []*UndeliveredEnd `protobuf:"bytes,2,rep,name=undelivered_ends,json=undeliveredEnds,proto3" json:"undelivered_ends,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -500,7 +631,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[5]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +643,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[5]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,10 +656,10 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ProbeRequest) GetEnds() []*ConnectionEnd {
+func (x *ProbeRequest) GetEnds() []*EndQuery {
 	if x != nil {
 		return x.Ends
 	}
@@ -542,20 +673,76 @@ func (x *ProbeRequest) GetUndeliveredEnds() []*UndeliveredEnd {
 	return nil
 }
 
-// UndeliveredEnd is a closed socket that the kernel destroyed with unacknowledged bytes. The counts include
-// the frames of the session.
-type UndeliveredEnd struct {
+// EndQuery names the callee's end of a connection that ended at the caller.
+type EndQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	End           *ConnectionEnd         `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
-	WrittenBytes  uint64                 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
-	ConsumedBytes uint64                 `protobuf:"varint,3,opt,name=consumed_bytes,json=consumedBytes,proto3" json:"consumed_bytes,omitempty"`
+	Ending        Ending                 `protobuf:"varint,2,opt,name=ending,proto3,enum=gang.vnet.v1.Ending" json:"ending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *EndQuery) Reset() {
+	*x = EndQuery{}
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndQuery) ProtoMessage() {}
+
+func (x *EndQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndQuery.ProtoReflect.Descriptor instead.
+func (*EndQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EndQuery) GetEnd() *ConnectionEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *EndQuery) GetEnding() Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return Ending_ENDING_UNSPECIFIED
+}
+
+// UndeliveredEnd is a socket with unacknowledged bytes that its peer can no longer receive. The counts include
+// the frames of the session and any FIN.
+type UndeliveredEnd struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	End          *ConnectionEnd         `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	WrittenBytes uint64                 `protobuf:"varint,2,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// The peer's guest has caused a reset if it wrote more than this.
+	ConsumedBytes uint64 `protobuf:"varint,3,opt,name=consumed_bytes,json=consumedBytes,proto3" json:"consumed_bytes,omitempty"`
+	// True if a connection that ends normally can be in this state.
+	MayHaveArrived bool `protobuf:"varint,4,opt,name=may_have_arrived,json=mayHaveArrived,proto3" json:"may_have_arrived,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *UndeliveredEnd) Reset() {
 	*x = UndeliveredEnd{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[6]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +754,7 @@ func (x *UndeliveredEnd) String() string {
 func (*UndeliveredEnd) ProtoMessage() {}
 
 func (x *UndeliveredEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[6]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +767,7 @@ func (x *UndeliveredEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeliveredEnd.ProtoReflect.Descriptor instead.
 func (*UndeliveredEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UndeliveredEnd) GetEnd() *ConnectionEnd {
@@ -604,31 +791,36 @@ func (x *UndeliveredEnd) GetConsumedBytes() uint64 {
 	return 0
 }
 
-// SocketStateRequest asks for the state of one of the callee's TCP sockets.
-type SocketStateRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Addresses and ports in the hosts' network, as the callee sees them.
-	LocalAddress  string `protobuf:"bytes,1,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
-	RemoteAddress string `protobuf:"bytes,2,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
+func (x *UndeliveredEnd) GetMayHaveArrived() bool {
+	if x != nil {
+		return x.MayHaveArrived
+	}
+	return false
+}
+
+// DrainRequest names the callee's ends whose peers are closed and have unsent bytes.
+type DrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ends          []*ConnectionEnd       `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SocketStateRequest) Reset() {
-	*x = SocketStateRequest{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[7]
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SocketStateRequest) String() string {
+func (x *DrainRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SocketStateRequest) ProtoMessage() {}
+func (*DrainRequest) ProtoMessage() {}
 
-func (x *SocketStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[7]
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,23 +831,62 @@ func (x *SocketStateRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SocketStateRequest.ProtoReflect.Descriptor instead.
-func (*SocketStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SocketStateRequest) GetLocalAddress() string {
+func (x *DrainRequest) GetEnds() []*ConnectionEnd {
 	if x != nil {
-		return x.LocalAddress
+		return x.Ends
 	}
-	return ""
+	return nil
 }
 
-func (x *SocketStateRequest) GetRemoteAddress() string {
+// HalfCloseRequest precedes the FIN of a guest that shuts down its direction and can still read.
+type HalfCloseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The callee's end, which belongs to Request.rank.
+	End           *StreamEnd `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HalfCloseRequest) Reset() {
+	*x = HalfCloseRequest{}
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HalfCloseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HalfCloseRequest) ProtoMessage() {}
+
+func (x *HalfCloseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[10]
 	if x != nil {
-		return x.RemoteAddress
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return ""
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HalfCloseRequest.ProtoReflect.Descriptor instead.
+func (*HalfCloseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HalfCloseRequest) GetEnd() *StreamEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 type ConnectionEnd struct {
@@ -668,7 +899,7 @@ type ConnectionEnd struct {
 
 func (x *ConnectionEnd) Reset() {
 	*x = ConnectionEnd{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[8]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +911,7 @@ func (x *ConnectionEnd) String() string {
 func (*ConnectionEnd) ProtoMessage() {}
 
 func (x *ConnectionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[8]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +924,7 @@ func (x *ConnectionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionEnd.ProtoReflect.Descriptor instead.
 func (*ConnectionEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConnectionEnd) GetConnectionId() uint64 {
@@ -713,9 +944,8 @@ func (x *ConnectionEnd) GetIsDialer() bool {
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=gang.vnet.v1.Status" json:"status,omitempty"`
-	// For reconnect: the bytes that the caller must write to the new connection first.
-	Preload    []byte      `protobuf:"bytes,2,opt,name=preload,proto3" json:"preload,omitempty"`
-	UrgentMark *UrgentMark `protobuf:"bytes,13,opt,name=urgent_mark,json=urgentMark,proto3" json:"urgent_mark,omitempty"`
+	// For reconnect.
+	Preload *Preload `protobuf:"bytes,2,opt,name=preload,proto3" json:"preload,omitempty"`
 	// For send_queues: the results for a non-empty prefix of the entries.
 	SendQueues []*SendQueue `protobuf:"bytes,3,rep,name=send_queues,json=sendQueues,proto3" json:"send_queues,omitempty"`
 	// For probe: the requested ends that the callee's guest did not close or shut down first, and the
@@ -723,15 +953,13 @@ type Response struct {
 	FailedEnds []*ConnectionEnd `protobuf:"bytes,4,rep,name=failed_ends,json=failedEnds,proto3" json:"failed_ends,omitempty"`
 	// For probe: the callee's ends whose peers are at the caller.
 	UndeliveredEnds []*UndeliveredEnd `protobuf:"bytes,5,rep,name=undelivered_ends,json=undeliveredEnds,proto3" json:"undelivered_ends,omitempty"`
-	// For socket_state: the guest has closed or shut down the socket, and its FIN is not acknowledged.
-	IsClosing     bool `protobuf:"varint,12,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[9]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +971,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[9]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +984,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetStatus() Status {
@@ -766,16 +994,9 @@ func (x *Response) GetStatus() Status {
 	return Status_STATUS_UNSPECIFIED
 }
 
-func (x *Response) GetPreload() []byte {
+func (x *Response) GetPreload() *Preload {
 	if x != nil {
 		return x.Preload
-	}
-	return nil
-}
-
-func (x *Response) GetUrgentMark() *UrgentMark {
-	if x != nil {
-		return x.UrgentMark
 	}
 	return nil
 }
@@ -801,13 +1022,6 @@ func (x *Response) GetUndeliveredEnds() []*UndeliveredEnd {
 	return nil
 }
 
-func (x *Response) GetIsClosing() bool {
-	if x != nil {
-		return x.IsClosing
-	}
-	return false
-}
-
 // SendQueue is the sending side of one stream end at a cut.
 type SendQueue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -816,14 +1030,16 @@ type SendQueue struct {
 	WriteShutdown bool   `protobuf:"varint,2,opt,name=write_shutdown,json=writeShutdown,proto3" json:"write_shutdown,omitempty"`
 	WrittenBytes  uint64 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// A suffix of the written bytes that includes all unacknowledged ones.
-	Suffix        []byte `protobuf:"bytes,4,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	Suffix []byte `protobuf:"bytes,4,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	// An urgent byte may be among the first urgent_limit written bytes.
+	UrgentLimit   uint64 `protobuf:"varint,5,opt,name=urgent_limit,json=urgentLimit,proto3" json:"urgent_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SendQueue) Reset() {
 	*x = SendQueue{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[10]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1051,7 @@ func (x *SendQueue) String() string {
 func (*SendQueue) ProtoMessage() {}
 
 func (x *SendQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[10]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1064,7 @@ func (x *SendQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueue.ProtoReflect.Descriptor instead.
 func (*SendQueue) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SendQueue) GetClosed() bool {
@@ -879,6 +1095,13 @@ func (x *SendQueue) GetSuffix() []byte {
 	return nil
 }
 
+func (x *SendQueue) GetUrgentLimit() uint64 {
+	if x != nil {
+		return x.UrgentLimit
+	}
+	return 0
+}
+
 type SendQueueRequest_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -889,7 +1112,7 @@ type SendQueueRequest_Entry struct {
 
 func (x *SendQueueRequest_Entry) Reset() {
 	*x = SendQueueRequest_Entry{}
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[11]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1124,7 @@ func (x *SendQueueRequest_Entry) String() string {
 func (*SendQueueRequest_Entry) ProtoMessage() {}
 
 func (x *SendQueueRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[11]
+	mi := &file_internal_protocol_vnetpb_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1137,7 @@ func (x *SendQueueRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueueRequest_Entry.ProtoReflect.Descriptor instead.
 func (*SendQueueRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_protocol_vnetpb_session_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *SendQueueRequest_Entry) GetRank() uint32 {
@@ -940,7 +1163,7 @@ const file_internal_protocol_vnetpb_session_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\x96\x03\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xc4\x03\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12#\n" +
@@ -949,56 +1172,68 @@ const file_internal_protocol_vnetpb_session_proto_rawDesc = "" +
 	"\treconnect\x18\x05 \x01(\v2\x1e.gang.vnet.v1.ReconnectRequestH\x00R\treconnect\x12A\n" +
 	"\vsend_queues\x18\x06 \x01(\v2\x1e.gang.vnet.v1.SendQueueRequestH\x00R\n" +
 	"sendQueues\x122\n" +
-	"\x05probe\x18\a \x01(\v2\x1a.gang.vnet.v1.ProbeRequestH\x00R\x05probe\x12E\n" +
-	"\fsocket_state\x18\f \x01(\v2 .gang.vnet.v1.SocketStateRequestH\x00R\vsocketStateB\x06\n" +
+	"\x05probe\x18\a \x01(\v2\x1a.gang.vnet.v1.ProbeRequestH\x00R\x05probe\x122\n" +
+	"\x05drain\x18\b \x01(\v2\x1a.gang.vnet.v1.DrainRequestH\x00R\x05drain\x12?\n" +
+	"\n" +
+	"half_close\x18\t \x01(\v2\x1e.gang.vnet.v1.HalfCloseRequestH\x00R\thalfCloseB\x06\n" +
 	"\x04kind\"\xb6\x01\n" +
 	"\x0eConnectRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vsource_rank\x18\x02 \x01(\rR\n" +
 	"sourceRank\x12-\n" +
 	"\x06source\x18\x03 \x01(\v2\x15.gang.vnet.v1.AddressR\x06source\x127\n" +
-	"\vdestination\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\vdestination\"\xa2\x01\n" +
+	"\vdestination\x18\x04 \x01(\v2\x15.gang.vnet.v1.AddressR\vdestination\"~\n" +
 	"\x10ReconnectRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\x12\x18\n" +
-	"\apreload\x18\x03 \x01(\fR\apreload\x129\n" +
-	"\vurgent_mark\x18\x04 \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
-	"urgentMark\"\x9a\x01\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\x12/\n" +
+	"\apreload\x18\x03 \x01(\v2\x15.gang.vnet.v1.PreloadR\apreload\"\xa9\x01\n" +
+	"\aPreload\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x129\n" +
+	"\vurgent_mark\x18\x02 \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
+	"urgentMark\x12#\n" +
+	"\rawaited_bytes\x18\x03 \x01(\x04R\fawaitedBytes\x12*\n" +
+	"\x11is_write_shutdown\x18\x04 \x01(\bR\x0fisWriteShutdown\"\x9a\x01\n" +
 	"\x10SendQueueRequest\x12>\n" +
 	"\aentries\x18\x01 \x03(\v2$.gang.vnet.v1.SendQueueRequest.EntryR\aentries\x1aF\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12)\n" +
-	"\x03end\x18\x02 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\"\x88\x01\n" +
-	"\fProbeRequest\x12/\n" +
-	"\x04ends\x18\x01 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\x04ends\x12G\n" +
-	"\x10undelivered_ends\x18\x02 \x03(\v2\x1c.gang.vnet.v1.UndeliveredEndR\x0fundeliveredEnds\"\x8b\x01\n" +
+	"\x03end\x18\x02 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\"\x83\x01\n" +
+	"\fProbeRequest\x12*\n" +
+	"\x04ends\x18\x01 \x03(\v2\x16.gang.vnet.v1.EndQueryR\x04ends\x12G\n" +
+	"\x10undelivered_ends\x18\x02 \x03(\v2\x1c.gang.vnet.v1.UndeliveredEndR\x0fundeliveredEnds\"g\n" +
+	"\bEndQuery\x12-\n" +
+	"\x03end\x18\x01 \x01(\v2\x1b.gang.vnet.v1.ConnectionEndR\x03end\x12,\n" +
+	"\x06ending\x18\x02 \x01(\x0e2\x14.gang.vnet.v1.EndingR\x06ending\"\xb5\x01\n" +
 	"\x0eUndeliveredEnd\x12-\n" +
 	"\x03end\x18\x01 \x01(\v2\x1b.gang.vnet.v1.ConnectionEndR\x03end\x12#\n" +
 	"\rwritten_bytes\x18\x02 \x01(\x04R\fwrittenBytes\x12%\n" +
-	"\x0econsumed_bytes\x18\x03 \x01(\x04R\rconsumedBytes\"`\n" +
-	"\x12SocketStateRequest\x12#\n" +
-	"\rlocal_address\x18\x01 \x01(\tR\flocalAddress\x12%\n" +
-	"\x0eremote_address\x18\x02 \x01(\tR\rremoteAddress\"Q\n" +
+	"\x0econsumed_bytes\x18\x03 \x01(\x04R\rconsumedBytes\x12(\n" +
+	"\x10may_have_arrived\x18\x04 \x01(\bR\x0emayHaveArrived\"?\n" +
+	"\fDrainRequest\x12/\n" +
+	"\x04ends\x18\x01 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\x04ends\"=\n" +
+	"\x10HalfCloseRequest\x12)\n" +
+	"\x03end\x18\x01 \x01(\v2\x17.gang.vnet.v1.StreamEndR\x03end\"Q\n" +
 	"\rConnectionEnd\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x1b\n" +
-	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xed\x02\n" +
+	"\tis_dialer\x18\x02 \x01(\bR\bisDialer\"\xaa\x02\n" +
 	"\bResponse\x12,\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x14.gang.vnet.v1.StatusR\x06status\x12\x18\n" +
-	"\apreload\x18\x02 \x01(\fR\apreload\x129\n" +
-	"\vurgent_mark\x18\r \x01(\v2\x18.gang.vnet.v1.UrgentMarkR\n" +
-	"urgentMark\x128\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x14.gang.vnet.v1.StatusR\x06status\x12/\n" +
+	"\apreload\x18\x02 \x01(\v2\x15.gang.vnet.v1.PreloadR\apreload\x128\n" +
 	"\vsend_queues\x18\x03 \x03(\v2\x17.gang.vnet.v1.SendQueueR\n" +
 	"sendQueues\x12<\n" +
 	"\vfailed_ends\x18\x04 \x03(\v2\x1b.gang.vnet.v1.ConnectionEndR\n" +
 	"failedEnds\x12G\n" +
-	"\x10undelivered_ends\x18\x05 \x03(\v2\x1c.gang.vnet.v1.UndeliveredEndR\x0fundeliveredEnds\x12\x1d\n" +
-	"\n" +
-	"is_closing\x18\f \x01(\bR\tisClosing\"\x87\x01\n" +
+	"\x10undelivered_ends\x18\x05 \x03(\v2\x1c.gang.vnet.v1.UndeliveredEndR\x0fundeliveredEnds\"\xaa\x01\n" +
 	"\tSendQueue\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ewrite_shutdown\x18\x02 \x01(\bR\rwriteShutdown\x12#\n" +
 	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12\x16\n" +
-	"\x06suffix\x18\x04 \x01(\fR\x06suffix*k\n" +
+	"\x06suffix\x18\x04 \x01(\fR\x06suffix\x12!\n" +
+	"\furgent_limit\x18\x05 \x01(\x04R\vurgentLimit*O\n" +
+	"\x06Ending\x12\x16\n" +
+	"\x12ENDING_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eENDING_ABORTED\x10\x01\x12\x19\n" +
+	"\x15ENDING_AFTER_SHUTDOWN\x10\x02*k\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSTATUS_OK\x10\x01\x12\x14\n" +
@@ -1018,50 +1253,60 @@ func file_internal_protocol_vnetpb_session_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_vnetpb_session_proto_rawDescData
 }
 
-var file_internal_protocol_vnetpb_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_vnetpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_vnetpb_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_vnetpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_vnetpb_session_proto_goTypes = []any{
-	(Status)(0),                    // 0: gang.vnet.v1.Status
-	(*Hello)(nil),                  // 1: gang.vnet.v1.Hello
-	(*Request)(nil),                // 2: gang.vnet.v1.Request
-	(*ConnectRequest)(nil),         // 3: gang.vnet.v1.ConnectRequest
-	(*ReconnectRequest)(nil),       // 4: gang.vnet.v1.ReconnectRequest
-	(*SendQueueRequest)(nil),       // 5: gang.vnet.v1.SendQueueRequest
-	(*ProbeRequest)(nil),           // 6: gang.vnet.v1.ProbeRequest
-	(*UndeliveredEnd)(nil),         // 7: gang.vnet.v1.UndeliveredEnd
-	(*SocketStateRequest)(nil),     // 8: gang.vnet.v1.SocketStateRequest
-	(*ConnectionEnd)(nil),          // 9: gang.vnet.v1.ConnectionEnd
-	(*Response)(nil),               // 10: gang.vnet.v1.Response
-	(*SendQueue)(nil),              // 11: gang.vnet.v1.SendQueue
-	(*SendQueueRequest_Entry)(nil), // 12: gang.vnet.v1.SendQueueRequest.Entry
-	(*Address)(nil),                // 13: gang.vnet.v1.Address
-	(*UrgentMark)(nil),             // 14: gang.vnet.v1.UrgentMark
-	(*StreamEnd)(nil),              // 15: gang.vnet.v1.StreamEnd
+	(Ending)(0),                    // 0: gang.vnet.v1.Ending
+	(Status)(0),                    // 1: gang.vnet.v1.Status
+	(*Hello)(nil),                  // 2: gang.vnet.v1.Hello
+	(*Request)(nil),                // 3: gang.vnet.v1.Request
+	(*ConnectRequest)(nil),         // 4: gang.vnet.v1.ConnectRequest
+	(*ReconnectRequest)(nil),       // 5: gang.vnet.v1.ReconnectRequest
+	(*Preload)(nil),                // 6: gang.vnet.v1.Preload
+	(*SendQueueRequest)(nil),       // 7: gang.vnet.v1.SendQueueRequest
+	(*ProbeRequest)(nil),           // 8: gang.vnet.v1.ProbeRequest
+	(*EndQuery)(nil),               // 9: gang.vnet.v1.EndQuery
+	(*UndeliveredEnd)(nil),         // 10: gang.vnet.v1.UndeliveredEnd
+	(*DrainRequest)(nil),           // 11: gang.vnet.v1.DrainRequest
+	(*HalfCloseRequest)(nil),       // 12: gang.vnet.v1.HalfCloseRequest
+	(*ConnectionEnd)(nil),          // 13: gang.vnet.v1.ConnectionEnd
+	(*Response)(nil),               // 14: gang.vnet.v1.Response
+	(*SendQueue)(nil),              // 15: gang.vnet.v1.SendQueue
+	(*SendQueueRequest_Entry)(nil), // 16: gang.vnet.v1.SendQueueRequest.Entry
+	(*Address)(nil),                // 17: gang.vnet.v1.Address
+	(*UrgentMark)(nil),             // 18: gang.vnet.v1.UrgentMark
+	(*StreamEnd)(nil),              // 19: gang.vnet.v1.StreamEnd
 }
 var file_internal_protocol_vnetpb_session_proto_depIdxs = []int32{
-	3,  // 0: gang.vnet.v1.Request.connect:type_name -> gang.vnet.v1.ConnectRequest
-	4,  // 1: gang.vnet.v1.Request.reconnect:type_name -> gang.vnet.v1.ReconnectRequest
-	5,  // 2: gang.vnet.v1.Request.send_queues:type_name -> gang.vnet.v1.SendQueueRequest
-	6,  // 3: gang.vnet.v1.Request.probe:type_name -> gang.vnet.v1.ProbeRequest
-	8,  // 4: gang.vnet.v1.Request.socket_state:type_name -> gang.vnet.v1.SocketStateRequest
-	13, // 5: gang.vnet.v1.ConnectRequest.source:type_name -> gang.vnet.v1.Address
-	13, // 6: gang.vnet.v1.ConnectRequest.destination:type_name -> gang.vnet.v1.Address
-	14, // 7: gang.vnet.v1.ReconnectRequest.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
-	12, // 8: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
-	9,  // 9: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
-	7,  // 10: gang.vnet.v1.ProbeRequest.undelivered_ends:type_name -> gang.vnet.v1.UndeliveredEnd
-	9,  // 11: gang.vnet.v1.UndeliveredEnd.end:type_name -> gang.vnet.v1.ConnectionEnd
-	0,  // 12: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
-	14, // 13: gang.vnet.v1.Response.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
-	11, // 14: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
-	9,  // 15: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
-	7,  // 16: gang.vnet.v1.Response.undelivered_ends:type_name -> gang.vnet.v1.UndeliveredEnd
-	15, // 17: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 0: gang.vnet.v1.Request.connect:type_name -> gang.vnet.v1.ConnectRequest
+	5,  // 1: gang.vnet.v1.Request.reconnect:type_name -> gang.vnet.v1.ReconnectRequest
+	7,  // 2: gang.vnet.v1.Request.send_queues:type_name -> gang.vnet.v1.SendQueueRequest
+	8,  // 3: gang.vnet.v1.Request.probe:type_name -> gang.vnet.v1.ProbeRequest
+	11, // 4: gang.vnet.v1.Request.drain:type_name -> gang.vnet.v1.DrainRequest
+	12, // 5: gang.vnet.v1.Request.half_close:type_name -> gang.vnet.v1.HalfCloseRequest
+	17, // 6: gang.vnet.v1.ConnectRequest.source:type_name -> gang.vnet.v1.Address
+	17, // 7: gang.vnet.v1.ConnectRequest.destination:type_name -> gang.vnet.v1.Address
+	6,  // 8: gang.vnet.v1.ReconnectRequest.preload:type_name -> gang.vnet.v1.Preload
+	18, // 9: gang.vnet.v1.Preload.urgent_mark:type_name -> gang.vnet.v1.UrgentMark
+	16, // 10: gang.vnet.v1.SendQueueRequest.entries:type_name -> gang.vnet.v1.SendQueueRequest.Entry
+	9,  // 11: gang.vnet.v1.ProbeRequest.ends:type_name -> gang.vnet.v1.EndQuery
+	10, // 12: gang.vnet.v1.ProbeRequest.undelivered_ends:type_name -> gang.vnet.v1.UndeliveredEnd
+	13, // 13: gang.vnet.v1.EndQuery.end:type_name -> gang.vnet.v1.ConnectionEnd
+	0,  // 14: gang.vnet.v1.EndQuery.ending:type_name -> gang.vnet.v1.Ending
+	13, // 15: gang.vnet.v1.UndeliveredEnd.end:type_name -> gang.vnet.v1.ConnectionEnd
+	13, // 16: gang.vnet.v1.DrainRequest.ends:type_name -> gang.vnet.v1.ConnectionEnd
+	19, // 17: gang.vnet.v1.HalfCloseRequest.end:type_name -> gang.vnet.v1.StreamEnd
+	1,  // 18: gang.vnet.v1.Response.status:type_name -> gang.vnet.v1.Status
+	6,  // 19: gang.vnet.v1.Response.preload:type_name -> gang.vnet.v1.Preload
+	15, // 20: gang.vnet.v1.Response.send_queues:type_name -> gang.vnet.v1.SendQueue
+	13, // 21: gang.vnet.v1.Response.failed_ends:type_name -> gang.vnet.v1.ConnectionEnd
+	10, // 22: gang.vnet.v1.Response.undelivered_ends:type_name -> gang.vnet.v1.UndeliveredEnd
+	19, // 23: gang.vnet.v1.SendQueueRequest.Entry.end:type_name -> gang.vnet.v1.StreamEnd
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_vnetpb_session_proto_init() }
@@ -1075,15 +1320,16 @@ func file_internal_protocol_vnetpb_session_proto_init() {
 		(*Request_Reconnect)(nil),
 		(*Request_SendQueues)(nil),
 		(*Request_Probe)(nil),
-		(*Request_SocketState)(nil),
+		(*Request_Drain)(nil),
+		(*Request_HalfClose)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_vnetpb_session_proto_rawDesc), len(file_internal_protocol_vnetpb_session_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

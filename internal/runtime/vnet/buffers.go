@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"syscall"
@@ -90,18 +91,67 @@ func (p bufferPolicy) limitDescriptor(descriptor int) error {
 	return errors.Join(p.setSize(descriptor, unix.SO_SNDBUF, p.limitBytes/4), p.setReceiveWindow(descriptor, p.limitBytes/4))
 }
 
-func (p bufferPolicy) limitUnix(descriptor int) error {
-	if p.limitBytes == 0 || getIntOption(descriptor, unix.SO_SNDBUF) <= p.limitBytes/2 {
-		return nil
+// getMaxAwaitedBytes returns how many unread bytes receiveAtLeast is sure to accept.
+func (p bufferPolicy) getMaxAwaitedBytes() uint64 {
+	const maxAwaitedBytes, initialWindowBytes = 64 << 20, 32 << 10
+	if p.limitBytes > 0 {
+		return initialWindowBytes
 	}
-	return p.setSize(descriptor, unix.SO_SNDBUF, p.limitBytes/2)
+	return maxAwaitedBytes
+}
+
+// receiveAtLeast waits until the socket's count of received bytes is at least receivedBytes, or no more can arrive.
+// It enlarges the receive buffer by little more than necessary, because the peer's guest can fill the excess.
+func (p bufferPolicy) receiveAtLeast(ctx context.Context, descriptor int, receivedBytes uint64) error {
+	for {
+		counters, err := readTCPCounters(descriptor)
+		if err != nil || counters.Bytes_received >= receivedBytes || !counters.expectsData() {
+			return err
+		}
+		if p.limitBytes == 0 && counters.unreadBytes > 0 {
+			if err := p.makeRoom(descriptor, int(receivedBytes-counters.Bytes_received)); err != nil {
+				return fmt.Errorf("enlarge the receive buffer: %w", err)
+			}
+		}
+		if pollDescriptor(descriptor, unix.POLLIN, 0) == 0 && counters.unreadBytes == 0 {
+			pollDescriptor(descriptor, unix.POLLIN, time.Millisecond) // It ends sooner than a sleep.
+			err = ctx.Err()
+		} else {
+			err = retry.Sleep(ctx, queuePollPeriod)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// makeRoom opens the receive window for missingBytes, and keeps autotuning.
+func (p bufferPolicy) makeRoom(descriptor, missingBytes int) error {
+	usage, err := getRawOption(descriptor, optionKey{unix.SOL_SOCKET, unix.SO_MEMINFO}, 4)
+	if err != nil {
+		return err
+	}
+	// Linux advertises no window below a sixteenth of the buffer, or below one segment.
+	const segmentsBytes = 256 << 10
+	size := int(binary.NativeEndian.Uint32(usage)) + missingBytes
+	if size += size/8 + segmentsBytes; size > getIntOption(descriptor, unix.SO_RCVBUF) {
+		locks := getIntOption(descriptor, unix.SO_BUF_LOCK)
+		err = errors.Join(p.setReceiveWindow(descriptor, size), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, locks))
+	}
+	sendWindowUpdate(descriptor)
+	return err
+}
+
+// sendWindowUpdate needs unread bytes. A read sends the update; setsockopt does not.
+func sendWindowUpdate(descriptor int) {
+	_, _ = peekReceiveQueue(descriptor, 1) // It fails if the only unread byte is urgent.
 }
 
 // preload writes data to a socket whose peer does not read. It restores the buffer's size and
 // autotuning afterwards, so the guest cannot write until the excess has drained, and repeated moves
 // do not accumulate bytes in flight.
-func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte) (err error) {
-	if data, err = sendAvailable(descriptor, data); err != nil || len(data) == 0 {
+func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte, flags int) (err error) {
+	if data, err = sendAvailable(descriptor, data, flags); err != nil || len(data) == 0 {
 		return err
 	}
 	size, locks := getIntOption(descriptor, unix.SO_SNDBUF), getIntOption(descriptor, unix.SO_BUF_LOCK)
@@ -111,7 +161,7 @@ func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte) 
 	ctx, cancel := context.WithTimeout(ctx, preloadTimeout)
 	defer cancel()
 	for {
-		if data, err = sendAvailable(descriptor, data); err != nil {
+		if data, err = sendAvailable(descriptor, data, flags); err != nil {
 			return err
 		}
 		if len(data) == 0 {
@@ -125,9 +175,9 @@ func (p bufferPolicy) preload(ctx context.Context, descriptor int, data []byte) 
 
 // sendAvailable returns the bytes that did not fit. Without MSG_EOR, TCP would let the next writer
 // append to the last segment however full the buffer is, which adds up to 64 KiB at every move.
-func sendAvailable(descriptor int, data []byte) ([]byte, error) {
+func sendAvailable(descriptor int, data []byte, flags int) ([]byte, error) {
 	for len(data) > 0 {
-		count, err := unix.SendmsgN(descriptor, data, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_EOR)
+		count, err := unix.SendmsgN(descriptor, data, nil, nil, flags|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_EOR)
 		if errors.Is(err, unix.EAGAIN) {
 			break
 		}

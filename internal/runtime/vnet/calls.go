@@ -7,7 +7,7 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 )
 
-// query sends a request without side effects to the host at location, which may be this one.
+// query sends an idempotent request to the host at location, which may be this one.
 func (j *Job) query(ctx context.Context, location Location, request *vnetpb.Request) (*vnetpb.Response, error) {
 	if j.isLocal(location) {
 		return j.answerQuery(request), nil
@@ -39,8 +39,10 @@ func (j *Job) answerQuery(request *vnetpb.Request) *vnetpb.Response {
 		return j.answerProbe(request.Host, kind.Probe)
 	case *vnetpb.Request_SendQueues:
 		return j.answerSendQueues(kind.SendQueues)
-	case *vnetpb.Request_SocketState:
-		return answerSocketState(kind.SocketState)
+	case *vnetpb.Request_Drain:
+		return j.answerDrain(kind.Drain)
+	case *vnetpb.Request_HalfClose:
+		return j.answerHalfClose(int(request.Rank), kind.HalfClose)
 	}
 	return &vnetpb.Response{Status: vnetpb.Status_STATUS_UNSPECIFIED}
 }
@@ -76,7 +78,7 @@ func (j *Job) serveSetUp(s *session, request *vnetpb.Request) (vnetpb.Status, er
 	if endpoint == nil {
 		return vnetpb.Status_STATUS_NOT_READY, nil
 	}
-	takeSocket := func(preload inboundData) (*socket, error) {
+	takeSocket := func(preload *vnetpb.Preload) (*socket, error) {
 		return j.acceptSocket(s, request, preload)
 	}
 	if connect := request.GetConnect(); connect != nil {

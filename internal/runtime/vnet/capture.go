@@ -147,15 +147,21 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 	saved := s.encode()
 	saved.Finished = peerQueue.Closed || s.readShutdown && s.writeShutdown
 	counters := &vnetpb.StreamCounters{End: saved.End, Rank: uint32(e.rank), Finished: saved.Finished}
-	if peerQueue.Closed && (!s.readShutdown || !s.writeShutdown) {
-		if err := e.waitForLastBytes(ctx, descriptor, s); err != nil {
-			return nil, nil, err
-		}
+	e.peekMu.Lock()
+	defer e.peekMu.Unlock()
+	switch {
+	case !saved.Finished && peerQueue.UrgentLimit > 0:
+		err = e.job.host.buffers.receiveUrgentData(ctx, descriptor, s.connection.readOffset+peerQueue.UrgentLimit)
+	case peerQueue.Closed && (!s.readShutdown || !s.writeShutdown):
+		err = e.waitForLastBytes(ctx, descriptor, s)
 	}
-	saved.UrgentMark, err = captureWithUrgentData(descriptor, s.connection != nil, func(peek peekFunc) (err error) {
-		if s.connection != nil && !saved.Finished {
+	if err != nil {
+		return nil, nil, err
+	}
+	saved.UrgentMark, err = captureWithUrgentData(descriptor, func(peek peekFunc) (err error) {
+		if !saved.Finished {
 			counters.HasByteCounts, counters.WrittenBytes = true, c.sendQueues[s.end].GetWrittenBytes()
-			saved.Inbound, counters.ConsumedBytes, err = e.captureOpenTCP(descriptor, s, peerQueue, peek)
+			counters.ConsumedBytes, err = e.captureOpenStream(descriptor, s, peerQueue, peek, saved)
 			return err
 		}
 		length, err := readQueueLength(descriptor)
@@ -164,12 +170,13 @@ func (e *Endpoint) captureStream(ctx context.Context, c *cut, s stream, peerQueu
 		}
 		return err
 	})
+	if offset, limit := saved.UrgentMark.GetOffset(), e.job.host.buffers.getMaxAwaitedBytes(); err == nil && offset >= limit {
+		err = fmt.Errorf("%w: an out-of-band byte behind %d unread bytes, over the limit of %d", ErrTransientState, offset, limit)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	events := pollDescriptor(descriptor, unix.POLLIN, 0)
-	saved.ResetPending = saved.Finished && events&unix.POLLERR != 0 && (s.connection == nil || !hasReceivedFIN(descriptor))
-	saved.WasReadable = events&unix.POLLIN != 0
+	saved.ResetPending = saved.Finished && pollDescriptor(descriptor, 0, 0)&unix.POLLERR != 0 && !hasReceivedFIN(descriptor)
 	counters.CapturedBytes = uint64(len(saved.Inbound))
 	return saved, counters, nil
 }
@@ -183,35 +190,33 @@ func (e *Endpoint) fetchStreamSocket(files map[uint64]ExternalFile, s stream) (i
 	return e.sockets.duplicate(s.fileID)
 }
 
-// captureOpenTCP joins the receive queue and the peer's send queue. The two overlap by the bytes
+// captureOpenStream joins the receive queue and the peer's send queue in saved. The two overlap by the bytes
 // that arrived but were not acknowledged, and leave no gap because the send queue was read first.
-func (e *Endpoint) captureOpenTCP(descriptor int, s stream, peerQueue *vnetpb.SendQueue, peek peekFunc) (inbound []byte, consumedBytes uint64, err error) {
+func (e *Endpoint) captureOpenStream(descriptor int, s stream, peerQueue *vnetpb.SendQueue, peek peekFunc, saved *vnetpb.Stream) (consumedBytes uint64, err error) {
 	counters, err := readTCPCounters(descriptor)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
 	if counters.State == unix.BPF_TCP_CLOSE && (!s.writeShutdown || !peerQueue.WriteShutdown) {
-		return nil, 0, e.job.failStreams(fmt.Errorf("the TCP connection between ranks %d and %d was reset or timed out", e.rank, s.peerRank))
+		return 0, e.job.failStreams(fmt.Errorf("the TCP connection between ranks %d and %d was reset or timed out", e.rank, s.peerRank))
 	}
 	receivedBytes := counters.Bytes_received - s.connection.readOffset
-	if peerQueue.WriteShutdown && receivedBytes == peerQueue.WrittenBytes+1 {
-		receivedBytes-- // The FIN.
+	saved.ArrivedBytes = counters.unreadBytes
+	if peerQueue.WriteShutdown && receivedBytes == peerQueue.WrittenBytes+1 { // The FIN.
+		receivedBytes--
+		saved.ArrivedBytes++
 	}
 	missingBytes, suffixBytes := peerQueue.WrittenBytes-receivedBytes, uint64(len(peerQueue.Suffix))
 	if receivedBytes > peerQueue.WrittenBytes || missingBytes > suffixBytes {
-		return nil, 0, fmt.Errorf("the peer wrote %d bytes, but %d arrived and its send queue holds %d: %w", peerQueue.WrittenBytes, receivedBytes, suffixBytes, ErrTransient)
+		return 0, fmt.Errorf("the peer wrote %d bytes, but %d arrived and its send queue holds %d: %w", peerQueue.WrittenBytes, receivedBytes, suffixBytes, ErrTransient)
 	}
-	if inbound, err = peek(counters.unreadBytes); err != nil {
-		return nil, 0, err
-	}
-	return append(inbound, peerQueue.Suffix[suffixBytes-missingBytes:]...), receivedBytes - counters.unreadBytes, nil
+	queued, err := peek(counters.unreadBytes)
+	saved.Inbound = append(queued, peerQueue.Suffix[suffixBytes-missingBytes:]...)
+	return receivedBytes - counters.unreadBytes, err
 }
 
 // waitForLastBytes returns once the receive queue holds all bytes of a peer that has closed its end.
 func (e *Endpoint) waitForLastBytes(ctx context.Context, descriptor int, s stream) error {
-	if s.connection == nil {
-		return waitForHangUp(ctx, descriptor)
-	}
 	err := e.job.host.buffers.drainClosedPeer(ctx, descriptor)
 	if errors.Is(err, errLastBytesDropped) {
 		return e.job.failStreams(fmt.Errorf("the TCP connection from rank %d to rank %d: %w", s.peerRank, e.rank, err))
@@ -228,7 +233,6 @@ func (s stream) encode() *vnetpb.Stream {
 		Options:       s.options.encode(),
 		ReadShutdown:  s.readShutdown,
 		WriteShutdown: s.writeShutdown,
-		NeedsTcp:      s.needsTCP,
 	}
 	if !s.isInBacklog {
 		saved.FileId = s.fileID

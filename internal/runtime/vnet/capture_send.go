@@ -67,6 +67,8 @@ func (e *Endpoint) CaptureSendQueues(files []ExternalFile, scope Scope) error {
 	streams := e.copyStreamsLocked(scope)
 	e.mu.Unlock()
 
+	e.peekMu.Lock()
+	defer e.peekMu.Unlock()
 	deadline := time.Now().Add(idleWaitTimeout)
 	for _, s := range streams {
 		if s.isInBacklog {
@@ -80,6 +82,11 @@ func (e *Endpoint) CaptureSendQueues(files []ExternalFile, scope Scope) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	for end, queue := range c.sendQueues {
+		if s := e.streams[end]; s != nil {
+			s.urgent.describe(queue)
+		}
+	}
 	e.cut = c
 	return nil
 }
@@ -98,7 +105,7 @@ func (e *Endpoint) copyStreamsLocked(scope Scope) []stream {
 
 func captureSendQueue(s stream, file ExternalFile, deadline time.Time) (*vnetpb.SendQueue, error) {
 	queue := &vnetpb.SendQueue{Closed: s.readShutdown && s.writeShutdown, WriteShutdown: s.writeShutdown}
-	if s.connection == nil || queue.Closed { // AF_UNIX has no send queue.
+	if queue.Closed {
 		return queue, nil
 	}
 	descriptor, err := file.fetch()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -18,11 +17,6 @@ const (
 	portRangeSize    = 16384
 )
 
-// tcpMark is what the guest library puts into sin_zero for a connect that MPI does not make. Such a stream uses TCP
-// even within a host, because a program can observe the differences of AF_UNIX, such as SIGPIPE at the first write
-// to a closed peer.
-const tcpMark = "gang-tcp"
-
 // connectStream replaces an unconnected TCP socket with one end of a new stream. It completes
 // synchronously, also for a non-blocking socket, as connect may.
 func (e *Endpoint) connectStream(call socketCall) error {
@@ -30,6 +24,15 @@ func (e *Endpoint) connectStream(call socketCall) error {
 	if err != nil {
 		return err
 	}
+	// The peer can shut the stream down before this guest has the socket.
+	e.mu.Lock()
+	e.injecting[s.end] = true
+	e.mu.Unlock()
+	defer func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.injecting, s.end)
+	}()
 	e.dialAheadOfGuest(e.job.getPlacement()[s.peerRank])
 	connect := &vnetpb.ConnectRequest{
 		StreamId:    s.end.id,
@@ -38,7 +41,7 @@ func (e *Endpoint) connectStream(call socketCall) error {
 		Destination: encodeAddress(s.peer),
 	}
 	request := &vnetpb.Request{Rank: uint32(s.peerRank), Kind: &vnetpb.Request_Connect{Connect: connect}}
-	opened, err := e.openSocket(e.ctx, request, s.needsTCP, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
+	opened, err := e.openSocket(e.ctx, request, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
 		return peer.admitStream(connect, takeSocket)
 	})
 	if err != nil {
@@ -80,13 +83,11 @@ func (e *Endpoint) buildStream(call socketCall) (*stream, error) {
 	if localPort == 0 {
 		localPort = uint16(firstConnectPort + serial%portRangeSize)
 	}
-	rawAddress, _ := call.readSockaddr() // readInetAddress has reported an error.
 	return &stream{
 		end:      streamEnd{id: uint64(e.rank)<<32 | uint64(serial), isInitiator: true},
 		peerRank: peerRank,
 		local:    netip.AddrPortFrom(localAddress, localPort),
 		peer:     peer,
-		needsTCP: strings.HasSuffix(string(rawAddress), tcpMark),
 		options:  readOptions(call.descriptor),
 	}, nil
 }

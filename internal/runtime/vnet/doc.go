@@ -1,8 +1,8 @@
 // Package vnet gives the ranks of a job TCP/IP addresses that survive checkpoints and moves.
 //
 // Seccomp sends a guest's socket set-up calls to its Endpoint, which injects a connected kernel
-// socket: an AF_UNIX socket pair within a host, a TCP connection between hosts. The agent is not on
-// the data path, and keeps no descriptor of a socket that a guest holds.
+// TCP socket. The agent is not on the data path, and keeps a descriptor of a socket that a guest
+// holds only while its connection between two hosts is half-closed.
 //
 // At a cut, each end of a stream saves its inbound bytes: its receive queue, followed by the part
 // of the peer's send queue that has not arrived. Nothing is consumed, so an aborted cut needs no
@@ -11,8 +11,9 @@
 // Invariants:
 //   - When connect returns, the stream is in the backlog of the peer's listener. No stream is in
 //     set-up once all ranks are frozen.
-//   - A socket that was readable at the cut is readable when its guest resumes. UCX crashes if a read
-//     fails with EAGAIN after a poll (journal/staying-rank-crash.md).
+//   - The bytes and the FIN that had arrived at the cut have arrived again when their reader resumes, and
+//     are sent when their writer resumes. UCX crashes if a read fails with EAGAIN after a poll
+//     (journal/staying-rank-crash.md), and a reset would overtake them.
 //   - A failure of the real network never makes a set-up call fail. The call waits, or the job's
 //     streams fail.
 //   - A guest's connect never runs natively, so an injected socket cannot be disconnected and used
@@ -20,7 +21,7 @@
 //   - Nor does any other call that could reveal or change that namespace: see isolation.go.
 //   - Every request between hosts is authenticated with the job's secret and its incarnation.
 //
-// Lock order: Endpoint.mu, then monitor.mu, then closeLog.mu. Host.mu and Job.mu are leaves. At most one Endpoint.mu
+// Lock order: Endpoint.peekMu, then Endpoint.mu, then monitor.mu, then closeLog.mu. Host.mu and Job.mu are leaves. At most one Endpoint.mu
 // is held, and never while waiting for a guest or another host.
 package vnet
 

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 )
@@ -22,20 +23,32 @@ type Endpoint struct {
 	delegates         map[int]func(DelegatedCall)
 	resolveSocket     func(name string) uint64
 
+	// peekMu serializes the use of the sockets' queues, which involves temporary options.
+	peekMu sync.Mutex
+
 	mu           sync.Mutex
 	guestPID     int
 	connectCount uint32
 	bindCount    uint32
 	// streams also holds ends that the guest has closed since the last cut.
-	streams       map[streamEnd]*stream
-	streamsByFile map[uint64]*stream
-	listeners     map[uint64]*listener // By file ID.
-	sockets       socketStore
-	freezeCount   int
-	stopDraining  context.CancelFunc // Ends startDrainingLocked.
-	changed       chan struct{}      // Closed and replaced when a blocked accept must look again.
-	cut           *cut
-	reconnection  *reconnection
+	streams             map[streamEnd]*stream
+	streamsByFile       map[uint64]*stream
+	streamsByConnection map[connectionEnd]*stream
+	// injecting holds the ends whose sockets a connect or accept is passing to the guest.
+	injecting    map[streamEnd]bool
+	listeners    map[uint64]*listener // By file ID.
+	sockets      socketStore
+	freezeCount  int
+	changed      chan struct{} // Closed and replaced when a blocked accept must look again.
+	cut          *cut
+	reconnection *reconnection
+	// isReconnecting is true while a stream's socket may be on its way into the guest.
+	isReconnecting bool
+	// halfClosed holds the streams whose sockets the monitor keeps open.
+	halfClosed       map[*stream]*connection
+	lastHoldTime     time.Time
+	isCheckingCloses bool                    // True while releaseClosedSockets runs.
+	knownSockets     map[uint64]ExternalFile // The last result of listGuestSockets.
 }
 
 type streamEnd struct {
@@ -68,15 +81,16 @@ type stream struct {
 	end         streamEnd
 	peerRank    int
 	local, peer netip.AddrPort
-	needsTCP    bool // Set only at the initiator. See tcpMark.
 
 	// The remaining fields are guarded by Endpoint.mu.
 	options       optionSet
 	isInBacklog   bool
 	readShutdown  bool
 	writeShutdown bool
-	fileID        uint64      // Zero until a restored stream is reconnected.
-	connection    *connection // Nil unless the socket is TCP.
+	// fileID and connection are zero until a restored stream is reconnected.
+	fileID     uint64
+	connection *connection
+	urgent     sentUrgentData
 }
 
 // AddEndpoint returns the endpoint of a rank that starts from its beginning.
@@ -88,14 +102,16 @@ func (j *Job) AddEndpoint(rank int) *Endpoint {
 
 func (j *Job) newEndpoint(rank int) *Endpoint {
 	e := &Endpoint{
-		job:           j,
-		rank:          rank,
-		streams:       map[streamEnd]*stream{},
-		streamsByFile: map[uint64]*stream{},
-		listeners:     map[uint64]*listener{},
-		sockets:       newSocketStore(),
-		stopDraining:  func() {},
-		changed:       make(chan struct{}),
+		job:                 j,
+		rank:                rank,
+		streams:             map[streamEnd]*stream{},
+		streamsByFile:       map[uint64]*stream{},
+		streamsByConnection: map[connectionEnd]*stream{},
+		injecting:           map[streamEnd]bool{},
+		halfClosed:          map[*stream]*connection{},
+		listeners:           map[uint64]*listener{},
+		sockets:             newSocketStore(),
+		changed:             make(chan struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancel(j.ctx)
 	return e
@@ -109,7 +125,7 @@ func (j *Job) registerEndpoint(e *Endpoint) {
 
 // SetGuestPID names a process of the rank's VM by its host PID. A restored endpoint needs it before
 // ReconnectAndInstall, to recreate UDP and unconnected sockets in the VM's network namespace. Any
-// endpoint needs it before a long freeze.
+// endpoint needs it to find the sockets of a running guest.
 func (e *Endpoint) SetGuestPID(pid int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -122,9 +138,7 @@ func (e *Endpoint) SetGuestPID(pid int) {
 func (e *Endpoint) BeginFreeze() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.freezeCount++; e.freezeCount == 1 {
-		e.stopDraining = e.startDrainingLocked()
-	}
+	e.freezeCount++
 	e.broadcastChangeLocked()
 }
 
@@ -136,7 +150,6 @@ func (e *Endpoint) EndFreeze() {
 	if e.freezeCount = max(e.freezeCount-1, 0); e.freezeCount > 0 {
 		return
 	}
-	e.stopDraining()
 	e.cut = nil
 	if e.reconnection != nil && !e.reconnection.isRestore {
 		e.reconnection = nil
@@ -173,17 +186,24 @@ func (e *Endpoint) pruneLocked(openFiles map[uint64]ExternalFile) {
 // attachSocketLocked makes kernelSocket the carrier of s, in place of any earlier one.
 func (e *Endpoint) attachSocketLocked(s *stream, kernelSocket *socket) {
 	e.job.host.monitor.remove(s.connection)
+	e.detachSocketLocked(s)
+	s.fileID, s.connection, s.urgent = kernelSocket.fileID, kernelSocket.connection, sentUrgentData{}
+	e.streams[s.end], e.streamsByFile[s.fileID], e.streamsByConnection[s.connection.end] = s, s, s
+}
+
+func (e *Endpoint) detachSocketLocked(s *stream) {
 	e.sockets.drop(s.fileID)
+	delete(e.halfClosed, s)
 	delete(e.streamsByFile, s.fileID)
-	s.fileID, s.connection = kernelSocket.fileID, kernelSocket.connection
-	e.streams[s.end], e.streamsByFile[s.fileID] = s, s
+	if s.connection != nil {
+		delete(e.streamsByConnection, s.connection.end)
+	}
 }
 
 func (e *Endpoint) removeStreamLocked(s *stream) {
 	e.job.host.monitor.recordClosed(s.connection)
-	e.sockets.drop(s.fileID)
+	e.detachSocketLocked(s)
 	delete(e.streams, s.end)
-	delete(e.streamsByFile, s.fileID)
 }
 
 // Close releases the endpoint. It affects no socket that a guest holds, and no other endpoint of the

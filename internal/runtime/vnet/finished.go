@@ -17,8 +17,10 @@ func (h *Host) createFinishedSocket(ctx context.Context, saved *vnetpb.Stream) (
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, preloadTimeout)
+	defer cancel()
 	reader, writer := pair[0].descriptor, pair[1].descriptor
-	err = errors.Join(h.buffers.setReceiveWindow(reader, forcedBufferBytes), h.buffers.preloadInbound(ctx, writer, getInboundData(saved)))
+	err = errors.Join(h.buffers.setReceiveWindow(reader, forcedBufferBytes), h.buffers.preloadInbound(ctx, writer, saved.Inbound, saved.UrgentMark))
 	if err == nil && saved.ResetPending {
 		err = errors.Join(
 			waitForCounters(ctx, reader, func(c tcpCounters) bool { return c.Bytes_received >= uint64(len(saved.Inbound)) }),
@@ -32,12 +34,11 @@ func (h *Host) createFinishedSocket(ctx context.Context, saved *vnetpb.Stream) (
 		closeDescriptors(reader)
 		return nil, fmt.Errorf("queue the last %d bytes: %w", len(saved.Inbound), err)
 	}
+	discardReadUrgentByte(reader, saved.UrgentMark)
 	return pair[0], nil
 }
 
 func waitForCounters(ctx context.Context, descriptor int, isExpected func(tcpCounters) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, preloadTimeout)
-	defer cancel()
 	for {
 		if counters, err := readTCPCounters(descriptor); err != nil || isExpected(counters) {
 			return err

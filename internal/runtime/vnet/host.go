@@ -29,7 +29,6 @@ type Host struct {
 	buffers       bufferPolicy
 	monitor       *monitor
 	localNetwork  localNetwork
-	drainPeriod   time.Duration
 	installBudget *semaphore.Weighted
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -58,12 +57,12 @@ func newHost(listener net.Listener, logger *slog.Logger, buffers bufferPolicy) *
 		logger:        logger,
 		buffers:       buffers,
 		monitor:       newMonitor(logger),
-		drainPeriod:   defaultDrainPeriod,
 		installBudget: semaphore.NewWeighted(installDescriptorBudget),
 		jobs:          map[jobKey]*Job{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.goroutines.Go(h.acceptConnections)
+	h.goroutines.Go(h.drainPeriodically)
 	return h
 }
 

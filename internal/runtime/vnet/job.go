@@ -80,7 +80,6 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 	j.ctx, j.cancel = context.WithCancel(h.ctx)
 	h.jobs[key] = j
 	j.prober.Go(j.probePeriodically)
-	j.prober.Go(j.drainLocalPeersPeriodically)
 	return j, nil
 }
 

@@ -66,7 +66,7 @@ func (e *Endpoint) addListenerLocked(l *listener) (*socket, error) {
 	if err := e.ctx.Err(); err != nil {
 		return nil, err
 	}
-	pair, err := e.job.host.createSocketPair()
+	pair, err := createSocketPair()
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +91,25 @@ func (e *Endpoint) addListenerLocked(l *listener) (*socket, error) {
 	return pair[1], nil
 }
 
+// createSocketPair returns nil sockets with an error.
+func createSocketPair() (pair [2]*socket, err error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return pair, fmt.Errorf("create a socket pair: %w", err)
+	}
+	for i, descriptor := range descriptors {
+		fileID, statError := getFileID(descriptor)
+		pair[i] = &socket{descriptor: descriptor, fileID: fileID}
+		// Autobinding keeps a guest from claiming an abstract name in the host's network namespace.
+		err = errors.Join(err, statError, unix.Bind(descriptor, &unix.SockaddrUnix{}))
+	}
+	if err != nil {
+		closeDescriptors(descriptors[:]...)
+		return [2]*socket{}, fmt.Errorf("configure a socket pair: %w", err)
+	}
+	return pair, nil
+}
+
 // findListenerLocked returns the open listener whose address overlaps address, or nil.
 func (e *Endpoint) findListenerLocked(address netip.AddrPort) *listener {
 	for _, l := range e.listeners {
@@ -105,7 +124,7 @@ func (e *Endpoint) findListenerLocked(address netip.AddrPort) *listener {
 // signalListenerLocked makes the guest's end readable if accept would not block.
 func (e *Endpoint) signalListenerLocked(l *listener) {
 	if e.listeners[l.fileID] == l && !l.isReadable && (len(l.backlog) > 0 || l.isShutDown) {
-		_, _ = sendAvailable(l.agentDescriptor, []byte{0}) // It fails only if the guest closed its end.
+		_, _ = sendAvailable(l.agentDescriptor, []byte{0}, 0) // It fails only if the guest closed its end.
 		l.isReadable = true
 	}
 	e.broadcastChangeLocked()
@@ -152,7 +171,7 @@ func (e *Endpoint) admitStream(connect *vnetpb.ConnectRequest, takeSocket socket
 	if l == nil || len(l.backlog) >= maxBacklogLength {
 		return vnetpb.Status_STATUS_REFUSED, nil
 	}
-	kernelSocket, err := takeSocket(inboundData{})
+	kernelSocket, err := takeSocket(nil)
 	if err != nil {
 		return vnetpb.Status_STATUS_UNSPECIFIED, err
 	}
@@ -179,6 +198,7 @@ func (e *Endpoint) acceptStream(call socketCall, l *listener, flags int) (int, e
 	number, err := injectAcceptedStream(call, s, descriptor, flags)
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	delete(e.injecting, s.end)
 	if err != nil && !l.isShutDown { // The guest may free a descriptor and call accept again.
 		s.isInBacklog, l.backlog = true, slices.Insert(l.backlog, 0, s)
 		e.sockets.put(s.fileID, descriptor)
@@ -236,7 +256,7 @@ func (e *Endpoint) popBacklogLocked(call socketCall, l *listener) (*stream, int,
 	if err != nil {
 		return nil, -1, err
 	}
-	s.isInBacklog, l.backlog = false, l.backlog[1:]
+	s.isInBacklog, e.injecting[s.end], l.backlog = false, true, l.backlog[1:]
 	if len(l.backlog) == 0 {
 		_, _, _ = unix.Recvfrom(call.descriptor, []byte{0}, unix.MSG_DONTWAIT)
 		l.isReadable = false

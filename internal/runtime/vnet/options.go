@@ -20,7 +20,7 @@ type optionKey struct{ level, name int32 }
 type optionRule struct {
 	defaultValue []byte
 	// isApplied marks options that change the results of reads and writes. All others are only
-	// recorded: the agent owns buffers, timers and latency, and the socket may not even be TCP.
+	// recorded: the agent owns buffers, timers and latency.
 	isApplied bool
 }
 

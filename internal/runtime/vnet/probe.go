@@ -69,11 +69,11 @@ func (j *Job) checkStreams(ctx context.Context) error {
 }
 
 // listUnexplainedEnds is monitor.listEnded, and also has a key for each host that may lack a closed socket's bytes.
-func (j *Job) listUnexplainedEnds() map[string][]connectionEnd {
+func (j *Job) listUnexplainedEnds() map[string][]*vnetpb.EndQuery {
 	endsByHost := j.host.monitor.listEnded(j)
 	for host := range j.host.monitor.closes.listUndelivered(j) {
 		if endsByHost[host] == nil {
-			endsByHost[host] = []connectionEnd{}
+			endsByHost[host] = []*vnetpb.EndQuery{}
 		}
 	}
 	return endsByHost
@@ -95,7 +95,7 @@ func (j *Job) recordDialedHost(host string) {
 
 // selectProbeTargets returns the dialed hosts and those in endsByHost, and forgets the silence of
 // all others. Probes between all pairs of a job's hosts would grow with the square of their number.
-func (j *Job) selectProbeTargets(endsByHost map[string][]connectionEnd) map[string]Location {
+func (j *Job) selectProbeTargets(endsByHost map[string][]*vnetpb.EndQuery) map[string]Location {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	targets := map[string]Location{}
@@ -132,7 +132,7 @@ func (j *Job) probePeriodically() {
 
 // runProbe calls endRound once the host has answered or is recorded as silent. A late answer ends
 // the silence, so that a host whose round trip exceeds probeTimeout is not taken for unreachable.
-func (j *Job) runProbe(location Location, ends []connectionEnd, endRound func()) {
+func (j *Job) runProbe(location Location, ends []*vnetpb.EndQuery, endRound func()) {
 	defer endRound()
 	ctx, cancel := context.WithTimeout(j.ctx, j.config.FailureTimeout.Get())
 	defer cancel()
@@ -163,11 +163,8 @@ func (j *Job) recordProbe(host string, start time.Time, err error) {
 
 // probeHost asks a host whether its guests closed the connections of ends, and fails the job if not.
 // Each of the two hosts also checks that it has received the last bytes of the other's closed sockets.
-func (j *Job) probeHost(ctx context.Context, location Location, ends []connectionEnd) error {
-	probe := &vnetpb.ProbeRequest{UndeliveredEnds: j.host.monitor.closes.listUndelivered(j)[location.Host]}
-	for _, end := range ends {
-		probe.Ends = append(probe.Ends, &vnetpb.ConnectionEnd{ConnectionId: end.id, IsDialer: !end.isDialer})
-	}
+func (j *Job) probeHost(ctx context.Context, location Location, ends []*vnetpb.EndQuery) error {
+	probe := &vnetpb.ProbeRequest{Ends: ends, UndeliveredEnds: j.host.monitor.closes.listUndelivered(j)[location.Host]}
 	response, err := j.query(ctx, location, &vnetpb.Request{Host: j.config.HostName, Kind: &vnetpb.Request_Probe{Probe: probe}})
 	if err != nil {
 		return err
@@ -184,11 +181,14 @@ func (j *Job) probeHost(ctx context.Context, location Location, ends []connectio
 func (j *Job) answerProbe(host string, probe *vnetpb.ProbeRequest) *vnetpb.Response {
 	response := &vnetpb.Response{Status: vnetpb.Status_STATUS_OK, FailedEnds: j.listTruncated(probe.UndeliveredEnds)}
 	deadline := time.Now().Add(reportTimeout)
-	for _, requested := range probe.Ends {
-		if end := (connectionEnd{requested.ConnectionId, requested.IsDialer}); j.isSending(end, deadline) || !j.host.monitor.wasClosedByGuest(end) {
-			response.FailedEnds = append(response.FailedEnds, requested)
+	for _, query := range probe.Ends {
+		end := decodeConnectionEnd(query.End)
+		if !j.host.monitor.isExplained(end, query.Ending) {
+			response.FailedEnds = append(response.FailedEnds, query.End)
+		} else if undelivered := j.findUndelivered(end, deadline); undelivered != nil {
+			response.UndeliveredEnds = append(response.UndeliveredEnds, undelivered)
 		}
 	}
-	response.UndeliveredEnds = j.host.monitor.closes.listUndelivered(j)[host]
+	response.UndeliveredEnds = append(response.UndeliveredEnds, j.host.monitor.closes.listUndelivered(j)[host]...)
 	return response
 }

@@ -50,11 +50,6 @@ func (c tcpCounters) expectsData() bool {
 	return c.State == unix.BPF_TCP_ESTABLISHED || c.State == unix.BPF_TCP_FIN_WAIT1 || c.State == unix.BPF_TCP_FIN_WAIT2
 }
 
-// isClosing reports whether the socket has queued a FIN that its peer has not acknowledged.
-func (c tcpCounters) isClosing() bool {
-	return c.State == unix.BPF_TCP_FIN_WAIT1 || c.State == unix.BPF_TCP_LAST_ACK || c.State == unix.BPF_TCP_CLOSING
-}
-
 // readIdleCounters waits, until deadline at most, for a socket that is sending to go idle. An
 // acknowledgment that arrives during peekSendQueue marks unsent bytes as sent, which costs a
 // retransmission timeout.
@@ -162,26 +157,11 @@ func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error
 		} else if time.Since(progressTime) > drainTimeout {
 			return fmt.Errorf("the peer closed the stream, but its last bytes did not arrive within %s: %w", drainTimeout, ErrTransient)
 		}
-		// A read sends the window update; setsockopt does not.
-		if _, err := peekReceiveQueue(descriptor, min(counters.unreadBytes, 1)); err != nil {
-			return err
+		if counters.unreadBytes > 0 {
+			sendWindowUpdate(descriptor)
 		}
 		if err := retry.Sleep(ctx, queuePollPeriod); err != nil {
 			return err
 		}
 	}
-}
-
-// waitForHangUp waits until the peer of an AF_UNIX socket is really closed. A reference can outlive
-// the guest's descriptors, for example in a child of the agent that has not yet called exec.
-func waitForHangUp(ctx context.Context, descriptor int) error {
-	for start := time.Now(); pollDescriptor(descriptor, 0, 0)&unix.POLLHUP == 0; {
-		if time.Since(start) > drainTimeout {
-			return fmt.Errorf("the peer has no descriptor of the stream, but it is still open after %s: %w", drainTimeout, ErrTransient)
-		}
-		if err := retry.Sleep(ctx, queuePollPeriod); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -10,53 +11,83 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 )
 
-// readinessPollTimeout bounds how late a wait for a stream's first bytes notices the end of its context.
+// readinessPollTimeout bounds one wait for a socket to become readable.
 const readinessPollTimeout = 10 * time.Millisecond
 
-// waitUntilReadable returns once each new socket is readable if the one that it replaces was. The
-// bytes come from the other end, whose agent writes them without waiting for anything.
-func (e *Endpoint) waitUntilReadable(ctx context.Context, r *reconnection) error {
-	for _, saved := range r.streams {
-		if saved.UrgentMark != nil && saved.FileId != 0 {
-			if err := e.waitForEvent(ctx, r, saved, unix.POLLPRI); err != nil {
-				return fmt.Errorf("wait for the out-of-band byte from rank %d: %w", saved.PeerRank, err)
+// transfer is one end of a new connection, whose two directions carry the bytes that were in flight at the cut.
+type transfer struct {
+	saved *vnetpb.Stream
+	// The descriptor of socket is not valid, because the socket may be parked.
+	socket socket
+	// outboundBytes is the AwaitedBytes of the other end.
+	outboundBytes uint64
+}
+
+// countAwaitedBytes returns how many inbound bytes must arrive before the guest resumes. A FIN counts as one.
+func (h *Host) countAwaitedBytes(saved *vnetpb.Stream) uint64 {
+	count := saved.ArrivedBytes
+	if saved.WasReadable && !saved.ReadShutdown {
+		count = 1
+		if lowWaterMark := decodeOptions(saved.Options)[optionKey{unix.SOL_SOCKET, unix.SO_RCVLOWAT}]; lowWaterMark != nil {
+			count = max(min(uint64(binary.NativeEndian.Uint32(lowWaterMark)), uint64(len(saved.Inbound))), 1)
+		}
+	}
+	count = min(count, h.buffers.getMaxAwaitedBytes())
+	if saved.UrgentMark != nil {
+		count = max(count, saved.UrgentMark.Offset+1)
+	}
+	return count
+}
+
+func (h *Host) buildPreload(saved *vnetpb.Stream) *vnetpb.Preload {
+	return &vnetpb.Preload{Data: saved.Inbound, UrgentMark: saved.UrgentMark, AwaitedBytes: h.countAwaitedBytes(saved), IsWriteShutdown: saved.WriteShutdown}
+}
+
+// waitForTransfers receives before it waits for its own bytes to be sent, which needs the other end to receive.
+func (e *Endpoint) waitForTransfers(ctx context.Context, r *reconnection) error {
+	e.mu.Lock()
+	transfers := r.transfers
+	e.mu.Unlock()
+	for _, t := range transfers {
+		if count := e.job.host.countAwaitedBytes(t.saved); count > 0 {
+			if err := e.useStoredSocket(t.socket.fileID, func(descriptor int) error {
+				if err := e.job.host.buffers.receiveAtLeast(ctx, descriptor, t.socket.connection.readOffset+count); err != nil {
+					return err
+				}
+				discardReadUrgentByte(descriptor, t.saved.UrgentMark)
+				return nil
+			}); err != nil {
+				return fmt.Errorf("wait for %d bytes in flight from rank %d: %w", count, t.saved.PeerRank, err)
 			}
 		}
-		// A finished stream has its bytes already, and takeReplacements repeats a read shutdown.
-		if !saved.WasReadable || saved.Finished || saved.ReadShutdown || saved.FileId == 0 || saved.UrgentMark != nil && len(saved.Inbound) == 1 {
-			continue
-		}
-		if err := e.waitForEvent(ctx, r, saved, unix.POLLIN); err != nil {
-			return fmt.Errorf("wait for the bytes in flight from rank %d: %w", saved.PeerRank, err)
+	}
+	for _, t := range transfers {
+		if t.outboundBytes > 0 {
+			isSent := func(c tcpCounters) bool {
+				return c.State == unix.BPF_TCP_CLOSE || c.Bytes_acked+c.unacknowledgedBytes >= t.socket.connection.writtenOffset+t.outboundBytes+uint64(c.Notsent_bytes)
+			}
+			if err := e.useStoredSocket(t.socket.fileID, func(descriptor int) error { return waitForCounters(ctx, descriptor, isSent) }); err != nil {
+				return fmt.Errorf("wait for %d bytes in flight to rank %d: %w", t.outboundBytes, t.saved.PeerRank, err)
+			}
 		}
 	}
 	return nil
 }
 
-// waitForEvent also receives an out-of-band byte that the guest had received.
-func (e *Endpoint) waitForEvent(ctx context.Context, r *reconnection, saved *vnetpb.Stream, event int16) error {
+// discardReadUrgentByte receives an out-of-band byte that the guest had received. mark may be nil.
+func discardReadUrgentByte(descriptor int, mark *vnetpb.UrgentMark) {
+	if mark.GetIsRead() {
+		_, _, _ = unix.Recvfrom(descriptor, []byte{0}, unix.MSG_OOB|unix.MSG_DONTWAIT) // It fails only after a reset.
+	}
+}
+
+func (e *Endpoint) useStoredSocket(fileID uint64, operation func(descriptor int) error) error {
 	e.mu.Lock()
-	descriptor, err := e.sockets.duplicate(r.replacements[saved.FileId])
+	descriptor, err := e.sockets.duplicate(fileID)
 	e.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	defer closeDescriptors(descriptor)
-	// An AF_UNIX socket is readable with fewer bytes than SO_RCVLOWAT, but the TCP socket that replaces it is not.
-	lowWaterMark := min(getIntOption(descriptor, unix.SO_RCVLOWAT), len(saved.Inbound))
-	if saved.UrgentMark != nil {
-		lowWaterMark = 1
-	}
-	err = runWithOption(descriptor, unix.SO_RCVLOWAT, lowWaterMark, func() error {
-		for pollDescriptor(descriptor, event, readinessPollTimeout) == 0 {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil && event == unix.POLLPRI && saved.UrgentMark.IsRead {
-		_, _, err = unix.Recvfrom(descriptor, []byte{0}, unix.MSG_OOB|unix.MSG_DONTWAIT)
-	}
-	return err
+	return operation(descriptor)
 }

@@ -25,7 +25,8 @@ type reconnection struct {
 	isStarted    bool
 	operation    uint64
 	awaited      map[uint64]*vnetpb.Stream // By stream ID, until the initiator's request arrives.
-	replacements map[uint64]uint64         // New file IDs by old ones. The sockets are in Endpoint.sockets.
+	transfers    []transfer
+	replacements map[uint64]uint64 // New file IDs by old ones. The sockets are in Endpoint.sockets.
 }
 
 func newReconnection(streams []*vnetpb.Stream) *reconnection {
@@ -65,7 +66,11 @@ func (e *Endpoint) ReconnectAndInstall(ctx context.Context, operation uint64, in
 		return err
 	}
 	defer closeFiles(files)
-	return install(files)
+	err = install(files)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.isReconnecting = false
+	return err
 }
 
 func (e *Endpoint) reconnectStreams(ctx context.Context, operation uint64) (*reconnection, error) {
@@ -77,7 +82,7 @@ func (e *Endpoint) reconnectStreams(ctx context.Context, operation uint64) (*rec
 		err = e.replaceStreams(ctx, r)
 	}
 	if err == nil {
-		err = e.waitUntilReadable(ctx, r)
+		err = e.waitForTransfers(ctx, r)
 	}
 	if err == nil {
 		err = e.replaceNativeSockets(r)
@@ -100,7 +105,7 @@ func (e *Endpoint) startReconnection(operation uint64) (*reconnection, error) {
 	if e.reconnection.isStarted {
 		return nil, fmt.Errorf("the captured streams were already reconnected in operation %d", e.reconnection.operation)
 	}
-	e.reconnection.isStarted, e.reconnection.operation = true, operation
+	e.reconnection.isStarted, e.reconnection.operation, e.isReconnecting = true, operation, true
 	return e.reconnection, nil
 }
 
@@ -135,13 +140,13 @@ func (e *Endpoint) replaceFinishedStream(ctx context.Context, r *reconnection, s
 	if err != nil {
 		return fmt.Errorf("stream from rank %d: %w", saved.PeerRank, err)
 	}
-	return e.attachSocket(ctx, r, saved, kernelSocket, inboundData{})
+	return e.attachSocket(ctx, r, saved, kernelSocket, nil)
 }
 
 func (e *Endpoint) requestReconnection(ctx context.Context, r *reconnection, saved *vnetpb.Stream) error {
-	reconnect := &vnetpb.ReconnectRequest{StreamId: saved.End.StreamId, Operation: r.operation, Preload: saved.Inbound, UrgentMark: saved.UrgentMark}
+	reconnect := &vnetpb.ReconnectRequest{StreamId: saved.End.StreamId, Operation: r.operation, Preload: e.job.host.buildPreload(saved)}
 	request := &vnetpb.Request{Rank: saved.PeerRank, Kind: &vnetpb.Request_Reconnect{Reconnect: reconnect}}
-	opened, err := e.openSocket(ctx, request, saved.NeedsTcp, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
+	opened, err := e.openSocket(ctx, request, func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error) {
 		return peer.admitReconnection(reconnect, takeSocket)
 	})
 	if err != nil {
@@ -158,9 +163,9 @@ func (e *Endpoint) admitReconnection(reconnect *vnetpb.ReconnectRequest, takeSoc
 	if status != vnetpb.Status_STATUS_OK {
 		return status, nil
 	}
-	kernelSocket, err := takeSocket(getInboundData(saved))
+	kernelSocket, err := takeSocket(e.job.host.buildPreload(saved))
 	if err == nil {
-		err = e.attachSocket(e.ctx, r, saved, kernelSocket, inboundData{reconnect.Preload, reconnect.UrgentMark})
+		err = e.attachSocket(e.ctx, r, saved, kernelSocket, reconnect.Preload)
 	}
 	r.admitted <- err
 	return status, err
@@ -186,7 +191,7 @@ func (e *Endpoint) claimAwaitedStream(reconnect *vnetpb.ReconnectRequest) (*reco
 
 // attachSocket writes outbound to kernelSocket and makes it carry the saved stream. It takes
 // ownership of kernelSocket.
-func (e *Endpoint) attachSocket(ctx context.Context, r *reconnection, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
+func (e *Endpoint) attachSocket(ctx context.Context, r *reconnection, saved *vnetpb.Stream, kernelSocket *socket, outbound *vnetpb.Preload) error {
 	err := e.job.host.prepareSocket(ctx, saved, kernelSocket, outbound)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -199,26 +204,26 @@ func (e *Endpoint) attachSocket(ctx context.Context, r *reconnection, saved *vne
 		return fmt.Errorf("stream to rank %d: %w", saved.PeerRank, err)
 	}
 	e.attachSocketLocked(s, kernelSocket)
+	if outbound != nil {
+		r.transfers = append(r.transfers, transfer{saved, *kernelSocket, outbound.AwaitedBytes})
+	}
+	if outbound.GetIsWriteShutdown() || saved.WriteShutdown {
+		e.holdSocketLocked(s, kernelSocket.descriptor)
+	}
+	if saved.WriteShutdown {
+		_ = e.job.host.monitor.shutDownWriting(s.connection, kernelSocket.descriptor) // The peer may have reset the connection.
+	}
 	e.storeReplacementLocked(r, saved.FileId, kernelSocket)
 	return nil
 }
 
-func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSocket *socket, outbound inboundData) error {
-	err := h.buffers.preloadInbound(ctx, kernelSocket.descriptor, outbound)
+func (h *Host) prepareSocket(ctx context.Context, saved *vnetpb.Stream, kernelSocket *socket, outbound *vnetpb.Preload) error {
+	err := h.buffers.preloadInbound(ctx, kernelSocket.descriptor, outbound.GetData(), outbound.GetUrgentMark())
 	// The other guest may already run and have closed the stream. The monitor reports a real reset.
 	if err != nil && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.ECONNRESET) {
 		return err
 	}
-	if saved.WriteShutdown {
-		h.shutDownSocket(kernelSocket.descriptor, kernelSocket.connection, unix.SHUT_WR)
-	}
 	return errors.Join(decodeOptions(saved.Options).applyToStream(kernelSocket.descriptor), unix.SetNonblock(kernelSocket.descriptor, false))
-}
-
-// shutDownSocket repeats a guest's shutdown, which takes effect even when it reports ENOTCONN.
-func (h *Host) shutDownSocket(descriptor int, c *connection, how int) {
-	h.monitor.recordClosed(c)
-	_ = unix.Shutdown(descriptor, how)
 }
 
 // storeReplacementLocked keeps kernelSocket for the guest. oldFileID is 0 for a socket in a backlog.
@@ -254,9 +259,8 @@ func (e *Endpoint) takeReplacements(r *reconnection) (map[uint64]*os.File, error
 			return nil, fmt.Errorf("reconnect rank %d: %w", e.rank, err)
 		}
 		files[oldFileID] = os.NewFile(uintptr(descriptor), "socket")
-		// On AF_UNIX this stops the peer's writes, so it comes as late as possible.
 		if s := e.streamsByFile[fileID]; s != nil && s.readShutdown {
-			e.job.host.shutDownSocket(descriptor, s.connection, unix.SHUT_RD)
+			_ = e.job.host.monitor.shutDownReading(s.connection, descriptor) // It takes effect even when it reports ENOTCONN.
 		}
 	}
 	return files, nil

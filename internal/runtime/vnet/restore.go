@@ -30,7 +30,7 @@ func (e *Endpoint) restore(state *vnetpb.Endpoint) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.connectCount, e.bindCount, e.reconnection = state.ConnectCount, state.BindCount, newReconnection(state.Streams)
-	e.reconnection.isRestore, e.reconnection.nativeSockets = true, state.NativeSockets
+	e.reconnection.isRestore, e.reconnection.nativeSockets, e.isReconnecting = true, state.NativeSockets, true
 	for _, saved := range state.Streams {
 		s := decodeStream(saved)
 		if s.peerRank >= rankCount {
@@ -70,7 +70,6 @@ func decodeStream(saved *vnetpb.Stream) *stream {
 		local:         decodeAddress(saved.LocalAddress),
 		peer:          decodeAddress(saved.PeerAddress),
 		options:       decodeOptions(saved.Options),
-		needsTCP:      saved.NeedsTcp,
 		isInBacklog:   saved.FileId == 0,
 		readShutdown:  saved.ReadShutdown,
 		writeShutdown: saved.WriteShutdown,

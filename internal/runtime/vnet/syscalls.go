@@ -80,7 +80,7 @@ func (e *Endpoint) dispatchNotification(n *notification, handlers *sync.WaitGrou
 		return
 	}
 	switch n.number {
-	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_BIND:
+	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_BIND, unix.SYS_SHUTDOWN:
 		handlers.Go(func() { e.answerNotification(n) })
 	default:
 		e.answerNotification(n)
@@ -145,6 +145,7 @@ func (e *Endpoint) executeSyscall(n *notification) (int, error) {
 	call := socketCall{n, descriptor}
 	switch {
 	case isSend:
+		e.recordUrgentSend(s)
 		return 0, errRunNatively
 	case s != nil:
 		return 0, e.executeOnStream(call, s)
@@ -172,19 +173,6 @@ func (e *Endpoint) executeOnStream(call socketCall, s *stream) error {
 	default:
 		return unix.EINVAL
 	}
-}
-
-func (e *Endpoint) shutDownStream(call socketCall, s *stream) error {
-	how := call.getIntArgument(1)
-	if how < unix.SHUT_RD || how > unix.SHUT_RDWR {
-		return unix.EINVAL
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	s.readShutdown = s.readShutdown || how != unix.SHUT_WR
-	s.writeShutdown = s.writeShutdown || how != unix.SHUT_RD
-	e.job.host.monitor.recordClosed(s.connection)
-	return unix.Shutdown(call.descriptor, how)
 }
 
 func (e *Endpoint) executeOnListener(call socketCall, l *listener) (int, error) {

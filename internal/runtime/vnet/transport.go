@@ -17,7 +17,7 @@ import (
 type socket struct {
 	descriptor int
 	fileID     uint64
-	connection *connection // Nil for AF_UNIX.
+	connection *connection // Nil unless the socket carries a stream.
 }
 
 // connection is what the agent remembers about one end of a TCP connection.
@@ -33,9 +33,19 @@ type connectionEnd struct {
 	isDialer bool
 }
 
+func (e connectionEnd) getPeer() connectionEnd { return connectionEnd{e.id, !e.isDialer} }
+
+func (e connectionEnd) encode() *vnetpb.ConnectionEnd {
+	return &vnetpb.ConnectionEnd{ConnectionId: e.id, IsDialer: e.isDialer}
+}
+
+func decodeConnectionEnd(end *vnetpb.ConnectionEnd) connectionEnd {
+	return connectionEnd{end.GetConnectionId(), end.GetIsDialer()}
+}
+
 // socketSource accepts a set-up request: it delivers preload to the requesting end, and returns the
 // socket for the requested end.
-type socketSource func(preload inboundData) (*socket, error)
+type socketSource func(preload *vnetpb.Preload) (*socket, error)
 
 // admitFunc is the requested end's handler of a set-up request. It calls takeSocket at most once.
 type admitFunc func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, error)
@@ -44,16 +54,13 @@ type admitFunc func(peer *Endpoint, takeSocket socketSource) (vnetpb.Status, err
 type openedSocket struct {
 	status  vnetpb.Status
 	socket  *socket
-	preload inboundData
+	preload *vnetpb.Preload
 }
 
 // openSocket sends a set-up request to request.Rank, and repeats it until that rank is ready. If
-// the rank is on this host and needsTCP is false, admit runs in place of the request. After an error it is unknown
+// the rank is on this host, admit runs in place of the request. After an error it is unknown
 // whether the other end exists.
-//
-// A rank reaches itself over TCP, so that an AF_UNIX pair with both ends in one VM is always the
-// guest's own.
-func (e *Endpoint) openSocket(ctx context.Context, request *vnetpb.Request, needsTCP bool, admit admitFunc) (openedSocket, error) {
+func (e *Endpoint) openSocket(ctx context.Context, request *vnetpb.Request, admit admitFunc) (openedSocket, error) {
 	for retry := (backoff{}); ; {
 		var result openedSocket
 		var err error
@@ -76,7 +83,7 @@ func (j *Job) openLocalSocket(request *vnetpb.Request, admit admitFunc) (result 
 	if peer == nil {
 		return openedSocket{status: vnetpb.Status_STATUS_NOT_READY}, nil
 	}
-	result.status, err = admit(peer, func(preload inboundData) (*socket, error) {
+	result.status, err = admit(peer, func(preload *vnetpb.Preload) (*socket, error) {
 		pair, err := j.host.createLocalPair()
 		result.socket, result.preload = pair[0], preload
 		return pair[1], err
@@ -103,7 +110,7 @@ func (j *Job) openRemoteSocket(ctx context.Context, location Location, request *
 			if err != nil {
 				return fmt.Errorf("request a stream to rank %d from host %s: %w", request.Rank, location.Host, err)
 			}
-			if result.status, result.preload = response.Status, (inboundData{response.Preload, response.UrgentMark}); result.status != vnetpb.Status_STATUS_NOT_READY {
+			if result.status, result.preload = response.Status, response.Preload; result.status != vnetpb.Status_STATUS_NOT_READY {
 				return nil
 			}
 			if err := retry.wait(ctx); err != nil {
@@ -117,10 +124,10 @@ func (j *Job) openRemoteSocket(ctx context.Context, location Location, request *
 	return result, err
 }
 
-func (j *Job) acceptSocket(s *session, request *vnetpb.Request, preload inboundData) (*socket, error) {
+func (j *Job) acceptSocket(s *session, request *vnetpb.Request, preload *vnetpb.Preload) (*socket, error) {
 	defer s.conn.Close()
 	return j.convertSession(s, request.ConnectionId, request.Host, func() error {
-		return s.send(&vnetpb.Response{Status: vnetpb.Status_STATUS_OK, Preload: preload.bytes, UrgentMark: preload.mark})
+		return s.send(&vnetpb.Response{Status: vnetpb.Status_STATUS_OK, Preload: preload})
 	})
 }
 
@@ -163,25 +170,6 @@ func configureTCP(descriptor int) error {
 		// A low net.ipv4.tcp_notsent_lowat would stop preloading before the buffer is full.
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32),
 	)
-}
-
-// createSocketPair returns nil sockets with an error.
-func (h *Host) createSocketPair() (pair [2]*socket, err error) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return pair, fmt.Errorf("create a socket pair: %w", err)
-	}
-	for i, descriptor := range descriptors {
-		fileID, statError := getFileID(descriptor)
-		pair[i] = &socket{descriptor: descriptor, fileID: fileID}
-		// Autobinding keeps a guest from claiming an abstract name in the host's network namespace.
-		err = errors.Join(err, statError, unix.Bind(descriptor, &unix.SockaddrUnix{}), h.buffers.limitUnix(descriptor))
-	}
-	if err != nil {
-		closeDescriptors(descriptors[:]...)
-		return [2]*socket{}, fmt.Errorf("configure a socket pair: %w", err)
-	}
-	return pair, nil
 }
 
 // discardSocket closes a socket that no guest will get. s may be nil.

@@ -10,17 +10,42 @@ import (
 	"github.com/gang-cluster/gang/internal/protocol/vnetpb"
 )
 
-// maxUrgentOffset keeps the urgent byte within the first receive window of a new connection.
-const maxUrgentOffset = 32 << 10
-
-// inboundData is the bytes in flight to one end of a stream.
-type inboundData struct {
-	bytes []byte
-	mark  *vnetpb.UrgentMark // Nil unless one of bytes was sent with MSG_OOB.
+// sentUrgentData bounds the position of the last byte that a guest has sent with MSG_OOB. Linux shows that
+// position only at the reader, so a cut makes the byte arrive.
+type sentUrgentData struct {
+	// isNew is true from the send until the next cut, which sets limit to the count of written bytes.
+	isNew bool
+	limit uint64
 }
 
-func getInboundData(saved *vnetpb.Stream) inboundData {
-	return inboundData{saved.Inbound, saved.UrgentMark}
+// recordUrgentSend ignores a nil stream.
+func (e *Endpoint) recordUrgentSend(s *stream) {
+	if s != nil {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		s.urgent.isNew = true
+	}
+}
+
+func (u *sentUrgentData) describe(queue *vnetpb.SendQueue) {
+	if u.isNew {
+		*u = sentUrgentData{limit: queue.WrittenBytes}
+	}
+	queue.UrgentLimit = u.limit
+}
+
+// receiveUrgentData returns once the socket's count of received bytes is at least receivedBytes.
+func (p bufferPolicy) receiveUrgentData(ctx context.Context, descriptor int, receivedBytes uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	err := p.receiveAtLeast(ctx, descriptor, receivedBytes)
+	switch {
+	case !errors.Is(err, context.DeadlineExceeded):
+		return err
+	case p.limitBytes > 0:
+		return fmt.Errorf("%w: an out-of-band byte behind a full receive buffer", ErrTransientState)
+	}
+	return fmt.Errorf("an out-of-band byte did not arrive within %s: %w", drainTimeout, ErrTransient)
 }
 
 func readQueueLength(descriptor int) (uint64, error) {
@@ -32,7 +57,7 @@ func readQueueLength(descriptor int) (uint64, error) {
 }
 
 func isAtUrgentMark(descriptor int) bool {
-	isAtMark, _ := unix.IoctlGetUint32(descriptor, unix.SIOCATMARK) // AF_UNIX can lack out-of-band data.
+	isAtMark, _ := unix.IoctlGetUint32(descriptor, unix.SIOCATMARK)
 	return isAtMark != 0
 }
 
@@ -46,7 +71,7 @@ func runWithOption(descriptor, name, value int, function func() error) error {
 }
 
 // findUrgentMark returns nil if no mark lies in the receive queue. A mark outlasts the reading of its byte.
-func findUrgentMark(descriptor int, isTCP bool) (*vnetpb.UrgentMark, error) {
+func findUrgentMark(descriptor int) (*vnetpb.UrgentMark, error) {
 	offset, err := readQueueLength(descriptor)
 	isAtMark := isAtUrgentMark(descriptor)
 	if err != nil || offset == 0 && !isAtMark {
@@ -56,37 +81,31 @@ func findUrgentMark(descriptor int, isTCP bool) (*vnetpb.UrgentMark, error) {
 	if errors.Is(err, unix.EAGAIN) {
 		return nil, fmt.Errorf("%w: an out-of-band byte that is announced but has not arrived", ErrTransientState)
 	}
-	isRead, length := count != 1, offset
-	switch {
-	case isAtMark:
-		return &vnetpb.UrgentMark{IsRead: isRead}, nil
-	case isTCP: // SIOCINQ counts up to the mark, unless urgent data is inline. The queue only grows.
-		err = runWithOption(descriptor, unix.SO_OOBINLINE, 1, func() (err error) {
-			length, err = readQueueLength(descriptor)
-			return err
-		})
-		if err == nil {
-			offset, err = readQueueLength(descriptor)
-		}
-	default: // A read ends at the mark.
-		count, _, err = unix.Recvfrom(descriptor, make([]byte, length), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		offset = uint64(count)
+	mark := &vnetpb.UrgentMark{IsRead: count != 1}
+	if isAtMark {
+		return mark, nil
 	}
-	switch {
-	case err != nil || offset >= length:
+	// SIOCINQ counts up to the mark, unless urgent data is inline. The queue only grows.
+	var length uint64
+	err = runWithOption(descriptor, unix.SO_OOBINLINE, 1, func() (err error) {
+		length, err = readQueueLength(descriptor)
+		return err
+	})
+	if err == nil {
+		mark.Offset, err = readQueueLength(descriptor)
+	}
+	if err != nil || mark.Offset >= length {
 		return nil, err
-	case offset > maxUrgentOffset:
-		return nil, fmt.Errorf("%w: an out-of-band byte behind %d unread bytes, over the limit of %d", ErrTransientState, offset, maxUrgentOffset)
 	}
-	return &vnetpb.UrgentMark{Offset: offset, IsRead: isRead}, nil
+	return mark, nil
 }
 
 // peekFunc returns the first length unread bytes of a socket.
 type peekFunc func(length uint64) ([]byte, error)
 
 // captureWithUrgentData calls capture while the socket's counters and peek include any urgent byte.
-func captureWithUrgentData(descriptor int, isTCP bool, capture func(peek peekFunc) error) (*vnetpb.UrgentMark, error) {
-	mark, err := findUrgentMark(descriptor, isTCP)
+func captureWithUrgentData(descriptor int, capture func(peek peekFunc) error) (*vnetpb.UrgentMark, error) {
+	mark, err := findUrgentMark(descriptor)
 	if err != nil {
 		return nil, err
 	}
@@ -100,17 +119,14 @@ func captureWithUrgentData(descriptor int, isTCP bool, capture func(peek peekFun
 		return nil, nil
 	}
 	return mark, runWithOption(descriptor, unix.SO_OOBINLINE, 1, func() error {
-		return capture(func(length uint64) ([]byte, error) { return peekAcrossMark(descriptor, length, mark, isTCP) })
+		return capture(func(length uint64) ([]byte, error) { return peekAcrossMark(descriptor, length, mark) })
 	})
 }
 
-func peekAcrossMark(descriptor int, length uint64, mark *vnetpb.UrgentMark, isTCP bool) ([]byte, error) {
+func peekAcrossMark(descriptor int, length uint64, mark *vnetpb.UrgentMark) ([]byte, error) {
 	data, err := peekReceiveQueue(descriptor, mark.Offset)
 	if err != nil {
 		return nil, err
-	}
-	if mark.IsRead && !isTCP { // AF_UNIX has removed the byte.
-		data = append(data, 0)
 	}
 	peekRest := func() error {
 		rest, err := peekReceiveQueue(descriptor, length-mark.Offset)
@@ -125,26 +141,19 @@ func peekAcrossMark(descriptor int, length uint64, mark *vnetpb.UrgentMark, isTC
 	return data, err
 }
 
-// preloadInbound is preload for data that may have an urgent byte.
-func (p bufferPolicy) preloadInbound(ctx context.Context, descriptor int, data inboundData) error {
-	if data.mark == nil {
-		return p.preload(ctx, descriptor, data.bytes)
+// preloadInbound is preload for data that may have an urgent byte at mark.
+func (p bufferPolicy) preloadInbound(ctx context.Context, descriptor int, data []byte, mark *vnetpb.UrgentMark) error {
+	if mark == nil {
+		return p.preload(ctx, descriptor, data, 0)
 	}
-	offset := data.mark.Offset
-	if offset >= uint64(len(data.bytes)) {
-		return fmt.Errorf("the urgent mark is at offset %d of %d bytes", offset, len(data.bytes))
+	if mark.Offset >= uint64(len(data)) {
+		return fmt.Errorf("the urgent mark is at offset %d of %d bytes", mark.Offset, len(data))
 	}
-	if err := p.preload(ctx, descriptor, data.bytes[:offset]); err != nil {
+	if err := p.preload(ctx, descriptor, data[:mark.Offset], 0); err != nil {
 		return err
 	}
-	for {
-		_, err := unix.SendmsgN(descriptor, data.bytes[offset:offset+1], nil, nil, unix.MSG_OOB|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-		if err == nil {
-			return p.preload(ctx, descriptor, data.bytes[offset+1:])
-		}
-		if !errors.Is(err, unix.EAGAIN) || ctx.Err() != nil {
-			return fmt.Errorf("write the out-of-band byte: %w", err)
-		}
-		pollDescriptor(descriptor, unix.POLLOUT, preloadPollPeriod)
+	if err := p.preload(ctx, descriptor, data[mark.Offset:][:1], unix.MSG_OOB); err != nil {
+		return err
 	}
+	return p.preload(ctx, descriptor, data[mark.Offset+1:], 0)
 }

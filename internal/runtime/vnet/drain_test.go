@@ -2,7 +2,6 @@ package vnet
 
 import (
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,10 +11,12 @@ func (e *end) countUnreadBytes() (count int) {
 	return count
 }
 
-func TestLongFreezeReceivesLastBytesOfClosedPeer(t *testing.T) {
+func TestLastBytesOfClosedPeerArriveWithoutRead(t *testing.T) {
+	t.Parallel()
 	for name, closeWriter := range map[string]func(writer, reader *end){
-		"close": func(writer, _ *end) { writer.close() },
-		"exit":  func(writer, _ *end) { writer.getGuest().exit() },
+		"close":                 func(writer, _ *end) { writer.close() },
+		"close during a freeze": func(writer, reader *end) { reader.getGuest().endpoint.BeginFreeze(); writer.close() },
+		"exit":                  func(writer, _ *end) { writer.getGuest().exit() },
 		"close after the reader's shutdown": func(writer, reader *end) {
 			reader.getGuest().mustCall(unix.SYS_SHUTDOWN, reader.descriptor, unix.SHUT_WR)
 			writer.expectEnd(nil)
@@ -23,13 +24,12 @@ func TestLongFreezeReceivesLastBytesOfClosedPeer(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newCluster(t, 2, 0, 1)
-			c.hosts[1].drainPeriod = time.Millisecond
 			writer, reader := c.connectRanks(0, 1)
 			openWriter, openReader := c.connectRanks(0, 1)
 			writer.fill()
 			openWriter.fill()
-			reader.getGuest().endpoint.BeginFreeze()
 			closeWriter(writer, reader)
 			waitUntil(t, "the closed socket's send queue has arrived", func() bool { return reader.countUnreadBytes() == writer.writtenBytes })
 			if name != "exit" && openReader.countUnreadBytes() == openWriter.writtenBytes {
