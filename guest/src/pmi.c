@@ -92,7 +92,11 @@ int PMI_Abort(int exit_code, const char *message) {
   exit(exit_code);
 }
 
-int run_blocking_barrier(void) { return send_request("cmd=barrier_in\n"); }
+int run_group_barrier(const char *ranks, long *entry_count) {
+  if (send_request("cmd=group_barrier_in ranks=%s\n", ranks)) return PMI_FAIL;
+  *entry_count = atol(find_field(" entry_count="));
+  return PMI_SUCCESS;
+}
 
 typedef void progress_function(void);
 
@@ -106,7 +110,7 @@ static progress_function *find_finalization_progress(void) {
 // In MPI_Finalize, other ranks may still wait for messages and acknowledgements that this one has queued.
 int PMI_Barrier(void) {
   progress_function *make_progress = find_finalization_progress();
-  if (!make_progress) return run_blocking_barrier();
+  if (!make_progress) return send_request("cmd=barrier_in\n");
   struct pollfd server = {.fd = get_setting("PMI_FD"), .events = POLLIN};
   if (dprintf(server.fd, "cmd=barrier_in\n") < 0) return PMI_FAIL;
   is_barrier_pending = true;

@@ -6,7 +6,8 @@ enum { PMI_MAX_VALUE_BYTES = 1024 };
 int PMI_Init(int *spawned);
 int PMI_Finalize(void);
 int PMI_Abort(int exit_code, const char *message);
-int run_blocking_barrier(void);
+// Waits for ranks, such as "0-3,8". entry_count becomes the number of values that the job has published.
+int run_group_barrier(const char *ranks, long *entry_count);
 int PMI_Get_clique_size(int *size);
 int PMI_Get_clique_ranks(int *ranks, int capacity);
 // Returns the number of ranks in each VM but the last.

@@ -2,23 +2,25 @@
 //
 // The program's own libpmix finds no server and initializes as a singleton, which serves event
 // handlers and data buffers. This file replaces the calls that involve other ranks. A rank's values
-// form one record of "KEY TYPE HEX;" entries. The first fence exchanges all records, so PMIx_Get never
-// uses the PMI socket, which a later fence may occupy. Values put after that fence stay unpublished.
+// form one record of "KEY TYPE HEX;" entries. Each fence exchanges what its ranks have appended, so PMIx_Get never
+// uses the PMI socket, which a later fence may occupy. A process's fences run in the order of its calls.
 //
 // The types and constants are those of the PMIx standard's ABI.
-#include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
 
 #include "library.h"
 #include "pmi.h"
 
-enum { SUCCESS = 0, ERROR = -1, ERR_UNREACH = -25, ERR_NOT_FOUND = -46, ERR_NOT_SUPPORTED = -47 };
+enum { SUCCESS = 0, ERROR = -1, ERR_UNREACH = -25, ERR_BAD_PARAM = -27, ERR_NOT_FOUND = -46, ERR_NOT_SUPPORTED = -47 };
 enum { TYPE_STRING = 3, TYPE_UINT16 = 13, TYPE_UINT32 = 14, TYPE_BYTE_OBJECT = 27 };
 enum { SCOPE_LOCAL = 1, CHUNK_BYTES = PMI_MAX_VALUE_BYTES - 24, NAME_BYTES = 32 };
+
+#define RANK_WILDCARD (UINT32_MAX - 1)
+#define RANK_LOCAL_NODE (UINT32_MAX - 2)
+#define RANK_LOCAL_PEERS (UINT32_MAX - 4)
 
 struct process {
   char namespace[256];
@@ -47,11 +49,19 @@ static int initialization_depth;
 static int own_rank, rank_count, application_index, vm_size, local_count;
 static char *local_ranks;  // The ranks of this VM, separated by commas.
 static uint16_t *localities;  // Indexed by rank.
+
+// Guards the text of all records and the tickets.
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static FILE *record_stream;
 static char *own_record;
-static size_t own_record_size;
-// Indexed by rank. It is null until the first fence has ended.
-static char **_Atomic records;
+static size_t own_record_size, published_size;
+// Indexed by rank. The own rank's is unused.
+static struct record {
+  char *text;
+  long entry_count;  // The result of run_group_barrier before the last fetch.
+} *records;
+static unsigned long next_ticket, current_ticket;
+static pthread_cond_t fence_ended = PTHREAD_COND_INITIALIZER;
 
 static bool is_active(void) { return initialization_depth > 0; }
 
@@ -71,7 +81,9 @@ EXPORT int PMIx_Init(struct process *process, void *options, size_t option_count
   if (!is_active()) {
     if (status != ERR_UNREACH || !getenv("PMI_FD")) return status;
     if (PMI_Init(&is_spawned) || PMI_Get_rank(&own_rank) || PMI_Get_size(&rank_count) || PMI_Get_appnum(&application_index)) return ERROR;
-    if (describe_node() || !(record_stream = open_memstream(&own_record, &own_record_size))) return ERROR;
+    if (describe_node() || !(record_stream = open_memstream(&own_record, &own_record_size)) || fflush(record_stream)) return ERROR;
+    if (!(records = calloc(rank_count, sizeof *records))) return ERROR;
+    published_size = 0;
   }
   initialization_depth++;
   if (process) {
@@ -102,9 +114,12 @@ EXPORT int PMIx_Put(uint8_t scope, const char *key, struct value *value) {
   } else if (value->type != TYPE_BYTE_OBJECT) {
     return ERR_NOT_SUPPORTED;
   }
+  pthread_mutex_lock(&mutex);
   fprintf(record_stream, "%s %d ", key, value->type);
   for (size_t index = 0; index < size; index++) fprintf(record_stream, "%02hhx", bytes[index]);
-  return fputc(';', record_stream) == EOF ? ERROR : SUCCESS;
+  int status = fputc(';', record_stream) == EOF || fflush(record_stream) ? ERROR : SUCCESS;
+  pthread_mutex_unlock(&mutex);
+  return status;
 }
 
 // Open MPI records under this key how near each rank of its node is, and reads it back with PMIx_Get.
@@ -119,64 +134,143 @@ EXPORT int PMIx_Store_internal(const struct process *process, const char *key, s
 
 EXPORT int PMIx_Commit(void) { return is_active() ? SUCCESS : NEXT(PMIx_Commit)(); }
 
-// A record is published in chunks, of which only the last is shorter than CHUNK_BYTES. Each has a
-// prefix of one character, because PMI has no empty values.
+// A record is published in chunks, of which only the last is shorter than CHUNK_BYTES. That one is replaced as the
+// record grows. Each has a prefix of one character, because PMI has no empty values.
 static int publish_record(void) {
-  if (fflush(record_stream)) return ERROR;
-  for (size_t offset = 0; offset <= own_record_size; offset += CHUNK_BYTES) {
+  int status = SUCCESS;
+  pthread_mutex_lock(&mutex);
+  for (size_t offset = published_size - published_size % CHUNK_BYTES; published_size < own_record_size && offset <= own_record_size; offset += CHUNK_BYTES) {
     char key[NAME_BYTES], chunk[PMI_MAX_VALUE_BYTES];
     snprintf(key, sizeof key, "%d-%zu", own_rank, offset);
     snprintf(chunk, sizeof chunk, "+%.*s", CHUNK_BYTES, own_record + offset);
-    if (PMI_KVS_Put(NULL, key, chunk)) return ERROR;
+    if (PMI_KVS_Put(NULL, key, chunk)) status = ERROR;
   }
-  return SUCCESS;
+  published_size = own_record_size;
+  pthread_mutex_unlock(&mutex);
+  return status;
 }
 
-static char *fetch_record(int rank) {
-  char *record = NULL, key[NAME_BYTES], chunk[PMI_MAX_VALUE_BYTES];
-  for (size_t offset = 0;; offset += CHUNK_BYTES) {
+static int fetch_record(int rank) {
+  char **text = &records[rank].text, key[NAME_BYTES], chunk[PMI_MAX_VALUE_BYTES], *grown;
+  int status = SUCCESS;
+  pthread_mutex_lock(&mutex);
+  for (size_t offset = *text ? strlen(*text) / CHUNK_BYTES * CHUNK_BYTES : 0;; offset += CHUNK_BYTES) {
     snprintf(key, sizeof key, "%d-%zu", rank, offset);
-    if (PMI_KVS_Get(NULL, key, chunk, sizeof chunk) || !(record = realloc(record, offset + sizeof chunk))) return NULL;
-    if (strlen(strcpy(record + offset, chunk + 1)) < CHUNK_BYTES) return record;
+    bool is_published = PMI_KVS_Get(NULL, key, chunk, sizeof chunk) == 0;
+    if (!is_published && !*text) break;  // The rank has put nothing.
+    if (!is_published || !(grown = realloc(*text, offset + sizeof chunk))) {
+      free(*text);
+      *text = NULL, status = ERROR;
+      break;
+    }
+    if (strlen(strcpy((*text = grown) + offset, chunk + 1)) < CHUNK_BYTES) break;
   }
+  pthread_mutex_unlock(&mutex);
+  return status;
 }
 
-static int run_fence(void) {
-  if (records) return run_blocking_barrier() ? ERROR : SUCCESS;
-  char **fetched = calloc(rank_count, sizeof *fetched);
-  if (!fetched || publish_record() || run_blocking_barrier()) return ERROR;
-  for (int rank = 0; rank < rank_count; rank++) {
-    if (!(fetched[rank] = fetch_record(rank))) return ERROR;
+struct fence {
+  unsigned long ticket;
+  fence_callback *callback;
+  void *argument;
+  bool is_member[];  // Indexed by rank.
+};
+
+static bool names_rank(const struct process *process, int rank) {
+  bool is_local = process->rank == RANK_LOCAL_NODE || process->rank == RANK_LOCAL_PEERS;
+  return process->rank == (uint32_t)rank || process->rank == RANK_WILDCARD || (is_local && rank / vm_size == own_rank / vm_size);
+}
+
+// A fence that is created must be run.
+static int create_fence(const struct process *processes, size_t process_count, struct fence **result) {
+  struct fence *fence = calloc(1, sizeof *fence + rank_count * sizeof *fence->is_member);
+  if (!fence) return ERROR;
+  if (!processes || process_count == 0) memset(fence->is_member, true, rank_count * sizeof *fence->is_member);
+  bool is_valid = true;
+  for (const struct process *process = processes; processes && process < processes + process_count; process++) {
+    is_valid = is_valid && strcmp(process->namespace, job_namespace) == 0 && (process->rank < (uint32_t)rank_count || names_rank(process, own_rank));
+    if (process->rank < (uint32_t)rank_count) fence->is_member[process->rank] = true;
+    for (int rank = 0; process->rank >= (uint32_t)rank_count && rank < rank_count; rank++) fence->is_member[rank] |= names_rank(process, rank);
   }
-  records = fetched;
+  if (!is_valid || !fence->is_member[own_rank]) {
+    free(fence);
+    return ERR_BAD_PARAM;
+  }
+  pthread_mutex_lock(&mutex);
+  fence->ticket = next_ticket++;
+  pthread_mutex_unlock(&mutex);
+  *result = fence;
   return SUCCESS;
+}
+
+// Returns the same text for the same ranks, however the processes named them.
+static char *format_members(const struct fence *fence) {
+  char *text = NULL;
+  size_t size;
+  FILE *stream = open_memstream(&text, &size);
+  if (!stream) return NULL;
+  for (int rank = 0, range_count = 0; rank < rank_count; rank++) {
+    if (!fence->is_member[rank]) continue;
+    int first = rank;
+    while (rank + 1 < rank_count && fence->is_member[rank + 1]) rank++;
+    fprintf(stream, range_count++ ? ",%d" : "%d", first);
+    if (rank > first) fprintf(stream, "-%d", rank);
+  }
+  fclose(stream);
+  return text;
+}
+
+static int exchange_records(const struct fence *fence) {
+  long entry_count;
+  char *members = format_members(fence);
+  int status = !members || publish_record() || run_group_barrier(members, &entry_count) ? ERROR : SUCCESS;
+  free(members);
+  for (int rank = 0; status == SUCCESS && rank < rank_count; rank++) {
+    if (!fence->is_member[rank] || rank == own_rank || records[rank].entry_count == entry_count) continue;
+    if ((status = fetch_record(rank)) == SUCCESS) records[rank].entry_count = entry_count;
+  }
+  return status;
+}
+
+// Waits for the earlier fences, and frees fence. A fence that is canceled only passes its turn on.
+static int run_fence(struct fence *fence, bool is_canceled) {
+  pthread_mutex_lock(&mutex);
+  while (current_ticket != fence->ticket) pthread_cond_wait(&fence_ended, &mutex);
+  pthread_mutex_unlock(&mutex);
+  int status = is_canceled ? ERROR : exchange_records(fence);
+  free(fence);
+  pthread_mutex_lock(&mutex);
+  current_ticket++;
+  pthread_cond_broadcast(&fence_ended);
+  pthread_mutex_unlock(&mutex);
+  return status;
 }
 
 EXPORT int PMIx_Fence(const struct process *processes, size_t process_count, const void *options, size_t option_count) {
   if (!is_active()) return NEXT(PMIx_Fence)(processes, process_count, options, option_count);
-  return process_count == 0 ? run_fence() : ERR_NOT_SUPPORTED;
+  struct fence *fence;
+  return create_fence(processes, process_count, &fence) ?: run_fence(fence, false);
 }
 
-// Open MPI has one fence at a time.
-static struct {
-  fence_callback *callback;
-  void *argument;
-} pending_fence;
-
-static void *complete_fence(void *unused) {
-  int status = run_fence();
-  if (pending_fence.callback) pending_fence.callback(status, pending_fence.argument);
-  return unused;
+static void *complete_fence(void *fence) {
+  struct fence head = *(struct fence *)fence;
+  int status = run_fence(fence, false);
+  if (head.callback) head.callback(status, head.argument);
+  return NULL;
 }
 
 // The fence needs a thread, because MPI_Finalize must keep sending while it waits for other ranks.
 EXPORT int PMIx_Fence_nb(const struct process *processes, size_t process_count, const void *options, size_t option_count,
                          fence_callback *callback, void *argument) {
   if (!is_active()) return NEXT(PMIx_Fence_nb)(processes, process_count, options, option_count, callback, argument);
-  if (process_count > 0) return ERR_NOT_SUPPORTED;
-  pending_fence.callback = callback, pending_fence.argument = argument;
+  struct fence *fence;
+  int status = create_fence(processes, process_count, &fence);
+  if (status != SUCCESS) return status;
+  fence->callback = callback, fence->argument = argument;
   pthread_t thread;
-  return pthread_create(&thread, NULL, complete_fence, NULL) || pthread_detach(thread) ? ERROR : SUCCESS;
+  if (pthread_create(&thread, NULL, complete_fence, fence)) return run_fence(fence, true);
+  pthread_detach(thread);
+  return SUCCESS;
 }
 
 // Finds the values that a PMIx server provides. Each VM is a node.
@@ -210,10 +304,13 @@ static bool find_job_value(uint32_t rank, const char *key, struct value *value) 
 
 static bool find_published_value(const char *record, const char *key, struct value *value) {
   size_t key_size = strlen(key);
-  while (*record && (strncmp(record, key, key_size) != 0 || record[key_size] != ' ')) record = strchr(record, ';') + 1;
-  if (!*record) return false;
+  const char *latest = NULL;
+  for (; record && *record; record = strchr(record, ';') + 1) {
+    if (strncmp(record, key, key_size) == 0 && record[key_size] == ' ') latest = record;
+  }
+  if (!latest) return false;
   char *hex;
-  value->type = strtoul(record + key_size, &hex, 10);
+  value->type = strtoul(latest + key_size, &hex, 10);
   size_t size = strcspn(++hex, ";") / 2;
   bool is_number = value->type == TYPE_UINT16 || value->type == TYPE_UINT32;
   char *bytes = is_number ? (char *)&value->uint32 : (value->bytes = calloc(size + 1, 1));
@@ -228,26 +325,15 @@ EXPORT int PMIx_Get(const struct process *process, const char *key, const void *
     return NEXT(PMIx_Get)(process, key, options, option_count, result);
   }
   struct value *value = calloc(1, sizeof *value);
-  bool has_record = records && process->rank < (uint32_t)rank_count;
-  if (value && (find_job_value(process->rank, key, value) || (has_record && find_published_value(records[process->rank], key, value)))) {
+  pthread_mutex_lock(&mutex);
+  const char *record = process->rank == (uint32_t)own_rank ? own_record : process->rank < (uint32_t)rank_count ? records[process->rank].text : NULL;
+  bool is_found = value && (find_job_value(process->rank, key, value) || find_published_value(record, key, value));
+  pthread_mutex_unlock(&mutex);
+  if (is_found) {
     *result = value;
     return SUCCESS;
   }
   free(value);
   *result = NULL;
   return ERR_NOT_FOUND;
-}
-
-static void *_Atomic next_send;
-
-// Signal handlers may call send, and they must not be the first to look it up.
-__attribute__((constructor)) static void resolve_send(void) { resolve_symbol(&next_send, "send"); }
-
-// Open MPI 5 sends a last message to a peer that may have closed its end already. TCP accepts one such
-// write, but the AF_UNIX socket between ranks of one host raises SIGPIPE.
-EXPORT ssize_t send(int descriptor, const void *buffer, size_t size, int flags) {
-  __typeof__(send) *next = resolve_symbol(&next_send, "send");
-  if (!records || !this_thread.is_inside_mpi) return next(descriptor, buffer, size, flags);
-  ssize_t sent_size = next(descriptor, buffer, size, flags | MSG_NOSIGNAL);
-  return sent_size < 0 && errno == EPIPE ? (ssize_t)size : sent_size;
 }

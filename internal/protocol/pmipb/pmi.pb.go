@@ -83,8 +83,11 @@ type BarrierRequest struct {
 	Puts []*Entry `protobuf:"bytes,3,rep,name=puts,proto3" json:"puts,omitempty"`
 	// If set, the response carries the job's entries from this index on.
 	FirstEntryIndex *uint64 `protobuf:"varint,4,opt,name=first_entry_index,json=firstEntryIndex,proto3,oneof" json:"first_entry_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ranks that take part, as ascending ranges such as "0-3,8". Each group numbers its own barriers.
+	// Empty selects all ranks.
+	Group         string `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BarrierRequest) Reset() {
@@ -143,6 +146,13 @@ func (x *BarrierRequest) GetFirstEntryIndex() uint64 {
 		return *x.FirstEntryIndex
 	}
 	return 0
+}
+
+func (x *BarrierRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type BarrierResponse struct {
@@ -204,9 +214,11 @@ type ExchangeState struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	CompletedBarrierCount uint64                 `protobuf:"varint,1,opt,name=completed_barrier_count,json=completedBarrierCount,proto3" json:"completed_barrier_count,omitempty"`
 	// Ordered by barrier, then by rank.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The completed barriers by BarrierRequest.group, other than the empty one.
+	GroupBarrierCounts map[string]uint64 `protobuf:"bytes,3,rep,name=group_barrier_counts,json=groupBarrierCounts,proto3" json:"group_barrier_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExchangeState) Reset() {
@@ -253,6 +265,13 @@ func (x *ExchangeState) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *ExchangeState) GetGroupBarrierCounts() map[string]uint64 {
+	if x != nil {
+		return x.GroupBarrierCounts
+	}
+	return nil
+}
+
 // SessionState is the saved state of one rank's PMI connection.
 type SessionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,6 +283,10 @@ type SessionState struct {
 	CompletedBarrierCount uint64   `protobuf:"varint,4,opt,name=completed_barrier_count,json=completedBarrierCount,proto3" json:"completed_barrier_count,omitempty"`
 	Initialized           bool     `protobuf:"varint,5,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	Finalized             bool     `protobuf:"varint,6,opt,name=finalized,proto3" json:"finalized,omitempty"`
+	// The completed barriers by BarrierRequest.group, other than the empty one.
+	GroupBarrierCounts map[string]uint64 `protobuf:"bytes,7,rep,name=group_barrier_counts,json=groupBarrierCounts,proto3" json:"group_barrier_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// BarrierResponse.entry_count of the last of those.
+	VisibleEntryCount uint64 `protobuf:"varint,8,opt,name=visible_entry_count,json=visibleEntryCount,proto3" json:"visible_entry_count,omitempty"`
 	// The guest PID of the process that sent the latest request, or 0 if it is unknown.
 	ClientPid     int32 `protobuf:"varint,20,opt,name=client_pid,json=clientPid,proto3" json:"client_pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -342,6 +365,20 @@ func (x *SessionState) GetFinalized() bool {
 	return false
 }
 
+func (x *SessionState) GetGroupBarrierCounts() map[string]uint64 {
+	if x != nil {
+		return x.GroupBarrierCounts
+	}
+	return nil
+}
+
+func (x *SessionState) GetVisibleEntryCount() uint64 {
+	if x != nil {
+		return x.VisibleEntryCount
+	}
+	return 0
+}
+
 func (x *SessionState) GetClientPid() int32 {
 	if x != nil {
 		return x.ClientPid
@@ -356,29 +393,39 @@ const file_internal_protocol_pmipb_pmi_proto_rawDesc = "" +
 	"!internal/protocol/pmipb/pmi.proto\x12\vgang.pmi.v1\"/\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc5\x01\n" +
 	"\x0eBarrierRequest\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x04puts\x18\x03 \x03(\v2\x12.gang.pmi.v1.EntryR\x04puts\x12/\n" +
-	"\x11first_entry_index\x18\x04 \x01(\x04H\x00R\x0ffirstEntryIndex\x88\x01\x01B\x14\n" +
+	"\x11first_entry_index\x18\x04 \x01(\x04H\x00R\x0ffirstEntryIndex\x88\x01\x01\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\tR\x05groupB\x14\n" +
 	"\x12_first_entry_index\"`\n" +
 	"\x0fBarrierResponse\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12,\n" +
-	"\aentries\x18\x02 \x03(\v2\x12.gang.pmi.v1.EntryR\aentries\"u\n" +
+	"\aentries\x18\x02 \x03(\v2\x12.gang.pmi.v1.EntryR\aentries\"\xa2\x02\n" +
 	"\rExchangeState\x126\n" +
 	"\x17completed_barrier_count\x18\x01 \x01(\x04R\x15completedBarrierCount\x12,\n" +
-	"\aentries\x18\x02 \x03(\v2\x12.gang.pmi.v1.EntryR\aentries\"\xab\x02\n" +
+	"\aentries\x18\x02 \x03(\v2\x12.gang.pmi.v1.EntryR\aentries\x12d\n" +
+	"\x14group_barrier_counts\x18\x03 \x03(\v22.gang.pmi.v1.ExchangeState.GroupBarrierCountsEntryR\x12groupBarrierCounts\x1aE\n" +
+	"\x17GroupBarrierCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x04\n" +
 	"\fSessionState\x121\n" +
 	"\x14unprocessed_requests\x18\x01 \x01(\fR\x13unprocessedRequests\x12)\n" +
 	"\x10unread_responses\x18\x02 \x01(\fR\x0funreadResponses\x12&\n" +
 	"\x04puts\x18\x03 \x03(\v2\x12.gang.pmi.v1.EntryR\x04puts\x126\n" +
 	"\x17completed_barrier_count\x18\x04 \x01(\x04R\x15completedBarrierCount\x12 \n" +
 	"\vinitialized\x18\x05 \x01(\bR\vinitialized\x12\x1c\n" +
-	"\tfinalized\x18\x06 \x01(\bR\tfinalized\x12\x1d\n" +
+	"\tfinalized\x18\x06 \x01(\bR\tfinalized\x12c\n" +
+	"\x14group_barrier_counts\x18\a \x03(\v21.gang.pmi.v1.SessionState.GroupBarrierCountsEntryR\x12groupBarrierCounts\x12.\n" +
+	"\x13visible_entry_count\x18\b \x01(\x04R\x11visibleEntryCount\x12\x1d\n" +
 	"\n" +
-	"client_pid\x18\x14 \x01(\x05R\tclientPidB6Z4github.com/gang-cluster/gang/internal/protocol/pmipbb\x06proto3"
+	"client_pid\x18\x14 \x01(\x05R\tclientPid\x1aE\n" +
+	"\x17GroupBarrierCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B6Z4github.com/gang-cluster/gang/internal/protocol/pmipbb\x06proto3"
 
 var (
 	file_internal_protocol_pmipb_pmi_proto_rawDescOnce sync.Once
@@ -392,24 +439,28 @@ func file_internal_protocol_pmipb_pmi_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pmipb_pmi_proto_rawDescData
 }
 
-var file_internal_protocol_pmipb_pmi_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_pmipb_pmi_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_pmipb_pmi_proto_goTypes = []any{
 	(*Entry)(nil),           // 0: gang.pmi.v1.Entry
 	(*BarrierRequest)(nil),  // 1: gang.pmi.v1.BarrierRequest
 	(*BarrierResponse)(nil), // 2: gang.pmi.v1.BarrierResponse
 	(*ExchangeState)(nil),   // 3: gang.pmi.v1.ExchangeState
 	(*SessionState)(nil),    // 4: gang.pmi.v1.SessionState
+	nil,                     // 5: gang.pmi.v1.ExchangeState.GroupBarrierCountsEntry
+	nil,                     // 6: gang.pmi.v1.SessionState.GroupBarrierCountsEntry
 }
 var file_internal_protocol_pmipb_pmi_proto_depIdxs = []int32{
 	0, // 0: gang.pmi.v1.BarrierRequest.puts:type_name -> gang.pmi.v1.Entry
 	0, // 1: gang.pmi.v1.BarrierResponse.entries:type_name -> gang.pmi.v1.Entry
 	0, // 2: gang.pmi.v1.ExchangeState.entries:type_name -> gang.pmi.v1.Entry
-	0, // 3: gang.pmi.v1.SessionState.puts:type_name -> gang.pmi.v1.Entry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: gang.pmi.v1.ExchangeState.group_barrier_counts:type_name -> gang.pmi.v1.ExchangeState.GroupBarrierCountsEntry
+	0, // 4: gang.pmi.v1.SessionState.puts:type_name -> gang.pmi.v1.Entry
+	6, // 5: gang.pmi.v1.SessionState.group_barrier_counts:type_name -> gang.pmi.v1.SessionState.GroupBarrierCountsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pmipb_pmi_proto_init() }
@@ -424,7 +475,7 @@ func file_internal_protocol_pmipb_pmi_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pmipb_pmi_proto_rawDesc), len(file_internal_protocol_pmipb_pmi_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,8 @@ func (s *Session) execute(r request) (outcome, error) {
 		return s.executeGet(r.fields["key"])
 	case "barrier_in":
 		return s.executeBarrier()
+	case "group_barrier_in": // An extension for PMIx_Fence.
+		return s.executeGroupBarrier(r.fields["ranks"])
 	case "finalize":
 		return outcome{"finalize_ack rc=0", func(state *pmipb.SessionState) { state.Finalized = true }}, nil
 	case "abort":
@@ -95,7 +97,7 @@ func (s *Session) executePut(key, value string) outcome {
 }
 
 func (s *Session) executeGet(key string) (outcome, error) {
-	value, found, err := s.server.getValue(s.ctx, s.config.Rank, s.state.CompletedBarrierCount, key)
+	value, found, err := s.server.getValue(s.ctx, s.config.Rank, s.state, key)
 	if err != nil {
 		return outcome{}, err
 	}
@@ -118,6 +120,25 @@ func (s *Session) executeBarrier() (outcome, error) {
 	}
 	return outcome{"barrier_out rc=0", func(state *pmipb.SessionState) {
 		state.CompletedBarrierCount, state.Puts = sequence, nil
+	}}, nil
+}
+
+// executeGroupBarrier reports the job's entry count, from which a client learns that nothing new was published.
+func (s *Session) executeGroupBarrier(group string) (outcome, error) {
+	if _, err := countGroupMembers(group, s.config.Rank, s.server.config.RankCount); err != nil || group == "" {
+		return respond("group_barrier_out rc=-1 msg=invalid_ranks"), nil //nolint:nilerr // The guest gets the error.
+	}
+	sequence := s.state.GroupBarrierCounts[group] + 1
+	request := &pmipb.BarrierRequest{Rank: uint32(s.config.Rank), Group: group, Sequence: sequence, Puts: slices.Clone(s.state.Puts)}
+	response, err := s.server.config.Backend.Barrier(s.ctx, request)
+	if err != nil {
+		return outcome{}, fmt.Errorf("enter barrier %d of ranks %s: %w", sequence, group, err)
+	}
+	return outcome{fmt.Sprintf("group_barrier_out rc=0 entry_count=%d", response.EntryCount), func(state *pmipb.SessionState) {
+		if state.GroupBarrierCounts == nil {
+			state.GroupBarrierCounts = map[string]uint64{}
+		}
+		state.GroupBarrierCounts[group], state.VisibleEntryCount, state.Puts = sequence, response.EntryCount, nil
 	}}, nil
 }
 

@@ -17,25 +17,32 @@ const maxResponseBytes = 1 << 20
 type Exchange struct {
 	rankCount int
 
-	mu             sync.Mutex
+	mu      sync.Mutex
+	entries []*pmipb.Entry           // Append-only.
+	groups  map[string]*barrierGroup // By BarrierRequest.Group.
+}
+
+// barrierGroup is the barriers of one set of ranks.
+type barrierGroup struct {
 	completedCount uint64
-	entries        []*pmipb.Entry            // Append-only.
 	putsByRank     map[uint32][]*pmipb.Entry // The ranks that entered barrier completedCount+1.
 	released       chan struct{}             // Closed when that barrier completes.
 }
 
-// NewExchange returns an Exchange that continues from state, which is nil for a new job.
-func NewExchange(rankCount int, state *pmipb.ExchangeState) *Exchange {
-	return &Exchange{
-		rankCount:      rankCount,
-		completedCount: state.GetCompletedBarrierCount(),
-		entries:        slices.Clone(state.GetEntries()),
-		putsByRank:     map[uint32][]*pmipb.Entry{},
-		released:       make(chan struct{}),
-	}
+func newBarrierGroup(completedCount uint64) *barrierGroup {
+	return &barrierGroup{completedCount: completedCount, putsByRank: map[uint32][]*pmipb.Entry{}, released: make(chan struct{})}
 }
 
-// Barrier returns once all ranks have entered barrier request.Sequence. It is idempotent for each
+// NewExchange returns an Exchange that continues from state, which is nil for a new job.
+func NewExchange(rankCount int, state *pmipb.ExchangeState) *Exchange {
+	e := &Exchange{rankCount: rankCount, entries: slices.Clone(state.GetEntries()), groups: map[string]*barrierGroup{"": newBarrierGroup(state.GetCompletedBarrierCount())}}
+	for name, count := range state.GetGroupBarrierCounts() {
+		e.groups[name] = newBarrierGroup(count)
+	}
+	return e
+}
+
+// Barrier returns once all ranks of request.Group have entered barrier request.Sequence. It is idempotent for each
 // rank and sequence, and a canceled call leaves the rank in the barrier.
 func (e *Exchange) Barrier(ctx context.Context, request *pmipb.BarrierRequest) (*pmipb.BarrierResponse, error) {
 	released, err := e.enterBarrier(request)
@@ -54,28 +61,31 @@ func (e *Exchange) Barrier(ctx context.Context, request *pmipb.BarrierRequest) (
 
 // enterBarrier returns nil if the barrier had already completed.
 func (e *Exchange) enterBarrier(request *pmipb.BarrierRequest) (<-chan struct{}, error) {
+	memberCount, err := countGroupMembers(request.Group, int(request.Rank), e.rankCount)
+	if err != nil {
+		return nil, fmt.Errorf("enter PMI barrier: %w", err)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.groups[request.Group] == nil {
+		e.groups[request.Group] = newBarrierGroup(0)
+	}
+	g := e.groups[request.Group]
 	switch {
-	case int(request.Rank) >= e.rankCount:
-		return nil, fmt.Errorf("enter PMI barrier: rank %d is not below the rank count %d", request.Rank, e.rankCount)
-	case request.Sequence > e.completedCount+1:
-		return nil, fmt.Errorf("enter PMI barrier %d for rank %d: only %d barriers have completed", request.Sequence, request.Rank, e.completedCount)
-	case request.Sequence <= e.completedCount:
+	case request.Sequence > g.completedCount+1:
+		return nil, fmt.Errorf("enter PMI barrier %d for rank %d: only %d barriers have completed", request.Sequence, request.Rank, g.completedCount)
+	case request.Sequence <= g.completedCount:
 		return nil, nil
 	}
-	released := e.released
-	e.putsByRank[request.Rank] = request.Puts
-	if len(e.putsByRank) == e.rankCount {
-		for _, rank := range slices.Sorted(maps.Keys(e.putsByRank)) {
-			e.entries = append(e.entries, e.putsByRank[rank]...)
+	g.putsByRank[request.Rank] = request.Puts
+	if len(g.putsByRank) == memberCount {
+		for _, rank := range slices.Sorted(maps.Keys(g.putsByRank)) {
+			e.entries = append(e.entries, g.putsByRank[rank]...)
 		}
-		clear(e.putsByRank)
-		e.completedCount++
-		close(released)
-		e.released = make(chan struct{})
+		close(g.released)
+		e.groups[request.Group] = newBarrierGroup(g.completedCount + 1)
 	}
-	return released, nil
+	return g.released, nil
 }
 
 func (e *Exchange) buildResponse(request *pmipb.BarrierRequest) *pmipb.BarrierResponse {
@@ -99,5 +109,11 @@ func (e *Exchange) buildResponse(request *pmipb.BarrierRequest) *pmipb.BarrierRe
 func (e *Exchange) Snapshot() *pmipb.ExchangeState {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return &pmipb.ExchangeState{CompletedBarrierCount: e.completedCount, Entries: slices.Clone(e.entries)}
+	state := &pmipb.ExchangeState{CompletedBarrierCount: e.groups[""].completedCount, Entries: slices.Clone(e.entries), GroupBarrierCounts: map[string]uint64{}}
+	for name, g := range e.groups {
+		if name != "" {
+			state.GroupBarrierCounts[name] = g.completedCount
+		}
+	}
+	return state
 }

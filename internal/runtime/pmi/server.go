@@ -77,11 +77,11 @@ func (s *Server) Close() {
 	s.sessions.Wait()
 }
 
-// getValue looks key up among the entries that the first barrierCount barriers published.
-func (s *Server) getValue(ctx context.Context, rank int, barrierCount uint64, key string) (value string, found bool, err error) {
+// getValue looks key up among the entries that the completed barriers of a session published.
+func (s *Server) getValue(ctx context.Context, rank int, session *pmipb.SessionState, key string) (value string, found bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.barrierCount < barrierCount {
+	for barrierCount := session.CompletedBarrierCount; s.barrierCount < barrierCount || s.entryCount < session.VisibleEntryCount; {
 		request := &pmipb.BarrierRequest{Rank: uint32(rank), Sequence: barrierCount, FirstEntryIndex: new(s.entryCount)}
 		response, err := s.config.Backend.Barrier(ctx, request)
 		if err != nil {
@@ -91,7 +91,7 @@ func (s *Server) getValue(ctx context.Context, rank int, barrierCount uint64, ke
 			s.values[string(entry.Key)] = string(entry.Value)
 		}
 		if s.entryCount += uint64(len(response.Entries)); s.entryCount >= response.EntryCount {
-			s.barrierCount = barrierCount
+			s.barrierCount = max(s.barrierCount, barrierCount)
 		}
 	}
 	value, found = s.values[key]
