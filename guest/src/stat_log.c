@@ -16,10 +16,12 @@
 #include "library.h"
 
 enum { SLOT_BITS = 16, SLOT_COUNT = 1 << SLOT_BITS, MAX_KEY_COUNT = SLOT_COUNT / 2, TEXT_BYTES = 4 << 20, MAX_PROBE_COUNT = 256 };
+enum { MAX_FILE_SYSTEM_COUNT = 32 };
 
-// Zeros when a VM starts or is restored.
+// Empty when a VM starts or is restored.
 static struct stat_log {
   _Atomic uint64_t text_length, key_count;
+  uint32_t ignored_file_systems[MAX_FILE_SYSTEM_COUNT];
   _Atomic uint64_t keys[SLOT_COUNT];  // A hash set of the recorded files and the ignored devices.
   char text[TEXT_BYTES];              // Paths, each with its NUL.
 } *stat_log;
@@ -53,21 +55,12 @@ static void add_key(uint64_t key) {
   if (slot && atomic_compare_exchange_strong(slot, &(uint64_t){0}, key)) stat_log->key_count++;
 }
 
-// Reports whether a file system's inode numbers need no record: they come from a server, describe the
-// kernel's objects, or are in the checkpoint with the VM's own files.
+// A writable tmpfs holds the VM's own files, which the checkpoint has.
 static bool is_ignored(const struct statfs *file_system) {
-  enum { LUSTRE_MAGIC = 0x0bd00bd0, GPFS_MAGIC = 0x47504653, BEEGFS_MAGIC = 0x19830326 };
-  switch ((uint32_t)file_system->f_type) {
-    case FUSE_SUPER_MAGIC: case NFS_SUPER_MAGIC: case CEPH_SUPER_MAGIC: case CIFS_SUPER_MAGIC: case SMB2_SUPER_MAGIC:
-    case LUSTRE_MAGIC: case GPFS_MAGIC: case BEEGFS_MAGIC:
-    case PROC_SUPER_MAGIC: case SYSFS_MAGIC: case CGROUP_SUPER_MAGIC: case CGROUP2_SUPER_MAGIC:
-    case PIPEFS_MAGIC: case SOCKFS_MAGIC: case ANON_INODE_FS_MAGIC: case NSFS_MAGIC:
-      return true;
-    case TMPFS_MAGIC:
-      return !(file_system->f_flags & ST_RDONLY);
-    default:
-      return false;
+  for (int index = 0; index < MAX_FILE_SYSTEM_COUNT; index++) {
+    if (stat_log->ignored_file_systems[index] == (uint32_t)file_system->f_type) return true;
   }
+  return file_system->f_type == TMPFS_MAGIC && !(file_system->f_flags & ST_RDONLY);
 }
 
 // Appends the path of descriptor, without symbolic links. A buffer of PATH_MAX could overflow a signal stack.

@@ -24,10 +24,13 @@ func ListTranslatedSyscalls() []int { return slices.Concat(fileview.ListSyscalls
 
 // ServeTranslatedSyscall answers a call of ListTranslatedSyscalls. It stays valid after Finish.
 func (r *Restoration) ServeTranslatedSyscall(call fileview.Call) {
-	if _, number, _ := call.GetRequest(); slices.Contains(cpuTimeSyscalls, number) {
+	switch _, number, _ := call.GetRequest(); {
+	case slices.Contains(cpuTimeSyscalls, number):
 		r.vm.serveCPUTimeCall(call)
-	} else {
-		r.vm.view.Serve(call)
+	case slices.Contains(StatSyscalls, number):
+		r.vm.ServeStat(call)
+	default:
+		r.vm.view.ServeDirectoryRead(call)
 	}
 }
 

@@ -1,22 +1,108 @@
 package vm
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
+
+// A guest can remember the inode number of a host file that it has only passed to stat. The guest library records
+// the paths of such files, and ServeStat does so for the calls that bypass it. See journal/file-identities.md.
 
 // maxExaminedPathCount bounds the paths that each snapshot and restore looks up.
 const maxExaminedPathCount = 1 << 15
 
-// addExaminedPaths keeps the identities of the host files that the guest has only passed to stat.
-func (vm *VM) addExaminedPaths() error {
-	if vm.config.StatLogPath == "" {
-		return nil
+// StatSyscalls are the calls for ServeStat. A VM that was never restored needs them in Sandbox.StaticSyscalls.
+var StatSyscalls = fileview.ListStatSyscalls()
+
+// examinedFiles is what ServeStat has recorded. Only the tracer's thread accesses it.
+type examinedFiles struct {
+	// isKnown holds the files that need no further record. Inode number 0 stands for all files of a device.
+	isKnown map[fileview.Key]bool
+	paths   []string // since the last snapshot
+}
+
+// IsSandboxInit reports whether a host TID is that of the thread from which a VM's guests are forked. It shares their seccomp filter.
+func IsSandboxInit(threadID int) bool {
+	status, _ := procfs.ReadStatus(threadID)
+	return status.GuestTID == guestInitPID
+}
+
+// ServeStat answers a call of StatSyscalls. It blocks for as long as the file system does.
+func (vm *VM) ServeStat(call fileview.Call) {
+	if threadID, _, _ := call.GetRequest(); threadID == vm.sandbox.GetInitPID() {
+		call.RunNatively()
+		return
 	}
-	paths, err := fileview.ReadStatLog(vm.config.StatLogPath)
-	for _, path := range paths {
+	vm.runAndCorrect(call, func(thread *ptrace.Thread) {
+		if thread.GetResult() >= 0 {
+			vm.recordExaminedFile(thread, fileview.DecodeStatCall(call), vm.view.TranslateStat(call))
+		}
+	})
+}
+
+func (vm *VM) recordExaminedFile(thread *ptrace.Thread, call fileview.StatCall, key fileview.Key) {
+	files, device := &vm.examined, fileview.Key{Device: key.Device}
+	if files.isKnown[device] || files.isKnown[key] || len(files.isKnown) >= maxExaminedPathCount {
+		return
+	}
+	link, release := openExaminedFile(thread, call)
+	defer release()
+	path, err := os.Readlink(link)
+	if err != nil {
+		return
+	}
+	if files.isKnown == nil {
+		files.isKnown = map[fileview.Key]bool{}
+	}
+	// The class comes first, because statfs would send a request to the job directory.
+	var fileSystem unix.Statfs_t
+	if class, _ := vm.paths.classify(path); class != classHost || unix.Statfs(link, &fileSystem) != nil || !fileview.HasLocalInodeNumbers(&fileSystem) {
+		files.isKnown[device] = true
+		return
+	}
+	files.isKnown[key], files.paths = true, append(files.paths, path)
+}
+
+// openExaminedFile returns a link in /proc to the file that call has found, or "". The thread resolves the
+// path, which may lead through the job directory.
+func openExaminedFile(thread *ptrace.Thread, call fileview.StatCall) (link string, release func()) {
+	flags := uint64(unix.O_PATH | unix.O_CLOEXEC)
+	if call.Flags&unix.AT_SYMLINK_NOFOLLOW != 0 {
+		flags |= unix.O_NOFOLLOW
+	}
+	formatLink := func(descriptor int32) string { return procfs.FormatPath(thread.TID, fmt.Sprint("fd/", descriptor)) }
+	if call.PathAddress != 0 {
+		if descriptor, err := thread.OpenAtInterception(uint64(call.Directory), call.PathAddress, flags); err == nil {
+			// It fails only if the thread was killed.
+			return formatLink(int32(descriptor)), func() { _ = thread.RunAtInterception("close a path", unix.SYS_CLOSE, descriptor) }
+		}
+	}
+	switch {
+	case call.Flags&unix.AT_EMPTY_PATH == 0:
+	case call.Directory == unix.AT_FDCWD:
+		link = procfs.FormatPath(thread.TID, "cwd")
+	default:
+		link = formatLink(call.Directory)
+	}
+	return link, func() {}
+}
+
+// addExaminedPaths makes this and all later snapshots keep the identities of the recorded files.
+func (vm *VM) addExaminedPaths() (err error) {
+	var logged []string
+	if vm.config.StatLogPath != "" {
+		logged, err = fileview.ReadStatLog(vm.config.StatLogPath)
+	}
+	for _, path := range slices.Concat(vm.examined.paths, logged) {
 		if vm.identities.hostPaths[path] || len(vm.identities.hostPaths) >= maxExaminedPathCount || path != filepath.Clean(path) {
 			continue
 		}
@@ -24,5 +110,6 @@ func (vm *VM) addExaminedPaths() error {
 			vm.identities.hostPaths[strings.Clone(path)] = true
 		}
 	}
+	vm.examined.paths = nil
 	return err
 }

@@ -92,6 +92,18 @@ func (r *Restoration) verifyFingerprints(ctx context.Context, state *vmpb.State)
 	return nil
 }
 
+// reverifyFingerprints verifies that no data set was replaced between verifyFingerprints and its opening.
+func (r *Restoration) reverifyFingerprints(ctx context.Context) error {
+	for _, description := range r.state.Descriptions {
+		if saved := description.GetFile(); saved.GetFingerprint() != nil {
+			if err := r.verifyFingerprint(ctx, saved); err != nil {
+				return fmt.Errorf("open file %s was replaced during the restore: %w: %w", saved.Path, err, ErrIncompatibleHost)
+			}
+		}
+	}
+	return nil
+}
+
 // substituteDataSet makes the file of description an entry of state.HostFiles, with the checkpoint's copy.
 func (r *Restoration) substituteDataSet(ctx context.Context, state *vmpb.State, description *vmpb.Description) error {
 	saved := description.GetFile()

@@ -244,6 +244,9 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 	if err := r.loadDescriptors(); err != nil {
 		return err
 	}
+	if err := r.reverifyFingerprints(ctx); err != nil {
+		return err
+	}
 	if r.state.IsMigration {
 		if err := r.lockHostFiles(); err != nil {
 			return err

@@ -135,6 +135,7 @@ type VM struct {
 
 	diagnostics socketDiagnostics
 	view        fileview.View
+	examined    examinedFiles
 
 	captureMu sync.Mutex                // held by Snapshot and Precopy
 	trackers  map[int32]*trackedProcess // by guest PID
@@ -192,7 +193,6 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}
-	vm.view.RunAndUpdate = vm.runAndUpdate
 	return vm
 }
 

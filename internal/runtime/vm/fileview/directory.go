@@ -102,7 +102,8 @@ func findCurrentOffset(l *listing, following []record, offset int64) int64 {
 	return offset
 }
 
-func (v *View) serveDirectoryRead(call Call) {
+// ServeDirectoryRead answers getdents. It blocks for as long as the file system does.
+func (v *View) ServeDirectoryRead(call Call) {
 	if v.isListedNatively(call) {
 		call.RunNatively()
 		return

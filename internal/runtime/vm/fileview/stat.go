@@ -6,17 +6,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (v *View) serveStat(call Call) {
+// TranslateStat changes the result of a call of ListStatSyscalls that has succeeded, before its thread
+// continues. It returns the kernel's numbers of the file, or zeros if the result cannot be read.
+func (v *View) TranslateStat(call Call) (key Key) {
 	threadID, number, arguments := call.GetRequest()
-	v.RunAndUpdate(call, func() { v.translateBuffer(threadID, number, arguments[statBufferIndexes[number]]) })
-}
-
-func (v *View) translateBuffer(threadID, number int, address uint64) {
-	table := v.GetTable()
+	table, address := v.GetTable(), arguments[statBufferIndexes[number]]
 	if number == unix.SYS_STATX {
 		UpdateMemory(threadID, address, func(stat *unix.Statx_t) {
 			native := convertStatx(stat)
 			guest := table.Translate(native)
+			key = native.Key
 			stat.Dev_major, stat.Dev_minor, stat.Ino = unix.Major(guest.Device), unix.Minor(guest.Device), guest.Inode
 			if guest.ChangeTime != native.ChangeTime {
 				stat.Ctime = unix.StatxTimestamp{Sec: guest.ChangeTime / 1e9, Nsec: uint32(guest.ChangeTime % 1e9)}
@@ -25,14 +24,16 @@ func (v *View) translateBuffer(threadID, number int, address uint64) {
 				stat.Btime = unix.StatxTimestamp{Sec: guest.BirthTime / 1e9, Nsec: uint32(guest.BirthTime % 1e9)}
 			}
 		})
-		return
+		return key
 	}
 	UpdateMemory(threadID, address, func(stat *unix.Stat_t) {
-		guest := table.Translate(Identity{Key: Key{stat.Dev, stat.Ino}, ChangeTime: stat.Ctim.Nano()})
+		key = Key{stat.Dev, stat.Ino}
+		guest := table.Translate(Identity{Key: key, ChangeTime: stat.Ctim.Nano()})
 		if stat.Dev, stat.Ino = guest.Device, guest.Inode; guest.ChangeTime != stat.Ctim.Nano() {
 			stat.Ctim = unix.NsecToTimespec(guest.ChangeTime)
 		}
 	})
+	return key
 }
 
 // UpdateMemory does nothing if the thread was killed, or another thread has unmapped address.

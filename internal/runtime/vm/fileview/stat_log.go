@@ -8,19 +8,38 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // The layout of struct stat_log in guest/src/stat_log.c.
 const (
-	statLogTextOffset = 2*8 + 8<<16
-	statLogTextBytes  = 4 << 20
+	maxFileSystemCount = 32
+	statLogTextOffset  = 2*8 + 4*maxFileSystemCount + 8<<16
+	statLogTextBytes   = 4 << 20
 )
+
+// ignoredFileSystems are the types whose inode numbers come from a server, or describe the kernel's objects.
+var ignoredFileSystems = [maxFileSystemCount]uint32{
+	unix.FUSE_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC,
+	0x0bd00bd0, // Lustre
+	0x47504653, // GPFS
+	0x19830326, // BeeGFS
+	unix.PROC_SUPER_MAGIC, unix.SYSFS_MAGIC, unix.CGROUP_SUPER_MAGIC, unix.CGROUP2_SUPER_MAGIC,
+	unix.PIPEFS_MAGIC, unix.SOCKFS_MAGIC, unix.ANON_INODE_FS_MAGIC, unix.NSFS_MAGIC,
+}
+
+// HasLocalInodeNumbers reports whether another host can have the same files with other inode numbers.
+func HasLocalInodeNumbers(fileSystem *unix.Statfs_t) bool {
+	return !slices.Contains(ignoredFileSystems[:], uint32(fileSystem.Type))
+}
 
 // CreateStatLog creates the file in which the guest library records the host files that it has passed to
 // stat. Every user can write to it, so its directory must be private.
 func CreateStatLog(path string) error {
+	header, err := binary.Append(make([]byte, 2*8), binary.NativeEndian, ignoredFileSystems)
 	// Guests run as other users, so the mode must not depend on the umask.
-	return errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, 0o666), os.Truncate(path, statLogTextOffset+statLogTextBytes))
+	return errors.Join(err, os.WriteFile(path, header, 0o600), os.Chmod(path, 0o666), os.Truncate(path, statLogTextOffset+statLogTextBytes))
 }
 
 // ReadStatLog returns the guest paths in a file from CreateStatLog. One may be incomplete, or made up by the guest.

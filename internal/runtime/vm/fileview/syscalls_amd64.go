@@ -12,6 +12,30 @@ var (
 	directorySyscalls = []int{unix.SYS_GETDENTS, unix.SYS_GETDENTS64}
 )
 
+// StatCall is a call of ListStatSyscalls in the form of fstatat.
+type StatCall struct {
+	Directory int32
+	// PathAddress is 0 if the call has no path.
+	PathAddress uint64
+	Flags       uint64
+}
+
+// DecodeStatCall returns the arguments of call.
+func DecodeStatCall(call Call) StatCall {
+	switch _, number, arguments := call.GetRequest(); number {
+	case unix.SYS_STAT:
+		return StatCall{unix.AT_FDCWD, arguments[0], 0}
+	case unix.SYS_LSTAT:
+		return StatCall{unix.AT_FDCWD, arguments[0], unix.AT_SYMLINK_NOFOLLOW}
+	case unix.SYS_FSTAT:
+		return StatCall{int32(arguments[0]), 0, unix.AT_EMPTY_PATH}
+	case unix.SYS_STATX:
+		return StatCall{int32(arguments[0]), arguments[1], arguments[2]}
+	default:
+		return StatCall{int32(arguments[0]), arguments[1], arguments[3]}
+	}
+}
+
 // appendRecord appends a struct linux_dirent64, or a struct linux_dirent if number is that of getdents.
 func appendRecord(buffer []byte, number int, entry record) []byte {
 	length := getRecordLength(entry.name)

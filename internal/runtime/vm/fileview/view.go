@@ -1,9 +1,9 @@
 // Package fileview keeps what a guest observes of its files constant across a restore, where Linux
 // has no call that sets it: device and inode numbers, change and birth times, and directory offsets.
 //
-// A guest that was never restored sees the kernel's values, and pays nothing. The sandbox of a
-// restored guest sends the calls of ListSyscalls to its seccomp listener, and View.Serve translates
-// their results. libgang.so translates stat itself, from a copy of the Table (guest/src/files.c).
+// A guest that was never restored sees the kernel's values. The sandbox of a restored guest sends the
+// calls of ListSyscalls to its seccomp listener, and a View translates their results. libgang.so
+// translates stat itself, from a copy of the Table (guest/src/files.c).
 //
 // Invariants:
 //   - Two files never have the same guest identity at the same time.
@@ -34,9 +34,6 @@ type Call interface {
 
 // View is one guest's view of its files. The zero value translates nothing. It is safe for concurrent use.
 type View struct {
-	// RunAndUpdate lets the thread make call itself, and runs update after a success, before the thread continues.
-	RunAndUpdate func(call Call, update func())
-
 	table atomic.Pointer[Table]
 
 	mu sync.Mutex
@@ -45,22 +42,14 @@ type View struct {
 	nativeDevices []uint64
 }
 
-// ListSyscalls returns the numbers of the system calls that Serve handles.
-func ListSyscalls() []int {
-	return slices.Concat(slices.Sorted(maps.Keys(statBufferIndexes)), directorySyscalls)
-}
+// ListStatSyscalls returns the numbers of the system calls that DecodeStatCall accepts.
+func ListStatSyscalls() []int { return slices.Sorted(maps.Keys(statBufferIndexes)) }
+
+// ListSyscalls adds those that ServeDirectoryRead handles.
+func ListSyscalls() []int { return slices.Concat(ListStatSyscalls(), directorySyscalls) }
 
 // SetTable starts to translate with table, which the caller no longer modifies.
 func (v *View) SetTable(table *Table) { v.table.Store(table) }
 
 // GetTable returns nil, which translates nothing, before SetTable.
 func (v *View) GetTable() *Table { return v.table.Load() }
-
-// Serve answers a call of ListSyscalls. It blocks for as long as the file system does.
-func (v *View) Serve(call Call) {
-	if _, number, _ := call.GetRequest(); slices.Contains(directorySyscalls, number) {
-		v.serveDirectoryRead(call)
-	} else {
-		v.serveStat(call)
-	}
-}

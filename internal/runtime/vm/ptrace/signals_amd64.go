@@ -29,7 +29,17 @@ func (t *Thread) prepareSignal(signal unix.Signal) (_ unix.Signal, hasInjected b
 	hadTriedLock := t.hasTriedLock
 	t.hasTriedLock = false
 	var err error
-	if t.registers, err = t.getRegisters(); err != nil || !t.mayBeInterrupted() {
+	if t.registers, err = t.getRegisters(); err != nil {
+		return signal, false
+	}
+	if t.leaveVDSOBeforeHandler(signal) {
+		if t.registers.Orig_rax != noSyscall && t.registers.Rax == resultRestartSystem {
+			t.registers.Rax = resultRestartAlways // A clock function has fallen back to a system call, which never waits.
+			_ = t.setRegisters(t.registers)       // It fails only for a thread that was killed.
+		}
+		return signal, true
+	}
+	if !t.mayBeInterrupted() {
 		return signal, false
 	}
 	if t.registers.Rax != resultRestartSystem {
@@ -134,6 +144,15 @@ func (t *Thread) getSyscallAddress() uint64 { return t.registers.Rip - uint64(le
 
 // GetResult returns the result of the system call that Intercept has stopped, or a negated errno.
 func (t *Thread) GetResult() int64 { return int64(t.registers.Rax) }
+
+// OpenAtInterception runs openat in a thread that Intercept has stopped. path is an address in the thread.
+func (t *Thread) OpenAtInterception(directory, path, flags uint64) (descriptor uint64, err error) {
+	call := new(Batch).Add("open a path", unix.SYS_OPENAT, directory, path, flags)
+	if err := t.runAt(t.getSyscallAddress(), call, 0); err != nil {
+		return 0, err
+	}
+	return call.Result, call.GetError()
+}
 
 // RunAtInterception runs one system call in a thread that Intercept has stopped.
 func (t *Thread) RunAtInterception(operation string, number uint64, arguments ...uint64) error {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -179,7 +180,7 @@ func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	if err := ignoreSignals(); err != nil {
 		return nil, err
 	}
-	return installFilter(append(listRules(config), listTranslationRules(config.TranslatedSyscalls)...), config.NotifySyscalls)
+	return installFilter(slices.Concat(listRules(config), listTranslationRules(config.TranslatedSyscalls), listStaticRules(config.StaticSyscalls)), config.NotifySyscalls)
 }
 
 // restrictNamespaces forbids nested user namespaces, which a seccomp filter cannot do for clone3,
