@@ -40,7 +40,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 		return nil, err
 	}
 	spec, packOptions.Roots = proto.CloneOf(spec), layout.Roots
-	spec.Roots = nil
+	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
 		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path]})
 	}

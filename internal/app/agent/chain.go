@@ -36,9 +36,12 @@ func (s *agentService) OverlayInput(ctx context.Context, request *gangpb.Overlay
 			defer output.Close()
 			return read(output)
 		}
-		overlays[index] = jobfs.Overlay{ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory, WorkingDirectory: path.Clean(earlier.Spec.GetWorkingDirectory())}
+		overlays[index] = jobfs.Overlay{
+			ReadImage: readImage, Subdirectory: job.Spec.After[index].Subdirectory,
+			WorkingDirectory: path.Clean(earlier.Spec.GetWorkingDirectory()), OutputDirectory: earlier.Spec.GetOutputDirectory(),
+		}
 	}
-	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory)}
+	options := jobfs.OverlayOptions{KeepsOriginals: job.Spec.Ensemble != nil, WorkingDirectory: path.Clean(job.Spec.WorkingDirectory), Roots: delivery.ListRoots(job.Spec)}
 	image, storedBytes, err := s.writeInput(ctx, job.Id, func(w sparse.Writer) error { return jobfs.OverlayInput(ctx, input, overlays, w, options) })
 	if errors.Is(err, transfer.ErrInputTooLarge) || errors.Is(err, jobfs.ErrInputLost) {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

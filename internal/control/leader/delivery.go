@@ -39,17 +39,34 @@ func (c *Core) deliverOutputs() {
 		}
 	}
 	slices.SortStableFunc(pending, compareEndTimes)
-	busy, stalled := directorySet{}, directorySet{}
+	var outputs, chains deliveryQueue
+	pendingAncestors := map[*job]bool{}
 	for _, j := range pending {
-		if !busy.overlapsOutput(j.GetSpec()) {
+		isBusy, isStalled := outputs.addDelivery(j, listOutputPaths(j.GetSpec()))
+		if isChainBusy, isChainStalled := chains.addDelivery(j, listChainPaths(j.GetSpec())); isChainBusy && c.hasPendingAncestor(j, pendingAncestors) {
+			isBusy, isStalled = true, isStalled || isChainStalled
+		}
+		if !isBusy {
 			c.deliverOutput(j)
-		} else if stalled.overlapsOutput(j.GetSpec()) {
+		} else if isStalled {
 			c.markDeliveryStalled(j, "an earlier output for the directory is stalled")
 		}
-		if busy.addOutput(j.GetSpec()); j.GetOutputDelivery().GetIsStalled() {
-			stalled.addOutput(j.GetSpec())
-		}
 	}
+}
+
+// deliveryQueue has the paths of the deliveries that precede the next one. The zero value is empty.
+type deliveryQueue struct{ busy, stalled directorySet }
+
+// addDelivery reports whether paths overlap those of an earlier delivery, and of one that is stalled.
+func (q *deliveryQueue) addDelivery(j *job, paths []string) (isBusy, isStalled bool) {
+	if q.busy == nil {
+		q.busy, q.stalled = directorySet{}, directorySet{}
+	}
+	isBusy, isStalled = q.busy.overlapsAny(paths), q.stalled.overlapsAny(paths)
+	if q.busy.addPaths(paths); j.GetOutputDelivery().GetIsStalled() {
+		q.stalled.addPaths(paths)
+	}
+	return isBusy, isStalled
 }
 
 func (c *Core) deliverOutput(j *job) {

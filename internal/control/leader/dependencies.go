@@ -181,7 +181,7 @@ func (c *Core) prepareInput(j *job) string {
 	request.Job = c.buildTaskView(j)
 	for _, dependency := range j.GetSpec().GetAfter() {
 		view := c.buildTaskView(c.jobsByID[dependency.GetJob()])
-		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory()}
+		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory(), OutputDirectory: getRealOutputDirectory(view.GetSpec())}
 		request.Dependencies = append(request.Dependencies, view)
 	}
 	c.startTask(&j.task, target, request, func(result CallResult) { c.completeOverlay(j, target, result) })

@@ -13,20 +13,26 @@ import (
 // directorySet finds output directories that are equal or nested. A key is a member if its value is true, and otherwise contains one.
 type directorySet map[string]bool
 
-// listOutputPaths returns the known paths to which a job's output goes.
+// listOutputPaths returns the paths by which the outputs of any two jobs are ordered.
 func listOutputPaths(spec *gangpb.JobSpec) []string {
 	paths := []string{spec.GetOutputDirectory()}
 	for _, identity := range spec.GetOutputIdentities() {
 		paths = append(paths, identity.GetRealPath())
 	}
-	for _, root := range spec.GetRoots() {
-		paths = append(paths, root.GetPath())
-	}
 	return slices.DeleteFunc(paths, func(name string) bool { return !path.IsAbs(name) })
 }
 
-func (s directorySet) addOutput(spec *gangpb.JobSpec) {
-	for _, name := range listOutputPaths(spec) {
+// listChainPaths adds the roots, which order only related jobs: many others merely read the same data through a link.
+func listChainPaths(spec *gangpb.JobSpec) []string {
+	paths := listOutputPaths(spec)
+	for _, root := range spec.GetRoots() {
+		paths = append(paths, root.GetPath())
+	}
+	return paths
+}
+
+func (s directorySet) addPaths(paths []string) {
+	for _, name := range paths {
 		s[path.Clean(name)] = true
 		for ; name != "/"; name = path.Dir(name) {
 			if parent := path.Dir(name); !s[parent] {
@@ -36,8 +42,8 @@ func (s directorySet) addOutput(spec *gangpb.JobSpec) {
 	}
 }
 
-func (s directorySet) overlapsOutput(spec *gangpb.JobSpec) bool {
-	return slices.ContainsFunc(listOutputPaths(spec), func(name string) bool {
+func (s directorySet) overlapsAny(paths []string) bool {
+	return slices.ContainsFunc(paths, func(name string) bool {
 		_, overlaps := s[path.Clean(name)]
 		for ; !overlaps && name != "/"; name = path.Dir(name) {
 			overlaps = s[path.Dir(name)]
@@ -47,11 +53,11 @@ func (s directorySet) overlapsOutput(spec *gangpb.JobSpec) bool {
 }
 
 // listOverlappingOutputs returns the selected jobs that have ended with an output that overlaps that of spec, in the order of their ends.
-func (c *Core) listOverlappingOutputs(spec *gangpb.JobSpec, isSelected func(*job) bool) (jobs []*job) {
+func (c *Core) listOverlappingOutputs(spec *gangpb.JobSpec, listPaths func(*gangpb.JobSpec) []string, isSelected func(*job) bool) (jobs []*job) {
 	directories := directorySet{}
-	directories.addOutput(spec)
+	directories.addPaths(listPaths(spec))
 	for _, other := range c.jobs {
-		if other.GetState().IsFinal() && other.GetCheckpoint().GetId() > 0 && isSelected(other) && directories.overlapsOutput(other.GetSpec()) {
+		if other.GetState().IsFinal() && other.GetCheckpoint().GetId() > 0 && isSelected(other) && directories.overlapsAny(listPaths(other.GetSpec())) {
 			jobs = append(jobs, other)
 		}
 	}
@@ -76,6 +82,17 @@ func (c *Core) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 	return isAncestor
 }
 
+// hasPendingAncestor reports whether the delivery of a job that j runs after, directly or not, is pending. results caches the answers.
+func (c *Core) hasPendingAncestor(j *job, results map[*job]bool) bool {
+	if _, isKnown := results[j]; !isKnown {
+		results[j] = slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
+			earlier := c.jobsByID[dependency.GetJob()]
+			return earlier != nil && (earlier.IsDeliveryPending() || c.hasPendingAncestor(earlier, results))
+		})
+	}
+	return results[j]
+}
+
 // findDescendants returns the IDs of the jobs that run after j, directly or not.
 func (c *Core) findDescendants(j *job) map[string]bool {
 	isDescendant := map[string]bool{j.GetId(): true}
@@ -91,7 +108,7 @@ func (c *Core) findDescendants(j *job) map[string]bool {
 // findUnconfirmedOutputTime returns the value of Job.UnconfirmedOutputTime for a job whose input is read now.
 func (c *Core) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Timestamp {
 	isAncestor := c.findAncestors(spec)
-	jobs := c.listOverlappingOutputs(spec, func(other *job) bool {
+	jobs := c.listOverlappingOutputs(spec, listOutputPaths, func(other *job) bool {
 		return !isAncestor[other.GetId()] && (other.IsDeliveryPending() || other.IsDelivered() && !other.GetOutputDelivery().GetIsConfirmed())
 	})
 	if len(jobs) == 0 {
@@ -103,7 +120,7 @@ func (c *Core) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Time
 // listUnwrittenAncestors returns the value of DeliverOutputRequest.UnwrittenAncestors.
 func (c *Core) listUnwrittenAncestors(j *job) []*gangpb.Job {
 	isAncestor := c.findAncestors(j.GetSpec())
-	return buildOutputViews(c.listOverlappingOutputs(j.GetSpec(), func(other *job) bool {
+	return buildOutputViews(c.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool {
 		return isAncestor[other.GetId()] && other.GetHasUnfetchedOutput() && !other.IsDelivered()
 	}))
 }
@@ -120,7 +137,7 @@ func (c *Core) ListRelatedOutputs(caller pki.Identity, request *gangpb.ListRelat
 	}
 	var earlier, successors []*job
 	isEarlier := j.GetState().IsFinal()
-	for _, other := range c.listOverlappingOutputs(j.GetSpec(), func(other *job) bool { return other.GetOwner().GetName() == j.GetOwner().GetName() }) {
+	for _, other := range c.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool { return other.GetOwner().GetName() == j.GetOwner().GetName() }) {
 		switch id := other.GetId(); {
 		case other == j:
 			isEarlier = false

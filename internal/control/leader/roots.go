@@ -40,3 +40,11 @@ func (c *Core) listDependencyRoots(spec *gangpb.JobSpec) []string {
 	}
 	return slices.Sorted(maps.Keys(isRoot))
 }
+
+// getRealOutputDirectory returns the output directory without symbolic links, if the submitter has recorded that.
+func getRealOutputDirectory(spec *gangpb.JobSpec) string {
+	if identities := spec.GetOutputIdentities(); len(identities) > 0 && identities[0].GetRealPath() != "" {
+		return identities[0].GetRealPath()
+	}
+	return spec.GetOutputDirectory()
+}

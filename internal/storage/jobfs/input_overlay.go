@@ -27,16 +27,17 @@ type Overlay struct {
 	ReadImage func(read func(sparse.Reader) error) error
 	// Subdirectory, if set, is the name below which the job's own changes of its working directory appear.
 	Subdirectory string
-	// WorkingDirectory is the job's.
-	WorkingDirectory string
+	// WorkingDirectory and OutputDirectory are the job's.
+	WorkingDirectory, OutputDirectory string
 }
 
 // OverlayOptions configures OverlayInput.
 type OverlayOptions struct {
 	// KeepsOriginals stores a second copy of each inherited file. A job needs that to be an Overlay with a Subdirectory.
 	KeepsOriginals bool
-	// WorkingDirectory is that of the new job.
+	// WorkingDirectory and Roots are those of the new job.
 	WorkingDirectory string
+	Roots            []transfer.Root
 }
 
 // OverlayInput writes a new input image: input, with the changes of the overlays' jobs and of all jobs
@@ -53,7 +54,7 @@ func OverlayInput(ctx context.Context, input sparse.Reader, overlays []Overlay, 
 			if err != nil {
 				return err
 			}
-			return history.mergeHistory(succession{source, upload, overlay, options.WorkingDirectory}.buildHistory())
+			return history.mergeHistory(buildOverlayHistory(source, upload, overlay, options))
 		})
 		if err != nil {
 			return err

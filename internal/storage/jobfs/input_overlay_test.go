@@ -12,7 +12,7 @@ import (
 )
 
 func (j *testJob) getOverlay(subdirectory string) Overlay {
-	return Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(j.mergeImages()) }, Subdirectory: subdirectory, WorkingDirectory: j.workingDirectory}
+	return Overlay{ReadImage: func(read func(sparse.Reader) error) error { return read(j.mergeImages()) }, Subdirectory: subdirectory, WorkingDirectory: j.workingDirectory, OutputDirectory: j.workingDirectory}
 }
 
 // runAfter runs script in a job whose input is directory with overlays, and returns the job and its mount.
@@ -20,7 +20,7 @@ func runAfter(t *testing.T, directory, script string, overlays ...Overlay) (*tes
 	t.Helper()
 	job := startJob(t, directory)
 	writer := sparsetest.NewWriter(nil)
-	check(OverlayInput(t.Context(), job.image, overlays, writer, OverlayOptions{KeepsOriginals: true, WorkingDirectory: directory}))
+	check(OverlayInput(t.Context(), job.image, overlays, writer, OverlayOptions{KeepsOriginals: true, WorkingDirectory: directory, Roots: job.roots}))
 	job.image = writer.Finish()
 	job.restart()
 	mount := job.mount(0, 0)

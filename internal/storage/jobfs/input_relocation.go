@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
@@ -19,6 +20,39 @@ type succession struct {
 	overlay             Overlay
 	// workingDirectory is the successor's.
 	workingDirectory string
+	// destination is the successor's job path for the predecessor's working directory.
+	destination string
+	// author is that of the predecessor's own changes.
+	author uint64
+}
+
+// buildOverlayHistory returns the changes of a predecessor and its ancestors at the successor's paths. Those of the
+// predecessor's working directory appear in the successor's. They also appear in any other root that has a part of
+// the predecessor's output directory, which was uploaded before they were written there.
+func buildOverlayHistory(predecessor, upload *layer, overlay Overlay, options OverlayOptions) *chainHistory {
+	author := predecessor.computeAuthor(overlay.Subdirectory)
+	s := succession{predecessor: predecessor, upload: upload, overlay: overlay, workingDirectory: options.WorkingDirectory, destination: ".", author: author}
+	history := s.buildHistory()
+	roots := slices.DeleteFunc(slices.Clone(options.Roots), func(root transfer.Root) bool {
+		return !pathname.IsWithin(root.Path, overlay.OutputDirectory) && !pathname.IsWithin(overlay.OutputDirectory, root.Path)
+	})
+	if len(roots) == 0 {
+		return history
+	}
+	// The copies are no hard links of the files in the working directory.
+	copied := *predecessor
+	copied.sources = map[uint64]*fileSource{}
+	s.predecessor, s.destination, s.overlay.Subdirectory = &copied, path.Join(dirformat.RootsDirectory, overlay.OutputDirectory), ""
+	for name, change := range s.buildHistory().paths {
+		truePath := dirformat.GetTruePath(options.WorkingDirectory, name)
+		isInRoot := slices.ContainsFunc(roots, func(root transfer.Root) bool { return pathname.IsWithin(truePath, root.Path) })
+		// The ancestors' changes are not part of an output that goes to another directory.
+		isWritten := overlay.OutputDirectory == overlay.WorkingDirectory || change.contentsAuthor == author
+		if existing := history.paths[name]; isInRoot && isWritten && !pathname.IsWithin(truePath, options.WorkingDirectory) && (existing == nil || change.contentsAuthor == author) {
+			history.paths[name] = change
+		}
+	}
+	return history
 }
 
 // isSeparate reports whether the predecessor's own change of jobPath appears below a subdirectory, and leaves what it inherited there.
@@ -27,13 +61,13 @@ func (s succession) isSeparate(jobPath string) bool {
 }
 
 // relocatePath returns the successor's job path for one of the predecessor's. The predecessor's working directory
-// becomes subdirectory of the successor's, and any other root keeps its true path.
+// becomes subdirectory of the destination, and any other root keeps its true path.
 func (s succession) relocatePath(jobPath, subdirectory string) string {
 	switch {
 	case dirformat.IsOutside(jobPath):
 		return dirformat.GetJobPath(s.workingDirectory, dirformat.GetTruePath("", jobPath))
-	case subdirectory != "":
-		return path.Join(subdirectory, jobPath)
+	case subdirectory != "" || s.destination != ".":
+		return path.Join(s.destination, subdirectory, jobPath)
 	}
 	return s.resolveCopiedLinks(jobPath)
 }
@@ -64,7 +98,8 @@ func (s succession) isFollowerOfLink(entry *link) bool {
 // job paths that appear below subdirectory.
 func (s succession) relocateEntry(entry *jobfspb.Entry, subdirectory string, movedModes map[string]uint32) *jobfspb.Entry {
 	target := transfer.Relocation{
-		From: s.overlay.WorkingDirectory, To: path.Join(s.workingDirectory, subdirectory), GetMovedMode: func(jobPath string) uint32 { return movedModes[jobPath] },
+		From: s.overlay.WorkingDirectory, To: dirformat.GetTruePath(s.workingDirectory, path.Join(s.destination, subdirectory)),
+		GetMovedMode: func(jobPath string) uint32 { return movedModes[jobPath] },
 	}.RelocateLink(string(entry.Path), entry.SymlinkTarget)
 	return &jobfspb.Entry{
 		Path: []byte(s.relocatePath(string(entry.Path), subdirectory)), Mode: entry.Mode, GroupId: entry.GroupId, Size: entry.Size, ModificationTime: entry.ModificationTime,
@@ -93,7 +128,7 @@ func (s succession) buildHistory() *chainHistory {
 	for _, author := range l.manifest.Ancestors {
 		history.isAncestor[author] = true
 	}
-	for _, saved := range l.manifest.InheritedChanges {
+	for _, saved := range sortOutsideLast(l.manifest.InheritedChanges) {
 		history.paths[s.relocatePath(string(saved.Path), "")] = s.decodeInheritedChange(saved, inheritedModes)
 	}
 	s.markLinkedInputs()
@@ -143,8 +178,7 @@ func (s succession) markLinkedInputs() {
 }
 
 func (s succession) addOwnChanges(history *chainHistory, changes *transfer.Listing, movedModes map[string]uint32) {
-	l, subdirectory := s.predecessor, s.overlay.Subdirectory
-	author := l.computeAuthor(subdirectory)
+	l, subdirectory, author := s.predecessor, s.overlay.Subdirectory, s.author
 	history.isAncestor[author] = true
 	for _, input := range changes.Removals {
 		if name := string(input.Path); !s.isSeparate(name) {
@@ -157,10 +191,7 @@ func (s succession) addOwnChanges(history *chainHistory, changes *transfer.Listi
 			history.beginChange(s.relocatePath(name, ""), update.Input).setAttributes(author, update.Input, changed)
 		}
 	}
-	// Of two changes that get one path, that which was made at the true path comes last.
-	entries := slices.Clone(changes.Entries)
-	slices.SortStableFunc(entries, func(a, b *jobfspb.Entry) int { return getOutsideOrder(a) - getOutsideOrder(b) })
-	for _, entry := range entries {
+	for _, entry := range sortOutsideLast(changes.Entries) {
 		name, relocated := string(entry.Path), s.relocateEntry(entry, subdirectory, movedModes)
 		input := l.inputs[name]
 		if s.isSeparate(name) {
@@ -175,9 +206,15 @@ func (s succession) addOwnChanges(history *chainHistory, changes *transfer.Listi
 	}
 }
 
-func getOutsideOrder(entry *jobfspb.Entry) int {
-	if dirformat.IsOutside(string(entry.Path)) {
-		return 1
+// sortOutsideLast gives precedence, of two changes that get one path, to that which was made at the true path.
+func sortOutsideLast[T interface{ GetPath() []byte }](changes []T) []T {
+	var inside, outside []T
+	for _, change := range changes {
+		if dirformat.IsOutside(string(change.GetPath())) {
+			outside = append(outside, change)
+		} else {
+			inside = append(inside, change)
+		}
 	}
-	return 0
+	return append(inside, outside...)
 }

@@ -95,6 +95,21 @@ func TestSuccessorMayWorkInARootOfItsPredecessor(t *testing.T) {
 	runAfter(t, filepath.Join(top, "data"), "grep new latest; test ! -e old", first.getOverlay(""))
 }
 
+func TestSuccessorSeesAnOutputThroughALinkToItsDirectory(t *testing.T) {
+	top := createFiles(t.TempDir(), map[string]string{
+		"model/history/level": "stale", "model/history/old": "stale", "model/summary": "stale", "post/history": "-> ../model/history", "plot/summary": "-> ../model/summary",
+	})
+	model := filepath.Join(top, "model")
+	first, _ := runAfter(t, model, "printf first | tee history/level >summary")
+	second, _ := runAfter(t, model, "rm history/old; printf second >history/flow", first.getOverlay(""))
+	post, _ := runAfter(t, filepath.Join(top, "post"), `cd ../model/history; test "$(cat *)" = secondfirst; printf + >>flow; grep -x first ../../post/history/level`, second.getOverlay(""))
+	runAfter(t, filepath.Join(top, "plot"), "grep -x first ../model/summary", second.getOverlay(""))
+	for _, job := range []*testJob{first, second, post} {
+		expectEqual(t, "warning count", len(job.applyOutput(job.workingDirectory).Warnings), 0)
+	}
+	expectTree(t, filepath.Join(model, "history"), map[string]string{"level": `644 "first"`, "flow": `644 "second+"`})
+}
+
 func TestMemberWithoutOriginalsPassesNoStaleInputOn(t *testing.T) {
 	directory := createFiles(t.TempDir(), map[string]string{"grid": "stale"})
 	prepare, _ := runAfter(t, directory, "printf prepared >grid")

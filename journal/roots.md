@@ -1,0 +1,75 @@
+# Links stay links, and writes go to roots
+
+## Problem
+
+The first three releases uploaded a link to something outside the input as a copy of its target. The job then had two names for what the host has once, or a directory
+where the host has a link. Six open reproducers had that cause, one of them a loss. Each earlier fix added a rule to a script scanner, which guessed the links that a job would replace:
+`ln -sfn` worked, and `command ln -sfn` read the old day. `cat forcing/../grid` was wrong without any replacement.
+
+## Decision
+
+What a link leads to is a further *root* of the job's tree, mounted at its true path. The guest's kernel resolves the links, so nothing is guessed.
+
+### Where the roots are in the tree
+
+| Option | Result |
+|---|---|
+| The tree mirrors `/`, and the working directory is a path in it | Cleanest for nested roots. Stored images have the working directory at the top, so the server, the restore, `gang put` and chains would need two layouts |
+| A root index in each entry | Every map that is keyed by a path needs a pair, and two jobs number one root differently |
+| **The working directory stays the top, and `/a/b` is at `.gang-roots/a/b`**, which listings omit | A stored image is a tree without that entry. Export, history and overlay work by path as before, and the union of two jobs' roots is the union of paths |
+
+The job controls that tree, and the sandbox's init binds parts of it with the agent's rights. So it opens them with `RESOLVE_NO_SYMLINKS`.
+
+### Write-back
+
+The plan was one applier, lease and record for each root. One transfer for all is smaller, and keeps two properties that separate ones lose: a file that was renamed between roots is
+durable before its old name goes, and hard links between roots stay. Its one lease suffices, because only a transfer to the job's own output directory writes the other roots.
+`gang fetch JOB ./preview` must not change `/data` anyway.
+
+The roots come from the job's record, never from the stream. Ordering all outputs by their roots was the first version. It would have written the 1,000 members of an ensemble one at a time
+because they read the same forcing, and let one user's stalled file system hold up another's output. Roots now order only a chain.
+
+### Chains
+
+A successor uploads its predecessors' writable roots, because the overlay has only their changes. If it always did, a chain that is extended every day would collect every day's
+directories. A fetched output is at its true paths, so its roots are left out.
+
+A successor that links into its predecessor's output directory read the version from before that job. The overlay now also puts the changes there.
+
+A member that the second release prepared kept no original of what it inherited. If it changed such a file, the successor silently got its own upload. The contents no longer exist in that
+member, so they come from another dependency or an upload with the same digest, and otherwise the successor fails and names the file.
+
+### `EXDEV`
+
+Linux refuses `rename` and `link` between two mounts before it asks the file system. These calls worked while a linked directory was a copy.
+
+| Option | Result |
+|---|---|
+| Leave it | `mv` copies, so an open file and its hard links come apart. `rename` in Fortran or Python fails |
+| One mount at the common ancestor | Its other entries must be bound on top one by one, and new ones never appear |
+| Repeat the call in the guest library | Misses static programs and batch jobs |
+| **A seccomp notification, only for a job with two roots on one file system** | The agent resolves both directories with the guest's root and credentials, and renames in its own mount of the whole tree. Any other call continues in the kernel |
+
+`/proc` shows `/` as the path of an open file that was renamed out of its mount. The capture took that for a host file and opened it, and the agent deadlocked on its own mount. The random test found
+this in its first run. Such a file is now recognized by its device. A current directory that is renamed so stays attached to the old mount, which only a `chdir` in that process could repair.
+
+### Without `RENAME_EXCHANGE`
+
+On NFS the transfer checked a file and then renamed onto it, which destroyed a file that another program renamed there in between. Nothing shows that afterwards.
+
+| Option | Result |
+|---|---|
+| Never replace, and write `NAME.job-output` | No loss, but no job on NFS could update its restart file, and the next cycle would start from the old one |
+| **Move the old version away, examine it, and link the new one exclusively** | No loss. The name is missing between two calls; under `mpirun` the file is incomplete for the whole write |
+
+A transfer that cannot create its lease cannot be fenced. There the first option applies, except for a succeeded job's own input and output, of which no newer transfer exists.
+
+### Groups
+
+An inode has an optional group, so stored images mean the owner's. The sandbox maps every group of its host, because the kernel refuses `chgrp` to one that is not mapped. A mount must
+never report a group that the agent's own user namespace lacks: the kernel would refuse every change of that file.
+
+## Tests
+
+`TestRandomLinkScriptsMatchAPlainDirectory` in `test/e2e` runs seeded scripts through a move, a restart, a cancellation with a resume, and a chain. `internal/storage/jobfs/roots_test.go` pauses a
+transfer at each step. `copied_links_test.go` keeps the earlier behavior for stored jobs.
