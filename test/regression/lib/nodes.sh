@@ -64,7 +64,12 @@ has_ready_hosts() { [ "$(run_gang hosts --json | jq 'map(select(.state == "ready
 wait_for_hosts() { wait_until has_ready_hosts "$1" || report_failure "expected $1 ready hosts, got: $(run_gang hosts --no-header 2>&1)"; }
 wait_for_host_state() { wait_until has_host_state "$1" "$2" || report_failure "expected $1 in state $2, got $(get_host_state "$1")"; }
 get_leader_name() { list_events leader_elected .message | tail -n 1 | grep -o 'manager-[0-9]'; }
-get_node_pid() { echo "${node_pids[$1]:-$(grep -o -m 1 '^[0-9]*' "$nodes_directory/$1/node.pid")}"; }
+
+# get_node_pid NAME: prints nothing if the node has exited, because another process can then have its ID.
+get_node_pid() {
+	local pid=${node_pids[$1]:-$(grep -so -m 1 '^[0-9]*' "$nodes_directory/$1/node.pid")}
+	if grep -qsx "PPid:.$$" "/proc/$pid/status" || grep -aqsF "$nodes_directory/$1" "/proc/$pid/cmdline"; then echo "$pid"; fi
+}
 
 # allow_host_failures: the harness's faults call it. A script calls it for a fault of its own.
 allow_host_failures() { touch "$log_directory/has-fault"; }
@@ -91,28 +96,33 @@ pause_nodes() {
 }
 resume_nodes() { signal_nodes CONT "$@"; }
 
-# stop_node NAME [SIGNAL]: returns once the process has exited. A killed agent's last threads can wait for its next start.
+# wait_for_kill PID: a killed agent's last threads can remain until its next start.
+wait_for_kill() { poll_interval=0.01 wait_until 10 has_exited "$1"; }
+
+# stop_node NAME [SIGNAL]: returns once the process has exited.
 stop_node() {
 	local pid=$(get_node_pid "$1") signal=${2:-TERM}
 	signal_nodes "$signal" "$1"
-	if [ "$signal" = KILL ] || ! wait_until 30 has_exited "$pid"; then
-		kill -KILL "$pid" 2>/dev/null
-		poll_interval=0.01 wait_until 10 has_exited "$pid"
-	fi
+	[ "$signal" = KILL ] || wait_until 30 has_exited "$pid" || kill -KILL "$pid"
+	wait_for_kill "$pid"
 	unset "node_pids[$1]"
 }
 
 # kill_nodes NAME...: kills running nodes at the same time.
 kill_nodes() {
-	local name
+	local name pid pids=$(for name; do get_node_pid "$name"; done)
 	signal_nodes KILL "$@" || report_failure "cannot kill $*"
-	for name; do stop_node "$name" KILL; done
+	for pid in $pids; do wait_for_kill "$pid"; done
+	for name; do unset "node_pids[$name]"; done
 }
 
 stop_all_nodes() {
-	local name directory
+	local name pid directory
 	if is_local_cluster; then
-		for directory in "$nodes_directory"/*/node.pid; do resume_local_node "$(dirname "$directory")"; done
+		for name in $(ls "$nodes_directory"); do
+			pid=$(get_node_pid "$name")
+			[ -z "$pid" ] || kill -CONT "$pid" $(list_descendants "$pid")
+		done
 		stop_cluster
 	fi
 	for name in "${!node_pids[@]}"; do

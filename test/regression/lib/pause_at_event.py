@@ -42,16 +42,25 @@ def is_stopped(pid: int) -> bool:
         return "\nState:\tT" in file.read()
 
 
+def send_signal(targets: list[int], number: int) -> None:
+    for target in targets:
+        os.kill(target, number)
+
+
 def main(path: str, condition: str, ready_path: str, targets: list[int]) -> None:
     descriptors = [watch_path(path, target) for target in targets]
     open(ready_path, "w").close()
     while True:
-        if all(is_stopped(abs(target)) for target in targets):
+        stopped_count = sum(is_stopped(abs(target)) for target in targets)
+        if stopped_count == len(targets):
             if subprocess.call(condition, shell=True) == 0:
                 return
-            for descriptor, target in zip(descriptors, targets):
+            for descriptor in descriptors:
                 discard_events(descriptor)
-                os.kill(target, signal.SIGCONT)
+            send_signal(targets, signal.SIGCONT)
+        elif stopped_count > 0:
+            # The first target to continue can cause the next event before the last one has got its SIGCONT.
+            send_signal(targets, signal.SIGSTOP)
         time.sleep(0.001)
 
 
