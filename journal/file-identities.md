@@ -56,3 +56,29 @@ FUSE names a lock's owner by a keyed hash of a kernel pointer, and does not say 
 `F_GETLK` and `F_OFD_GETLK` carry exactly these two values, so a checkpoint injects both with a reserved range, and the mount
 answers with the owner. The restore passes the old owner in the same way, and the server transfers its locks. An `ioctl` would have
 named the handle, but not the owner. A rank that never locked a file makes no query.
+
+## Files that are only passed to stat
+
+The last paragraph under Uniqueness left a wrong answer: a rank compared a host file's inode number across a move to a host with its own copy.
+The first remedy, reading the paths from scripts, missed each path that came from a data file.
+
+1. **Derive the number from the path.** It needs the canonical path in every `stat`, separates hard links, and hides a replaced file. Not built.
+2. **Send every `stat` to the agent.** A notification took 65-75 µs on a machine with a load average near 100, against 2 µs for the call. It would
+   also expose the loader's calls in `dlopen` to `EINTR` from the start. Not built.
+3. **Record the first `stat` of each file in the guest library** (chosen). A hash set in memory that the VM's processes share makes a repeated call
+   one lookup. A new file costs an `O_PATH` open and a `readlink`, so the guest's kernel resolves links through the job directory. Snapshots read the log
+   into the paths whose identities they already kept. Network file systems are skipped: their numbers are the same on all hosts, and a lookup could stall a pause.
+4. **Notify the calls of static programs from the launch on** (chosen too). A seccomp filter cannot tell a static program, but it sees the instruction
+   pointer, and the loader and all libraries lie above 4 GiB. A position-independent static program lies there too, and stays unobserved until its first restore.
+
+Four alternating runs of each, on 4 CPUs at a load average of about 100:
+
+| | b55ae3e | With 3 and 4 |
+|---|---|---|
+| Import of 18 packages of Python's standard library | 102-120 ms | 103-155 ms |
+| Repeated `stat`, dynamic | 1.8-2.3 µs | 2.0-2.2 µs |
+| Repeated `stat`, static | 1.1-1.3 µs | 270-330 µs, as after a restore |
+| Pause of a checkpoint after that import | 4.5-13 ms | 6.8-16 ms |
+
+The snapshot looks each path up again instead of saving the number that the guest saw. Otherwise a file that was replaced since would get its
+predecessor's number at a restore, and a program that watches for the replacement would miss it.

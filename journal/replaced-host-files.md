@@ -57,3 +57,25 @@ file is not hashed either, because a checkpoint would wait for that. Eight sampl
   give different device numbers. A checkpoint after a migration in QEMU stored 56 MiB instead of 2.6.
 - A pre-copy opened files only by path, because the links of a running process change. A rank whose program was deleted after a
   restart could then not migrate. The pre-copy now opens the link with `O_PATH` and checks its target.
+
+## Data sets
+
+Two bugs remained for open files above 128 MiB. A suspended job could not resume once such a file was removed. And a file without a digest
+was accepted on eight samples, its size and its modification time, so a resumed rank read on in other data.
+
+| Option for the removed file | Result |
+|---|---|
+| Raise the limit for every checkpoint | Each job with an open data set would compress and replicate it before its first commit, to cover a window of one interval. Not built |
+| Keep a descriptor or a hard link on the host | Lost with the agent, useless on NFS, and impossible in a read-only tree. Not built |
+| Refuse to suspend above a budget | A preemption would fail for every job that reads a large data set, although such files are rarely removed. Not built |
+| Copy up to 4 GiB in the checkpoint of a suspension (chosen) | Running jobs pay nothing. Above the budget, a resume names the file, and succeeds once it is back |
+
+The budget is the job's, not each rank's, because the archive passes through one host. So a rank cannot know whether its file was selected. Its image has
+only the digest, and a restore asks the archive after the host's file has failed to match. A file that changes during its copy is not offered again, or it
+would fail each attempt of the suspension.
+
+Without a digest, a restore now requires the same inode, birth time and change time. That refuses two things which used to pass: a host's own copy of a file
+above 64 GiB, and such a file that has only grown. Neither can be told from other contents without reading it all. The modification time was also too weak
+for a file that has a digest, since `touch -r` sets it back. Samples remain only to verify images of the first release.
+
+The first version of the new reproducer failed in 2 of 20 runs. It swapped the mounted directory itself with two renames, and a restart between them failed the job for a missing mount.
