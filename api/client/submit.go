@@ -67,6 +67,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if spec, err = c.addRoots(ctx, spec, options, &packOptions); err != nil {
 		return nil, err
 	}
+	spec.SecretPaths = slices.Compact(slices.Sorted(slices.Values(slices.Concat(spec.SecretPaths, packOptions.Exclude))))
 	if options.DryRun {
 		err = transfer.CheckInput(ctx, options.InputDirectory, packOptions)
 	} else {

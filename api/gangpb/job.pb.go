@@ -209,7 +209,7 @@ type JobSpec struct {
 	Environment []string `protobuf:"bytes,7,rep,name=environment" json:"environment,omitempty"`
 	// Absolute path at which ranks see the job directory. It is also their working directory.
 	WorkingDirectory string `protobuf:"bytes,8,opt,name=working_directory,json=workingDirectory" json:"working_directory,omitempty"`
-	// Absolute host paths that ranks see read-only at the same path.
+	// Absolute host paths that every host must have, and that ranks see even in a temporary directory or among secret_paths.
 	Mounts             []string `protobuf:"bytes,9,rep,name=mounts" json:"mounts,omitempty"`
 	MitigationDisabled bool     `protobuf:"varint,10,opt,name=mitigation_disabled,json=mitigationDisabled" json:"mitigation_disabled,omitempty"`
 	// Refuse the job if it cannot start now.
@@ -249,14 +249,17 @@ type JobSpec struct {
 	InputLinks *DirectoryLinks `protobuf:"bytes,127,opt,name=input_links,json=inputLinks" json:"input_links,omitempty"`
 	// What ranks need to reach the mounts and the job directory by other paths. Parents come first.
 	PathEntries []*PathEntry `protobuf:"bytes,140,rep,name=path_entries,json=pathEntries" json:"path_entries,omitempty"`
-	// The mounts that are listed only because they hold a mounted file, which a host may replace.
-	FileDirectories []string `protobuf:"bytes,141,rep,name=file_directories,json=fileDirectories" json:"file_directories,omitempty"`
-	// The mounts whose files ranks may open at any time. A rank does not restart without one.
+	// The mounts that are directories. A rank does not restart without one.
 	DataDirectories []string `protobuf:"bytes,142,rep,name=data_directories,json=dataDirectories" json:"data_directories,omitempty"`
-	// Absolute host paths in the home directory. A VM's private one starts with writable copies of them.
-	CopiedFiles []string `protobuf:"bytes,143,rep,name=copied_files,json=copiedFiles" json:"copied_files,omitempty"`
-	// Absolute paths of the input's links that are uploaded as links: those that the job replaces, and those to scripts that need their real path.
-	ReplacedLinks []string `protobuf:"bytes,144,rep,name=replaced_links,json=replacedLinks" json:"replaced_links,omitempty"`
+	// The value of HOME without symbolic links. Empty selects that value itself.
+	HomeDirectory string `protobuf:"bytes,150,opt,name=home_directory,json=homeDirectory" json:"home_directory,omitempty"`
+	// Absolute paths of the programs, their libraries and what their arguments name. Ranks see them even in a
+	// temporary directory, and do not restart on a host that lacks one.
+	UsedPaths []string `protobuf:"bytes,151,rep,name=used_paths,json=usedPaths" json:"used_paths,omitempty"`
+	// The same for the paths in the environment, which a host lacks only if it has not mounted their file system.
+	NamedPaths []string `protobuf:"bytes,152,rep,name=named_paths,json=namedPaths" json:"named_paths,omitempty"`
+	// Absolute paths of the submitter's credentials, which ranks see only if mounts has them.
+	SecretPaths []string `protobuf:"bytes,153,rep,name=secret_paths,json=secretPaths" json:"secret_paths,omitempty"`
 	// What the job may change besides working_directory. The client library adds what symbolic links lead to.
 	Roots []*Root `protobuf:"bytes,160,rep,name=roots" json:"roots,omitempty"`
 	// For standard output and error: the path in the job directory of the input file to which the client writes that stream, or "".
@@ -485,13 +488,6 @@ func (x *JobSpec) GetPathEntries() []*PathEntry {
 	return nil
 }
 
-func (x *JobSpec) GetFileDirectories() []string {
-	if x != nil {
-		return x.FileDirectories
-	}
-	return nil
-}
-
 func (x *JobSpec) GetDataDirectories() []string {
 	if x != nil {
 		return x.DataDirectories
@@ -499,16 +495,30 @@ func (x *JobSpec) GetDataDirectories() []string {
 	return nil
 }
 
-func (x *JobSpec) GetCopiedFiles() []string {
+func (x *JobSpec) GetHomeDirectory() string {
 	if x != nil {
-		return x.CopiedFiles
+		return x.HomeDirectory
+	}
+	return ""
+}
+
+func (x *JobSpec) GetUsedPaths() []string {
+	if x != nil {
+		return x.UsedPaths
 	}
 	return nil
 }
 
-func (x *JobSpec) GetReplacedLinks() []string {
+func (x *JobSpec) GetNamedPaths() []string {
 	if x != nil {
-		return x.ReplacedLinks
+		return x.NamedPaths
+	}
+	return nil
+}
+
+func (x *JobSpec) GetSecretPaths() []string {
+	if x != nil {
+		return x.SecretPaths
 	}
 	return nil
 }
@@ -2492,8 +2502,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\n" +
-	"\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\v\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2526,12 +2535,15 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\vinput_links\x18\x7f \x01(\v2\x17.gang.v1.DirectoryLinksR\n" +
 	"inputLinks\x126\n" +
 	"\fpath_entries\x18\x8c\x01 \x03(\v2\x12.gang.v1.PathEntryR\vpathEntries\x12*\n" +
-	"\x10file_directories\x18\x8d\x01 \x03(\tR\x0ffileDirectories\x12*\n" +
-	"\x10data_directories\x18\x8e\x01 \x03(\tR\x0fdataDirectories\x12\"\n" +
-	"\fcopied_files\x18\x8f\x01 \x03(\tR\vcopiedFiles\x12&\n" +
-	"\x0ereplaced_links\x18\x90\x01 \x03(\tR\rreplacedLinks\x12$\n" +
+	"\x10data_directories\x18\x8e\x01 \x03(\tR\x0fdataDirectories\x12&\n" +
+	"\x0ehome_directory\x18\x96\x01 \x01(\tR\rhomeDirectory\x12\x1e\n" +
+	"\n" +
+	"used_paths\x18\x97\x01 \x03(\tR\tusedPaths\x12 \n" +
+	"\vnamed_paths\x18\x98\x01 \x03(\tR\n" +
+	"namedPaths\x12\"\n" +
+	"\fsecret_paths\x18\x99\x01 \x03(\tR\vsecretPaths\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
-	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\"T\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFilesJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"T\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +

@@ -65,7 +65,7 @@ func (s *agentService) DeliverOutput(ctx context.Context, request *gangpb.Delive
 		}
 		var exportErr error
 		err := s.readSavedDirectory(ctx, job, func(image sparse.Reader) error {
-			exportErr = jobfs.ExportChanges(ctx, image, w, restoredInputs...)
+			exportErr = s.exportOutput(ctx, job, image, w, restoredInputs)
 			return exportErr
 		})
 		if errors.Is(exportErr, syscall.EPIPE) {

@@ -51,7 +51,7 @@ func TestSpecHasItsWorkingDirectoryAndPreloadedLibraries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff([]string{"LD_PRELOAD=" + library, "PWD=" + directory, library}, append(spec.Environment, spec.Mounts...)); diff != "" {
+	if diff := cmp.Diff([]string{"LD_PRELOAD=" + library, "PWD=" + directory, library}, append(spec.Environment, spec.UsedPaths...)); diff != "" {
 		t.Error(diff)
 	}
 }

@@ -1,16 +1,14 @@
 // Package jobspec turns a job as the user wrote it into a gangpb.JobSpec. It finds programs as a
-// shell would, and the host paths that they need in a VM.
+// shell would, and the host paths that the submission names.
 package jobspec
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -126,28 +124,28 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 	environment["PWD"] = spec.WorkingDirectory
 	spec.Environment = environment.listEntries()
 	resolver := newResolver(s.WorkingDirectory, inputDirectory, environment)
-	// A program may get any of these paths of the input directory from a data file or a variable.
+	paths := resolver.hostPaths
+	paths.addEnvironment(environment)
+	// A program may get the shell's path of the input directory from a data file.
 	shellDirectory := cmp.Or(parseEnvironment(s.Environment)["PWD"], s.WorkingDirectory)
-	for _, path := range append(slices.Collect(maps.Values(environment)), makeAbsolute(shellDirectory, job.InputDirectory)) {
-		resolver.mounts.addInputAlias(path)
+	if alias := makeAbsolute(shellDirectory, job.InputDirectory); pathname.ResolveOutside(alias, inputDirectory) == inputDirectory {
+		paths.add(paths.named, alias)
 	}
-	for _, mount := range job.Mounts {
-		path := resolver.mounts.resolveName(s.WorkingDirectory, mount)
-		resolved, err := filepath.EvalSymlinks(path)
-		if err == nil {
-			err = pathname.CheckMountable(resolved)
-		}
-		if err != nil {
-			return fmt.Errorf("mount %q: %w", mount, err)
-		}
-		resolver.mounts.addExplicit(path)
+	if home := environment["HOME"]; filepath.IsAbs(home) {
+		spec.HomeDirectory = paths.addReachable(home)
+	}
+	if path := parseEnvironment(s.Environment)[config.ClientPathVariable]; path != "" {
+		spec.SecretPaths = []string{makeAbsolute(s.WorkingDirectory, path)}
+	}
+	if err := paths.addMounts(spec, s.WorkingDirectory, job.Mounts); err != nil {
+		return err
 	}
 	for _, program := range job.Programs {
 		directory := cmp.Or(program.WorkingDirectory, job.WorkingDirectory)
 		if resolver.baseDirectories[0], err = resolveProgramDirectory(inputDirectory, directory, len(job.After) > 0); err != nil {
 			return err
 		}
-		resolver.mounts.addData(resolver.baseDirectories[0])
+		resolver.addUsed(resolver.baseDirectories[0])
 		path, err := resolver.resolveProgram(program.Command[0])
 		if err != nil && program.Command[0] == "gang" && s.Executable != "" {
 			path, err = resolver.resolveProgram(s.Executable)
@@ -158,14 +156,11 @@ func (s Submitter) completeSpec(spec *gangpb.JobSpec, job *config.Job) error {
 		if err != nil {
 			return err
 		}
-		resolver.addReferences(path, program.Command[1:], environment)
+		paths.addArguments(resolver.baseDirectories[0], program.Command[1:])
 		rankCount := uint32(cmp.Or(program.RankCount, job.RankCount))
 		spec.Programs = append(spec.Programs, &gangpb.Program{RankCount: rankCount, Path: path, Arguments: program.Command, WorkingDirectory: directory})
 	}
-	resolver.baseDirectories[0] = inputDirectory
-	spec.ReplacedLinks = append(resolver.addReplacedLinks(), resolver.mounts.listKeptInputLinks()...)
-	resolver.addPatternMatches()
-	resolver.mounts.completeSpec(spec)
+	paths.completeSpec(spec)
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 
 // fixtureScript builds programs whose libraries lie in various directories.
 const fixtureScript = `
-mkdir -p run other app/bin app/lib deep extra conda/conda-meta conda/lib tools
+mkdir -p run other app/bin app/lib deep extra conda/lib tools
 echo 'int deep(void) { return 0; }' > deep.c
 echo 'int deep(void); int near(void) { return deep(); }' > near.c
 echo 'int near(void); int main(void) { return near(); }' > main.c
@@ -32,18 +32,7 @@ printf '#!/bin/sh\r\n' > run/crlf
 printf '#!/absent\n' > run/orphan
 printf '#!%s/run/loop\n' $PWD > run/loop
 printf '#!/bin/sh\n' | tee run/both other/both other/only > run/plain
-printf '#!/bin/sh\n# ../main.c\nexec ./linked <../deep.c >/dev/null\n' > run/wrapper-script
-printf '#!/bin/bash\nsource ../modules\n./bare "$PREFIX"\n' > run/source-script
-printf 'PREFIX=${PREFIX:-%s/app}; export LD_LIBRARY_PATH="$PREFIX/lib:$LD_LIBRARY_PATH"' $PWD > modules
-printf '#!/bin/sh\nPATH=../app/bin:$PATH\nmodel\n./recursive-script\n' > run/recursive-script
-printf '#!/bin/bash\nTOP="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"\nLD_LIBRARY_PATH=$TOP/extra\ncd $(pwd)/../app\nbin/model' > run/cd-script
-printf '#!/bin/tcsh -f\nsource ../site\nif ($?DEBUG) then\nset program = $TOP/bin/model\nendif\nif (-x $program) $program |& cat\n' > run/tcsh-script
-printf 'setenv TOP %s/app\nsetenv PYTHONPATH ${TOP}/../extra\n' $PWD > site
-cp /bin/true 'tools/a #1'
-printf '#!/bin/bash\nname=model.exe; : "${TOP:=../app}"\nRUN="nice $TOP/bin/${name%%.exe}"\nif true; then x=$("../tools/a #1"); fi\n' > run/quoted-script
-printf '#!/bin/sh\n./conda\nexit\n)( payload\n' > run/invalid-script
-mkdir -p python/bin python/lib/python3.11 run/venv/bin
-touch python/lib/python3.11/os.py run/venv/pyvenv.cfg
+mkdir -p python/bin run/venv/bin
 cp /bin/true python/bin/python3
 ln -s $PWD/python/bin/python3 run/venv/bin/python
 chmod +x run/*script run/crlf run/orphan run/loop run/both other/*
@@ -66,12 +55,12 @@ func createFixture(t *testing.T) string {
 	return root
 }
 
-func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
+func TestProgramsAreResolvedWithTheirPaths(t *testing.T) {
 	root := createFixture(t)
 	submitter := Submitter{WorkingDirectory: root + "/other", Environment: []string{"PATH=/usr/bin:" + root + "/tools"}}
 	for _, test := range []struct {
 		name, program, variable string
-		// expected is the program's path followed by the mounts, or a part of the error.
+		// expected is the program's path followed by the used paths, or a part of the error.
 		expected string
 	}{
 		{"system program", "env", "", "/usr/bin/env"},
@@ -79,22 +68,14 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 		{"current directory", "./only", "", "~/other/only ~/other/only"},
 		{"no slash", "both", "", "./both"},
 		{"absolute path in input", "~/run/both", "", "./both"},
-		{"transitive RUNPATH", "~/app/bin/model", "", "~/app/bin/model ~/app/bin/model ~/app/lib ~/deep"},
-		{"symbolic link keeps $ORIGIN", "./linked", "", "~/app/bin/model ~/app/bin/model ~/app/lib ~/deep"},
-		{"LD_LIBRARY_PATH", "./bare", "LD_LIBRARY_PATH=~/app/lib:~/extra:~/absent:", "./bare ~/app/lib ~/deep ~/extra"},
-		{"conda prefix", "./conda", "", "./conda ~/conda"},
+		{"transitive RUNPATH", "~/app/bin/model", "", "~/app/bin/model ~/app/bin/model ~/app/lib ~/app/lib/libnear.so ~/deep ~/deep/libdeep.so"},
+		{"symbolic link keeps $ORIGIN", "./linked", "", "./linked ~/app/bin/model ~/app/lib ~/app/lib/libnear.so ~/deep ~/deep/libdeep.so"},
+		{"LD_LIBRARY_PATH", "./bare", "LD_LIBRARY_PATH=~/app/lib:~/extra:~/absent:", "./bare ~/app/lib ~/app/lib/libnear.so ~/deep ~/deep/libdeep.so ~/extra"},
+		{"RPATH", "./conda", "", "./conda ~/conda/lib ~/conda/lib/libnear.so"},
 		{"interpreter", "./script", "", "./script ~/tools/interpreter"},
 		{"interpreter through env", "./env-script", "", "./env-script ~/tools/interpreter"},
-		{"wrapper around a link", "./wrapper-script", "", "./wrapper-script ~/app/bin/model ~/app/lib ~/deep ~/deep.c"},
-		{"sourced assignments", "./source-script", "", "./source-script ~/app/lib ~/deep ~/modules"},
-		{"PATH of a wrapper", "./recursive-script", "", "./recursive-script ~/app/bin/model ~/app/lib ~/deep"},
-		{"directories that a wrapper computes", "./cd-script", "", "./cd-script ~/app/bin/model ~/app/lib ~/deep ~/extra"},
-		{"C shell", "./tcsh-script", "", "./tcsh-script ~/app/bin/model ~/app/lib ~/deep ~/extra ~/site"},
-		{"quotes and parameter expansions", "./quoted-script", "", "./quoted-script ~/app/bin/model ~/app/lib ~/deep ~/tools/a #1"},
-		{"syntax error", "./invalid-script", "", "./invalid-script ~/conda"},
-		{"Python environment in the input", "venv/bin/python", "", "./venv/bin/python ~/python"},
-		{"arguments", "env A=1 ./conda --grid=../main.c ~/extra", "", "/usr/bin/env ~/conda ~/main.c"},
-		{"shell command", "/bin/sh -c true;./conda", "", "/bin/sh ~/conda"},
+		{"Python environment in the input", "venv/bin/python", "", "./venv/bin/python ~/python/bin/python3"},
+		{"arguments", "env A=1 ./conda --grid=../main.c ~/extra ~/absent", "", "/usr/bin/env ~/extra ~/main.c"},
 		{"PYTHONPATH", "./both", "PYTHONPATH=~/extra", "./both ~/extra"},
 		{"missing", "./absent", "", `program "./absent": no such file`},
 		{"not in PATH", "absent", "", `program "absent": not found in PATH`},
@@ -116,7 +97,7 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 				}
 				return
 			}
-			actual := append([]string{spec.Programs[0].Path}, spec.Mounts...)
+			actual := append([]string{spec.Programs[0].Path}, spec.UsedPaths...)
 			if diff := cmp.Diff(expand(test.expected), strings.Join(actual, " ")); diff != "" {
 				t.Error(diff)
 			}
@@ -124,7 +105,7 @@ func TestProgramsAreResolvedWithTheirMounts(t *testing.T) {
 	}
 }
 
-func TestBatchProgramIsMounted(t *testing.T) {
+func TestBatchProgramIsUsed(t *testing.T) {
 	directory := t.TempDir()
 	executable := filepath.Join(t.TempDir(), "renamed")
 	if err := os.WriteFile(executable, []byte("#!/bin/sh\n"), 0o700); err != nil {
@@ -136,16 +117,13 @@ func TestBatchProgramIsMounted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff([]string{executable, executable, directory, directory}, append(spec.Mounts, spec.Programs[0].Path, spec.WorkingDirectory, spec.OutputDirectory)); diff != "" {
+	if diff := cmp.Diff([]string{executable, executable, directory, directory}, append(spec.UsedPaths, spec.Programs[0].Path, spec.WorkingDirectory, spec.OutputDirectory)); diff != "" {
 		t.Error(diff)
 	}
 }
 
 func FuzzResolveProgram(f *testing.F) {
 	f.Add([]byte("#!/usr/bin/env -S A=1 sh\n"))
-	f.Add([]byte("#!/bin/sh\nA=${B:-c}; . ./program \"$A\"\n"))
-	f.Add([]byte("#!/bin/csh\nset a = (`pwd` $0:h)\n"))
-	f.Add([]byte("#!/bin/bash\nA='sh -c $A'; sh -c \"$A\" <(cd ${B[1]:=2}) $((1/0))\n"))
 	f.Add([]byte("\x7fELF\x02\x01\x01"))
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, contents []byte) {
@@ -153,7 +131,6 @@ func FuzzResolveProgram(f *testing.F) {
 			t.Fatal(err)
 		}
 		resolver := newResolver(directory, directory, nil)
-		resolver.addReferences("./program", nil, environment{})
 		if path, err := resolver.resolveProgram("./program"); err == nil && path != "./program" {
 			t.Errorf("path %q, expected ./program", path)
 		}

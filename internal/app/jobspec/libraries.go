@@ -15,20 +15,19 @@ import (
 type dynamicSection struct {
 	interpreter            string
 	needed, rpath, runpath []string
-	usesOrigin             bool
 }
 
-// addLibraries mounts the loader and the library directories of the ELF object at path, and of
+// addLibraries adds the loader and the library directories of the ELF object at path, and of
 // the libraries that it needs, in the search order of ld.so(8). A library in none of the listed
-// directories is left to the system directories. It reports whether the object uses $ORIGIN.
-func (r *resolver) addLibraries(path string, inheritedRPath []string) (usesOrigin bool) {
-	section := r.readDynamicSection(path)
+// directories is left to the system directories.
+func (r *resolver) addLibraries(path string, inheritedRPath []string) {
 	if r.visited[path] {
-		return section.usesOrigin
+		return
 	}
+	section := r.readDynamicSection(path)
 	r.visited[path] = true
 	if filepath.IsAbs(section.interpreter) {
-		r.mounts.add(r.resolveName(".", section.interpreter))
+		r.addUsed(r.resolveName(".", section.interpreter))
 	}
 	directories := slices.Concat(r.libraryPath, section.runpath)
 	if len(section.runpath) == 0 {
@@ -36,15 +35,14 @@ func (r *resolver) addLibraries(path string, inheritedRPath []string) (usesOrigi
 		directories = slices.Concat(inheritedRPath, r.libraryPath)
 	}
 	for _, directory := range slices.Concat(section.rpath, section.runpath) {
-		r.mounts.add(directory)
+		r.addUsed(directory)
 	}
 	for _, name := range section.needed {
 		if library := r.findLibrary(name, directories); library != "" {
-			r.mounts.add(library)
+			r.addUsed(library)
 			r.addLibraries(library, inheritedRPath)
 		}
 	}
-	return section.usesOrigin
 }
 
 func (r *resolver) findLibrary(name string, directories []string) string {
@@ -79,9 +77,7 @@ func (r *resolver) readDynamicSection(path string) (section dynamicSection) {
 	readDirectories := func(tag elf.DynTag) (directories []string) {
 		values, _ := file.DynString(tag)
 		for _, directory := range filepath.SplitList(strings.Join(values, ":")) {
-			expanded := expandOrigin.Replace(directory)
-			section.usesOrigin = section.usesOrigin || expanded != directory
-			directories = append(directories, r.resolveName(".", expanded))
+			directories = append(directories, r.resolveName(".", expandOrigin.Replace(directory)))
 		}
 		return directories
 	}

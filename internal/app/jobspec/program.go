@@ -25,49 +25,24 @@ const (
 
 var errNoSuchFile = errors.New("no such file")
 
-var searchPathVariables = []string{"LD_LIBRARY_PATH", "PYTHONPATH"}
-
-// resolver finds the programs of one job, and collects the mounts that they need.
+// resolver finds the programs of one job, and adds them to hostPaths with their interpreters and libraries.
 type resolver struct {
 	// baseDirectories are tried in order for a relative path. The first is the guest's working directory.
 	baseDirectories []string
 	searchPath      []string
 	libraryPath     []string
-	mounts          mountSet
-	// visited holds the ELF objects whose libraries are mounted, and referencedPaths what
-	// referenceFinder has examined.
-	visited, referencedPaths map[string]bool
-	// patterns are the absolute paths with wildcards or braces that scripts name.
-	patterns    map[string]bool
-	linkChanges map[string]*linkChange
+	hostPaths       *hostPaths
+	// visited holds the ELF objects whose libraries have been added.
+	visited map[string]bool
 }
 
 func newResolver(workingDirectory, inputDirectory string, environment environment) *resolver {
-	r := &resolver{
+	return &resolver{
 		baseDirectories: []string{inputDirectory, workingDirectory},
 		searchPath:      filepath.SplitList(cmp.Or(environment["PATH"], defaultSearchPath)),
-		mounts:          newMountSet(inputDirectory, environment["HOME"]),
-		patterns:        map[string]bool{},
-		linkChanges:     map[string]*linkChange{},
+		libraryPath:     filepath.SplitList(environment["LD_LIBRARY_PATH"]),
+		hostPaths:       newHostPaths(inputDirectory),
 		visited:         map[string]bool{},
-		referencedPaths: map[string]bool{},
-	}
-	for _, name := range searchPathVariables {
-		for _, directory := range filepath.SplitList(environment[name]) {
-			r.addSearchDirectory(name, r.mounts.resolveName(r.baseDirectories[0], directory))
-		}
-	}
-	return r
-}
-
-// addSearchDirectory mounts an entry of a search path whole, for the sake of dlopen and import.
-func (r *resolver) addSearchDirectory(variable, directory string) {
-	addMount := r.mounts.addData
-	if variable == "LD_LIBRARY_PATH" {
-		r.libraryPath, addMount = append(r.libraryPath, directory), r.mounts.add
-	}
-	if directory != r.baseDirectories[0] {
-		addMount(directory)
 	}
 }
 
@@ -75,12 +50,12 @@ func (r *resolver) addSearchDirectory(variable, directory string) {
 func (r *resolver) resolveProgram(name string) (string, error) {
 	path, err := r.findExecutable(name)
 	if err == nil {
-		path, err = r.addExecutable(path, 0)
+		err = r.addExecutable(path, 0)
 	}
 	if err != nil {
 		return "", fmt.Errorf("program %q: %w", name, err)
 	}
-	if relative, isInput := strings.CutPrefix(path, r.mounts.inputDirectory+"/"); isInput {
+	if relative, isInput := strings.CutPrefix(path, r.hostPaths.inputDirectory+"/"); isInput {
 		return "./" + relative, nil
 	}
 	return path, nil
@@ -89,7 +64,7 @@ func (r *resolver) resolveProgram(name string) (string, error) {
 // findInheritedProgram returns the path by which a guest executes name, if that is a missing file of the input directory.
 func (r *resolver) findInheritedProgram(name string) (path string, isMissingInput bool) {
 	_, err := r.findExecutable(name)
-	relative, isInput := strings.CutPrefix(r.mounts.addInputAlias(r.resolveName(".", name)), r.mounts.inputDirectory+"/")
+	relative, isInput := strings.CutPrefix(r.resolveName(".", name), r.hostPaths.inputDirectory+"/")
 	return "./" + relative, isInput && errors.Is(err, errNoSuchFile)
 }
 
@@ -114,12 +89,19 @@ func (r *resolver) findExecutable(name string) (string, error) {
 	return "", failure
 }
 
-// resolveName is mountSet.resolveName for a directory that may be relative to the guest's working directory.
+// resolveName returns a clean, absolute path of what name denotes in directory, which may be relative to the
+// guest's working directory. It keeps links, which may select an environment, unless they lead to the input directory.
 func (r *resolver) resolveName(directory, name string) string {
-	if !filepath.IsAbs(directory) {
-		directory = r.baseDirectories[0] + "/" + directory
+	inputDirectory := r.hostPaths.inputDirectory
+	path := joinUncleaned(joinUncleaned(r.baseDirectories[0], directory), name)
+	if resolved := pathname.ResolveOutside(path, inputDirectory); pathname.IsWithin(resolved, inputDirectory) {
+		return resolved
 	}
-	return r.mounts.resolveName(directory, name)
+	// After a symbolic link, ".." is the parent of the link's target.
+	if index := strings.LastIndex(path, "/../"); index >= 0 {
+		path = pathname.ResolveOutside(path[:index+len("/..")], inputDirectory) + path[index+len("/.."):]
+	}
+	return filepath.Clean(path)
 }
 
 func checkExecutable(path string) error {
@@ -135,33 +117,22 @@ func checkExecutable(path string) error {
 	return nil
 }
 
-// addExecutable mounts what path needs, and returns the path by which to execute it.
-func (r *resolver) addExecutable(path string, depth int) (string, error) {
+// addExecutable adds path and what the kernel and the loader need to execute it.
+func (r *resolver) addExecutable(path string, depth int) error {
 	realPath, err := filepath.EvalSymlinks(path)
 	if err != nil {
-		return "", err
+		return err
 	}
+	r.addUsed(path)
 	interpreter, err := readShebang(realPath)
-	if err != nil {
-		return "", err
-	}
-	usesOrigin := false
 	if len(interpreter) > 0 {
-		err = r.addInterpreter(interpreter, depth+1)
-	} else {
-		usesOrigin = r.addLibraries(realPath, nil)
+		return r.addInterpreter(interpreter, depth+1)
 	}
-	// Uploading or mounting a symbolic link replaces it with its target, which would move $ORIGIN.
-	isInput := pathname.IsWithin(path, r.mounts.inputDirectory)
-	if depth == 0 && (usesOrigin && findPrefix(path) == path || !isInput && pathname.IsWithin(realPath, r.mounts.inputDirectory)) {
-		path = realPath
-	}
-	r.mounts.add(path)
-	if usesOrigin {
-		r.mounts.keepLink(path, realPath)
-	}
-	return path, err
+	r.addLibraries(realPath, nil)
+	return err
 }
+
+func (r *resolver) addUsed(path string) { r.hostPaths.add(r.hostPaths.used, path) }
 
 func (r *resolver) addInterpreter(words []string, depth int) error {
 	if depth > maxInterpreterDepth {
@@ -180,7 +151,7 @@ func (r *resolver) addInterpreter(words []string, depth int) error {
 		}
 		path, err := r.findExecutable(name)
 		if err == nil {
-			_, err = r.addExecutable(path, depth)
+			err = r.addExecutable(path, depth)
 		}
 		if err != nil {
 			return fmt.Errorf("interpreter %q: %w", name, err)

@@ -178,7 +178,12 @@ func validateGuestStrings(spec *gangpb.JobSpec) error {
 			return fmt.Errorf("path entry %q is not an absolute path", entry.GetPath())
 		}
 	}
-	for _, mount := range slices.Concat(spec.GetMounts(), spec.GetCopiedFiles()) {
+	for _, name := range slices.Concat(spec.GetUsedPaths(), spec.GetNamedPaths(), spec.GetSecretPaths(), []string{cmp.Or(spec.GetHomeDirectory(), "/")}) {
+		if !path.IsAbs(name) || containsNUL(name) {
+			return fmt.Errorf("host path %q is not an absolute path", name)
+		}
+	}
+	for _, mount := range spec.GetMounts() {
 		if !path.IsAbs(mount) || containsNUL(mount) {
 			return fmt.Errorf("mount %q is not an absolute path", mount)
 		}

@@ -66,7 +66,7 @@ func abbreviateSpecs(views []*gangpb.Job) {
 			program.RankCount += listed.GetRankCount()
 		}
 		program.Arguments = []string{program.GetPath(), "..."}
-		spec.PathEntries, spec.FileDirectories, spec.DataDirectories, spec.CopiedFiles, spec.ReplacedLinks = nil, nil, nil, nil, nil
+		spec.PathEntries, spec.DataDirectories, spec.UsedPaths, spec.NamedPaths, spec.SecretPaths = nil, nil, nil, nil, nil
 		spec.Programs, spec.Mounts, spec.Roots, spec.After, spec.OutputIdentities = []*gangpb.Program{program}, nil, nil, nil, nil
 		spec.WorkingDirectory, spec.OutputDirectory = truncateText(spec.GetWorkingDirectory(), maxReasonLength), truncateText(spec.GetOutputDirectory(), maxReasonLength)
 		view.Spec = spec

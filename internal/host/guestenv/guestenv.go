@@ -2,6 +2,7 @@
 package guestenv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,21 +24,23 @@ const (
 )
 
 // BuildSandboxConfig returns the part of a sandbox's configuration that every job has: its owner,
-// its read-only mounts, and the host directory source mounted writable as its working directory.
+// its view of the host, and the host directory source mounted writable as its working directory.
 func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (sandbox.Config, error) {
 	hiddenPaths = slices.Concat(hiddenPaths, nodepaths.List())
 	config := sandbox.Config{
 		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
 		WorkingDirectory: job.Spec.WorkingDirectory,
 		HiddenPaths:      hiddenPaths,
-		HomeDirectory:    getVariable(job.Spec.Environment, "HOME"),
+		HomeDirectory:    GetHomeDirectory(job.Spec),
 		UserEntry:        findNameEntry("passwd", job.Owner.GetUid()), GroupEntry: findNameEntry("group", job.Owner.GetGid()),
 		SupplementaryGIDs: listSupplementaryGroups(job.Owner.GetUid()),
-		CopiedFiles:       job.Spec.CopiedFiles,
+		NamedPaths:        slices.Concat(job.Spec.UsedPaths, job.Spec.NamedPaths),
 		AwaitsStreams:     true,
 		TemporaryBytes:    job.Spec.MemoryBytesPerRank,
 		Mounts:            listRootMounts(job.Spec, source),
 	}
+	config.ListHiddenPaths = listNodePaths
+	config.SecretPaths = slices.Concat(job.Spec.SecretPaths, listHomeSecrets(config.HomeDirectory, config.UserEntry))
 	for _, entry := range job.Spec.PathEntries {
 		config.PathEntries = append(config.PathEntries, sandbox.PathEntry{Path: entry.GetPath(), SymlinkTarget: entry.GetSymlinkTarget()})
 	}
@@ -52,28 +55,14 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		if slices.ContainsFunc(hiddenPaths, func(hidden string) bool { return pathname.IsWithin(resolved, hidden) }) {
 			return config, fmt.Errorf("mount %s: it holds the cluster's own data: %w", path, fs.ErrPermission)
 		}
-		if directory := findFileDirectory(job.Spec, path); directory != "" {
-			if realDirectory, err := filepath.EvalSymlinks(directory); err == nil && pathname.IsWithin(resolved, realDirectory) {
-				continue
-			}
-			path = resolved // On this host it is a link that leads out of directory.
-		}
-		if filepath.Clean(path) != filepath.Clean(job.Spec.WorkingDirectory) && !isInRoot(job.Spec, resolved) {
-			// A guest has no capabilities, but root may name any path, such as one in a user's home under sudo.
-			config.Mounts = append(config.Mounts, sandbox.Mount{Source: resolved, Target: path, AsGuest: config.UID != 0})
-		}
+		config.MountedPaths, config.NamedPaths = append(config.MountedPaths, resolved), append(config.NamedPaths, filepath.Clean(path))
 	}
 	return config, nil
 }
 
-// findFileDirectory returns the mounted directory that provides path, or "".
-func findFileDirectory(spec *gangpb.JobSpec, path string) string {
-	for _, directory := range spec.FileDirectories {
-		if strings.HasPrefix(path, directory+"/") {
-			return directory
-		}
-	}
-	return ""
+// GetHomeDirectory returns the guest path of the job's home directory.
+func GetHomeDirectory(spec *gangpb.JobSpec) string {
+	return cmp.Or(spec.HomeDirectory, getVariable(spec.Environment, "HOME"))
 }
 
 // MergeEnvironment returns the user's NAME=VALUE entries and the defaults that they do not replace.

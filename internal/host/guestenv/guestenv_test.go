@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,16 +31,20 @@ func newJob(uid uint32, workingDirectory string, mounts ...string) *gangpb.Job {
 	return &gangpb.Job{Owner: &gangpb.Owner{Uid: uid, Gid: uid}, Spec: &gangpb.JobSpec{WorkingDirectory: workingDirectory, Mounts: mounts}}
 }
 
-func TestMountsAreReadOnlyAndOpenedAsTheOwner(t *testing.T) {
+func TestMountsAreResolvedAndLeftToTheOwnersPermissions(t *testing.T) {
 	root := createTree(t)
-	for _, uid := range []uint32{0, 1000} {
-		config, err := BuildSandboxConfig(newJob(uid, root+"/data-set", root+"/alias", root+"/data-set/"), "/source", nil)
-		expected := []sandbox.Mount{
-			{Source: "/source", Target: root + "/data-set", Writable: true},
-			{Source: root + "/data/store", Target: root + "/alias", AsGuest: uid != 0},
-		}
-		if difference := cmp.Diff(expected, config.Mounts); err != nil || difference != "" {
-			t.Errorf("UID %d: error %v; mounts differ (-expected +actual):\n%s", uid, err, difference)
+	config, err := BuildSandboxConfig(newJob(1000, root+"/data-set", root+"/alias"), "/source", nil)
+	expected := []sandbox.Mount{{Source: "/source", Target: root + "/data-set", Writable: true}}
+	if difference := cmp.Diff(expected, config.Mounts) + cmp.Diff([]string{root + "/data/store"}, config.MountedPaths); err != nil || difference != "" {
+		t.Errorf("error %v; mounts differ (-expected +actual):\n%s", err, difference)
+	}
+}
+
+func TestSecretsOfTheJobsAndTheOwnersHomeAreListed(t *testing.T) {
+	paths := listHomeSecrets("/scratch/home", "ada:x:1:1::/home/ada:/bin/sh")
+	for _, expected := range []string{"/scratch/home/.ssh", "/home/ada/.config/gang", "/home/ada/.gnupg", "/root/.aws"} {
+		if !slices.Contains(paths, expected) {
+			t.Errorf("the secret paths are %q, expected them to include %s", paths, expected)
 		}
 	}
 }

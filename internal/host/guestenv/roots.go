@@ -2,10 +2,8 @@ package guestenv
 
 import (
 	"path/filepath"
-	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 )
@@ -17,9 +15,4 @@ func listRootMounts(spec *gangpb.JobSpec, source string) []sandbox.Mount {
 		mounts = append(mounts, sandbox.Mount{Source: source, Subpath: filepath.Join(dirformat.RootsDirectory, root.Path), Target: root.Path, Writable: true})
 	}
 	return mounts
-}
-
-// isInRoot reports whether a mount at truePath would cover a part of a root with the host's version.
-func isInRoot(spec *gangpb.JobSpec, truePath string) bool {
-	return slices.ContainsFunc(spec.Roots, func(root *gangpb.Root) bool { return pathname.IsWithin(truePath, root.Path) })
 }

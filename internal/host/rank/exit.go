@@ -23,6 +23,10 @@ func (r *Rank) waitForExit(machine *vm.VM) {
 		return
 	}
 	r.endpoint.MarkExited()
+	if exit != nil && r.checkLostMount(machine.GetLeftovers().LostMount) != nil {
+		r.recordExit(nil)
+		return
+	}
 	var err error
 	for _, m := range r.members {
 		if err == nil {

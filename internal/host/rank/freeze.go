@@ -3,7 +3,10 @@ package rank
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 )
 
@@ -19,7 +22,7 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	if err == nil {
 		r.frozen = frozen
 		r.lendCPUs()
-		return nil
+		return r.checkLostMount(machine.FindLostMount())
 	}
 	r.endpoint.EndFreeze()
 	r.reportFreeze(false)
@@ -30,6 +33,16 @@ func (r *Rank) Freeze(ctx context.Context) error {
 		return r.countUnsupportedState(err, 2)
 	}
 	return r.classifyCaptureError(err)
+}
+
+// checkLostMount restarts the job unless path is empty. The guest may have missed its files there, so its state must not be saved.
+func (r *Rank) checkLostMount(path string) error {
+	if path == "" {
+		return nil
+	}
+	err := fmt.Errorf("%s was renamed or removed on the host, which detached the job's version", path)
+	r.group.reportBroken(err)
+	return stepfailure.New(workerpb.Broken, err)
 }
 
 // Resume implements worker.Rank.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -172,8 +173,7 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 		JobDirectory:      jobDirectory,
 		ResolveJobFiles:   r.resolveJobFiles,
 		MissingMounts:     missingMounts,
-		DataDirectories:   job.Spec.DataDirectories,
-		FileDirectories:   job.Spec.FileDirectories,
+		UsedHostPaths:     slices.Concat(job.Spec.UsedPaths, config.MountedPaths),
 		NamedHostPaths:    job.Spec.Mounts,
 		VolatilePaths:     volatilePaths,
 		HasJobLocks:       r.mount.HasLocks,
@@ -198,21 +198,20 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	return err
 }
 
-// removeMissingMounts returns job without the mounts that this host lacks, and those mounts.
-func removeMissingMounts(job *gangpb.Job) (*gangpb.Job, []string) {
-	var present, missing []string
-	for _, path := range job.Spec.Mounts {
-		if _, err := os.Stat(path); os.IsNotExist(err) {
-			missing = append(missing, path)
-		} else {
-			present = append(present, path)
+// removeMissingMounts returns job without the mounts that this host lacks, and those of them that are directories.
+func removeMissingMounts(job *gangpb.Job) (_ *gangpb.Job, missingDirectories []string) {
+	present := slices.DeleteFunc(slices.Clone(job.Spec.Mounts), func(path string) bool {
+		_, err := os.Stat(path)
+		if os.IsNotExist(err) && slices.Contains(job.Spec.DataDirectories, path) {
+			missingDirectories = append(missingDirectories, path)
 		}
-	}
-	if len(missing) > 0 {
+		return os.IsNotExist(err)
+	})
+	if len(present) < len(job.Spec.Mounts) {
 		job = proto.CloneOf(job)
 		job.Spec.Mounts = present
 	}
-	return job, missing
+	return job, missingDirectories
 }
 
 func (r *Rank) getMachine() *vm.VM {

@@ -79,7 +79,7 @@ func (c *fileCapture) describeFile(ctx context.Context, reference fileReference)
 		return &vmpb.File{Kind: vmpb.File_KIND_HOST, Path: []byte(file.path), Inode: file.ID}, nil
 	}
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
-	class, mountPoint := c.vm.paths.classify(path)
+	class, mountPoint := c.classifyFile(reference)
 	isPipe := reference.mode&unix.S_IFMT == unix.S_IFIFO
 	switch {
 	case isPipe && class == classJob:
@@ -174,7 +174,7 @@ func (c *fileCapture) describeMappedFile(ctx context.Context, pid int, mapping p
 	if strings.HasPrefix(path, "[anon_shmem:") {
 		path = "/dev/zero" + deletedSuffix
 	}
-	return c.describeFile(ctx, fileReference{path: path, key: key, procPath: procPath})
+	return c.describeFile(ctx, c.correctHomeKey(fileReference{path: path, key: key, procPath: procPath}))
 }
 
 // addTemporaryDirectories saves the temporary directories, without what is mounted below them.
@@ -209,7 +209,7 @@ func (c *fileCapture) addTree(ctx context.Context, file handle, path string) err
 	if state.Inodes[index].Mode&unix.S_IFMT != unix.S_IFDIR {
 		return nil
 	}
-	names, err := listNames(file.getProcPath())
+	names, err := c.listOwnNames(file, path)
 	if err != nil {
 		return err
 	}

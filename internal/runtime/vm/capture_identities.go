@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,8 +16,6 @@ import (
 
 // maxUnreadDirectoryBytes is the st_size above which a host directory is listed only if it is being read.
 const maxUnreadDirectoryBytes = 64 << 10
-
-var mountPointDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
 // identityState is what a VM keeps between snapshots for package fileview. captureMu guards it.
 type identityState struct {
@@ -60,13 +57,13 @@ func (c *capture) describePaths(paths []string) []*vmpb.PathIdentity {
 	return described
 }
 
-// listMountPoints omits the mounts that hide or protect parts of /proc.
-func listMountPoints(pid int) ([]string, error) {
-	text, err := procfs.ReadFile(pid, "mountinfo")
+// listMountPoints omits the host's own mounts below the root directory's entries, whose servers may be stalled.
+func (vm *VM) listMountPoints() ([]string, error) {
+	mounts, err := procfs.ReadMounts(vm.pid)
 	var paths []string
-	for line := range strings.Lines(text) {
-		if fields := strings.Split(line, " "); len(fields) > 4 && !strings.HasPrefix(fields[4], "/proc/") {
-			paths = append(paths, mountPointDecoder.Replace(fields[4]))
+	for _, mount := range mounts {
+		if _, isConfigured := vm.paths[mount.Path]; isConfigured || filepath.Dir(mount.Path) == "/" || filepath.Dir(mount.Path) == "/dev" || filepath.Dir(mount.Path) == "/etc" {
+			paths = append(paths, mount.Path)
 		}
 	}
 	return paths, err
@@ -76,7 +73,7 @@ func listMountPoints(pid int) ([]string, error) {
 func (c *capture) captureIdentities() error {
 	state, identities := c.snapshot.state, &c.vm.identities
 	if identities.mountPoints == nil {
-		paths, err := listMountPoints(c.vm.pid)
+		paths, err := c.vm.listMountPoints()
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ const (
 
 // addFingerprint describes an open host file that is too large for a copy, or is being modified.
 func (c *fileCapture) addFingerprint(reference fileReference, saved *vmpb.File) error {
-	class, _ := c.vm.paths.classify(reference.path)
+	class, _ := c.classifyFile(reference)
 	if class != classHost || saved.GetKind() != vmpb.File_KIND_HOST || saved.Inode != 0 ||
 		reference.isPathOnly || reference.mode&unix.S_IFMT != unix.S_IFREG {
 		return nil

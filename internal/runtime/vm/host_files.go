@@ -55,7 +55,7 @@ func (c *fileCapture) findHostFile(ctx context.Context, reference fileReference)
 	path, isDeleted := strings.CutSuffix(reference.path, deletedSuffix)
 	key := hostFileKey{reference.key, path}
 	file, isKnown := c.vm.hostFiles[key]
-	switch class, mountPoint := c.vm.paths.classify(path); {
+	switch class, mountPoint := c.classifyFile(reference); {
 	case c.snapshot.hostFiles[key].File != nil:
 		return c.snapshot.hostFiles[key], nil
 	case file.File != nil && file.IsIntact():

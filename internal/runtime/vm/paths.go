@@ -29,10 +29,14 @@ const (
 // pathClassifier maps mount points to their classes.
 type pathClassifier map[string]pathClass
 
-func newPathClassifier(config Config) pathClassifier {
+// newPathClassifier takes the result of Sandbox.ListHostPaths.
+func newPathClassifier(config Config, hostPaths []string) pathClassifier {
 	classes := pathClassifier{"/proc": classProc, "/sys": classVolatile}
 	for _, path := range config.Sandbox.ListTemporaryDirectories() {
 		classes[path] = classTemporary
+	}
+	for _, path := range hostPaths {
+		classes[path] = classHost
 	}
 	for _, mount := range config.Sandbox.Mounts {
 		if classes[filepath.Clean(mount.Target)] = classHost; mount.Writable {

@@ -199,6 +199,9 @@ func (r *Restoration) Load(ctx context.Context, image sparse.Reader, changed []s
 		if err := r.unloadFiles(); err != nil {
 			return err
 		}
+		if err := r.uncoverSavedFiles(ctx, state); err != nil {
+			return err
+		}
 		r.state = state
 		barrier, err := newForkBarrier()
 		if err != nil {
@@ -269,6 +272,9 @@ func (r *Restoration) listLiveRestorers() []*restorer {
 func (r *Restoration) verifyHost(ctx context.Context, state *vmpb.State) error {
 	if state.CpuClass != GetCPUClass() {
 		return fmt.Errorf("CPU class %s, expected %s: %w", GetCPUClass(), state.CpuClass, ErrIncompatibleHost)
+	}
+	if err := r.vm.verifyHostPaths(state); err != nil {
+		return err
 	}
 	if err := r.verifyFingerprints(ctx, state); err != nil {
 		return err

@@ -115,7 +115,7 @@ func (r *fileRestore) createEmptyFiles() error {
 	if err != nil {
 		return fmt.Errorf("find the order of directory entries: %w", err)
 	}
-	if err := r.createUnixSockets(); err != nil {
+	if err := errors.Join(r.removeHostEntries(), r.createUnixSockets()); err != nil {
 		return err
 	}
 	for _, link := range links {
@@ -164,6 +164,9 @@ func (r *fileRestore) createRemovedDirectories() (err error) {
 }
 
 func (r *fileRestore) createLink(path string, index uint32) error {
+	if err := removeReplacedEntry(path, r.state.Inodes[index]); err != nil {
+		return err
+	}
 	if first, found := r.paths[index]; found {
 		return unix.Link(first, path)
 	}
@@ -194,7 +197,10 @@ func createUnnamedInode(inode *vmpb.Inode) (handle, error) {
 	switch kind := inode.Mode & unix.S_IFMT; {
 	case len(inode.Directory) > 0 && kind == unix.S_IFREG:
 		file, err := unix.Open(string(inode.Directory), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o700)
-		return handle(file), err
+		if !errors.Is(err, unix.EOPNOTSUPP) { // An overlay before Linux 6.10.
+			return handle(file), err
+		}
+		fallthrough
 	case len(inode.Directory) > 0:
 		path := fmt.Sprintf("%s/.deleted-%s", inode.Directory, rand.Text())
 		if err := createInode(path, inode); err != nil {

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
@@ -52,11 +49,6 @@ func (p *hostFileProbe) verify(ctx context.Context) error {
 
 // resolveHostFiles fetches a substitute for each file of state that this host lacks.
 func (r *Restoration) resolveHostFiles(ctx context.Context, state *vmpb.State) error {
-	for _, target := range r.vm.config.MissingMounts {
-		if r.vm.config.needsMount(state, target) {
-			return fmt.Errorf("mount %s: %w: %w", target, os.ErrNotExist, ErrIncompatibleHost)
-		}
-	}
 	isDenied, isExecuteOnly, err := r.probeHostAccess(state)
 	if err != nil {
 		return err
@@ -77,30 +69,6 @@ func (r *Restoration) resolveHostFiles(ctx context.Context, state *vmpb.State) e
 		}
 	}
 	return nil
-}
-
-// needsMount reports whether state cannot be restored without the mount at target.
-func (c *Config) needsMount(state *vmpb.State, target string) bool {
-	if slices.Contains(c.DataDirectories, target) {
-		return true
-	}
-	for _, directory := range c.FileDirectories {
-		// A named file without an identity was already gone for the saved VM, or is verified as one of state.HostFiles.
-		isTarget := func(saved *vmpb.PathIdentity) bool { return string(saved.Path) == target }
-		if target == directory || strings.HasPrefix(target, directory+"/") && !slices.ContainsFunc(state.PathIdentities, isTarget) {
-			return false
-		}
-	}
-	return !canOmitMount(state, filepath.Clean(target))
-}
-
-// canOmitMount reports whether state has a copy of a file of the mount at target. The guest may yet
-// need other libraries of a directory, so only a restart, which would otherwise fail, accepts one.
-func canOmitMount(state *vmpb.State, target string) bool {
-	return slices.ContainsFunc(state.HostFiles, func(file *vmpb.HostFile) bool {
-		path := string(file.Path)
-		return file.HasCopy && (path == target || !state.IsPrecopy && strings.HasPrefix(path, target+"/"))
-	})
 }
 
 // registerHostFiles verifies that no file was replaced while the restorers opened it by path. It tells

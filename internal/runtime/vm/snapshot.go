@@ -19,6 +19,7 @@ import (
 // Snapshot is the captured state of a VM. Call WriteTo, and then Accept or Discard, before the
 // next snapshot of its series is taken.
 type Snapshot struct {
+	vm     *VM
 	state  *vmpb.State
 	pages  []*memory.Snapshot
 	chunks []fileChunk
@@ -64,6 +65,7 @@ func (s *Snapshot) WriteTo(ctx context.Context, writer sparse.Writer) error {
 	if s.state.HostFiles, err = s.describeHostFiles(ctx); err != nil {
 		return err
 	}
+	s.state.HostPaths = s.vm.describeHostPaths(s.state.HostFiles)
 	return writeState(ctx, writer, s.state)
 }
 
@@ -159,6 +161,7 @@ func (vm *VM) startCapture(writer sparse.Writer, isPrecopy bool) (*capture, erro
 		return nil, err
 	}
 	snapshot := &Snapshot{
+		vm:    vm,
 		state: &vmpb.State{CpuClass: GetCPUClass(), Vdso: vdso, IsPrecopy: isPrecopy}, hostFiles: hostFileTable{},
 		hostIdentities:     map[uint64]*vmpb.FileIdentity{},
 		fingerprintDigests: map[*vmpb.Fingerprint]hostfile.PrefixDigest{},

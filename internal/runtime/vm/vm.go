@@ -89,11 +89,10 @@ type Config struct {
 	StatLogPath string
 	// FreedRanges, if set, gets every madvise call that the seccomp listener receives.
 	FreedRanges *FreedRanges
-	// MissingMounts are the targets of mounts that the saved VM had and this host lacks. A restore
-	// accepts those of whose files it has copies, unless they are in DataDirectories.
-	MissingMounts, DataDirectories []string
-	// FileDirectories are mounted only for the NamedHostPaths in them, and are needed only if one of those is.
-	FileDirectories []string
+	// UsedHostPaths are paths that the host of a restore must not lack. See host_paths.go.
+	UsedHostPaths []string
+	// MissingMounts are directories that the job requires and this host lacks. A restore refuses them.
+	MissingMounts []string
 	// NamedHostPaths keep their identities like mount points, even if no snapshot finds them in use.
 	NamedHostPaths []string
 	// BeginFreeze and EndFreeze, if set, bracket the brief freeze that Precopy makes. They let the
@@ -146,7 +145,8 @@ type VM struct {
 	// migrationSeries is that of checkpoints until ForkBase.
 	migrationSeries memory.Series
 
-	identities identityState
+	identities      identityState
+	hostPathTracker hostPathTracker
 	// isStopRequested says that the caller has stopped the guest, and so will also continue a restored copy.
 	isStopRequested atomic.Bool
 
@@ -189,7 +189,7 @@ func newVM(config Config, box *sandbox.Sandbox) *VM {
 	config.Watchdog.AddSandbox(box.GetInitPID())
 	vm := &VM{
 		tracer: ptrace.NewTracer(),
-		config: config, sandbox: box, paths: newPathClassifier(config).addJobRoots(config), exited: make(chan struct{}),
+		config: config, sandbox: box, paths: newPathClassifier(config, box.ListHostPaths()).addJobRoots(config), exited: make(chan struct{}),
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}

@@ -19,6 +19,11 @@ import (
 // ExportChanges writes the differences between image and the job's input to w, for ApplyChanges.
 // Sockets are left out. The inputs at restoredInputs are included even if they are unchanged.
 func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restoredInputs ...[]byte) error {
+	return ExportChangesWith(ctx, image, Additions{}, w, restoredInputs...)
+}
+
+// ExportChangesWith is ExportChanges for the job directory with additions.
+func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Additions, w io.Writer, restoredInputs ...[]byte) error {
 	current, _, err := readTree(ctx, image)
 	if err != nil {
 		return err
@@ -27,10 +32,16 @@ func ExportChanges(ctx context.Context, image sparse.Reader, w io.Writer, restor
 	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
+	addedContents, warnings := additions.addToTree(current)
 	finder := findChanges(current, manifest, changeOptions{restoredInputs: restoredInputs, isOmitted: current.isCurrentFollower})
+	finder.changes.Warnings = append(finder.changes.Warnings, warnings...)
 	var files []savedFile
 	for _, entry := range finder.changes.ListFiles() {
-		files = append(files, savedFile{image, getFileExtent(finder.files[entry])})
+		file, isAdded := addedContents[finder.files[entry]]
+		if !isAdded {
+			file = savedFile{image, getFileExtent(finder.files[entry])}
+		}
+		files = append(files, file)
 	}
 	prefetcher := newFilePrefetcher(ctx, files)
 	defer prefetcher.close()

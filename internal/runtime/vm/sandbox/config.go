@@ -29,9 +29,6 @@ type Mount struct {
 	Writable       bool
 	// Subpath, if set, selects the path below Source that is mounted. It is resolved without symbolic links, because a job controls that tree.
 	Subpath string
-	// AsGuest must be set if a user chose Source. It is then resolved with the guest's permissions,
-	// not the caller's, and refused if it lies inside a hidden path.
-	AsGuest bool
 }
 
 // PathEntry is a symbolic link, or an empty directory if SymlinkTarget is empty.
@@ -53,20 +50,27 @@ type Config struct {
 	SupplementaryGIDs []uint32
 	// WorkingDirectory is created if no mount provides it. The default is "/".
 	WorkingDirectory string
-	// Mounts are added to the read-only system directories, in any order and at any nesting.
+	// Mounts are added to the host's files, which the guest sees read-only, in any order and at any nesting.
+	// The caller's identity opens them, so no user may choose a Source.
 	Mounts []Mount
-	// PathEntries are created in order, except where something exists or a mount provides the parent.
+	// NamedPaths are canonical host paths that the guest sees, if they exist, even in a temporary directory.
+	// That shows the whole entry of the temporary directory, as a writable mount and HomeDirectory do.
+	NamedPaths []string
+	// MountedPaths are like NamedPaths, but the guest must be able to reach them.
+	MountedPaths []string
+	// PathEntries are created in order, except where something exists or a writable mount provides the parent.
 	PathEntries []PathEntry
-	// CopiedFiles are host files in HomeDirectory, which starts with copies of them.
-	CopiedFiles []string
-	// IsRestored omits both of these from the temporary directories, whose contents a checkpoint has.
+	// IsRestored omits them from the temporary directories, whose contents a checkpoint has.
 	IsRestored bool
-	// HiddenPaths are host paths that stay unreadable below a system directory or a Mount. So do the
-	// UNIX sockets that exist at the start. A Mount without AsGuest whose Source names a path inside
-	// a hidden one is allowed, but not one that gets there by a symlink.
+	// HiddenPaths are host paths that stay unreadable. So do the UNIX sockets that exist at the start.
+	// A Mount whose Source names a path inside a hidden one is allowed, but not one that gets there by a symlink.
 	HiddenPaths []string
-	// HomeDirectory, unless it is empty or a mount provides it, is one more temporary directory. The
-	// files in it that are not hidden are copied to the working directory at the end.
+	// ListHiddenPaths, if set, is called at intervals. The paths that it adds to HiddenPaths are hidden from then on.
+	ListHiddenPaths func() []string
+	// SecretPaths are hidden too, except for the MountedPaths in them.
+	SecretPaths []string
+	// HomeDirectory, unless it is empty or a mount provides it, is one more temporary directory, which shows
+	// the host's files (see home.go). The guest's own that are not hidden are copied to the working directory at the end.
 	HomeDirectory string
 	// UserEntry and GroupEntry are lines for /etc/passwd and /etc/group, used if those lack UID and GID.
 	UserEntry, GroupEntry string
@@ -141,7 +145,7 @@ func (c *Config) validate() error {
 	if c.Address.IsValid() && !c.Address.Is4() {
 		return fmt.Errorf("address %s is not an IPv4 address", c.Address)
 	}
-	paths := slices.Concat(c.HiddenPaths, c.CopiedFiles)
+	paths := slices.Concat(c.HiddenPaths, c.SecretPaths, c.NamedPaths, c.MountedPaths)
 	for _, entry := range c.PathEntries {
 		paths = append(paths, entry.Path)
 	}

@@ -39,12 +39,11 @@ func listHostSockets() ([]string, error) {
 	return hostSockets.paths, nil
 }
 
-// resolveSocketPaths returns the canonical form of the paths that exist, and those that time out unchanged.
+// resolveSocketPaths returns the canonical form of the paths that exist. It omits those that time out.
 func resolveSocketPaths(paths []string) (resolvedPaths []string) {
 	results := map[string]chan string{}
 	for _, path := range paths {
 		if _, isStalled := hostSockets.pending.LoadOrStore(path, true); isStalled {
-			resolvedPaths = append(resolvedPaths, path)
 			continue
 		}
 		result := make(chan string, 1)
@@ -59,13 +58,13 @@ func resolveSocketPaths(paths []string) (resolvedPaths []string) {
 		}()
 	}
 	deadline := time.Now().Add(socketResolutionTimeout)
-	for path, result := range results {
+	for _, result := range results {
 		select {
-		case path = <-result:
+		case path := <-result:
+			if path != "" {
+				resolvedPaths = append(resolvedPaths, path)
+			}
 		case <-time.After(max(time.Millisecond, time.Until(deadline))):
-		}
-		if path != "" {
-			resolvedPaths = append(resolvedPaths, path)
 		}
 	}
 	return resolvedPaths

@@ -16,7 +16,7 @@ import (
 
 // initCapabilities are the capabilities of the init in the sandbox's user namespace.
 var initCapabilities = []uintptr{
-	unix.CAP_CHECKPOINT_RESTORE, unix.CAP_DAC_READ_SEARCH, unix.CAP_KILL, unix.CAP_NET_ADMIN,
+	unix.CAP_CHECKPOINT_RESTORE, unix.CAP_CHOWN, unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH, unix.CAP_FOWNER, unix.CAP_KILL, unix.CAP_NET_ADMIN,
 	unix.CAP_SETGID, unix.CAP_SETPCAP, unix.CAP_SETUID, unix.CAP_SYS_ADMIN, unix.CAP_SYS_PTRACE,
 	unix.CAP_SYS_RESOURCE, unix.CAP_SYS_TIME,
 }

@@ -21,8 +21,8 @@ const (
 	initName          = "gang-sandbox-init"
 	controlDescriptor = 3
 	// spareThreadCount exceeds the threads that the init can occupy besides the main thread: two for
-	// os/signal, the receiver, the sender, the network poller and one that looks for work.
-	spareThreadCount = 8
+	// os/signal, the receiver, the sender, two that maintain the mounts, the network poller and one that looks for work.
+	spareThreadCount = 10
 )
 
 // initEnvironment keeps the Go runtime of the init small and free of signals.
@@ -53,6 +53,7 @@ type initProcess struct {
 	workingDirectory string
 	clocks           *timeNamespaces
 	ending           ending
+	view             *view
 	// isMember holds the guest PIDs whose exits are still to be reported.
 	isMember map[int]bool
 }
@@ -78,7 +79,11 @@ func runInit() error {
 		case received := <-requests:
 			attached, err := process.handleRequest(received)
 			closeFiles(received.files)
-			if err := process.sendReply(newReply(err), attached); err != nil {
+			message := newReply(err)
+			if received.Setup != nil && err == nil {
+				process.view.addToReply(&message, &attached)
+			}
+			if err := process.sendReply(message, attached); err != nil {
 				return err
 			}
 		case <-childExits:
@@ -121,7 +126,7 @@ func (p *initProcess) sendReply(message reply, attached attachments) error {
 func (p *initProcess) handleRequest(received receivedRequest) (attachments, error) {
 	switch {
 	case received.Setup != nil:
-		files, err := p.setUp(received.Setup)
+		files, err := p.setUp(received.Setup, received.files)
 		return attachments{files: files}, err
 	case received.Spawn != nil:
 		if err := p.spawn(received.Spawn, received.files); err != nil {
@@ -131,6 +136,8 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 	case received.Watch != nil:
 		p.ending.isRestoring = false
 		return attachments{}, p.watchMembers(received.Watch.Indexes)
+	case received.View != nil:
+		return attachments{}, p.view.handleRequest(received.View, received.files)
 	case received.Freeze != nil:
 		p.ending.handleFreezeReport(received.Freeze.IsFrozen)
 		return attachments{}, nil
@@ -145,8 +152,8 @@ func (p *initProcess) handleRequest(received receivedRequest) (attachments, erro
 	}
 }
 
-// setUp configures the namespaces and returns the seccomp listener, if there is one.
-func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
+// setUp configures the namespaces and returns the seccomp listener, if there is one. homeMounts is the result of cloneHomeMount.
+func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.File, error) {
 	config := &setup.Config
 	p.workingDirectory = config.WorkingDirectory
 	p.ending = ending{hasOpenStreams: config.AwaitsStreams, config: *config, terminationTimes: map[int]time.Time{}}
@@ -167,14 +174,15 @@ func (p *initProcess) setUp(setup *setupRequest) ([]*os.File, error) {
 	if err := restrictNamespaces(config.MainPID); err != nil {
 		return nil, err
 	}
-	sources, err := openSourcesAndAssumeIdentity(setup)
+	sources, err := openSourcesAndAssumeIdentity(setup, homeMounts)
 	if err != nil {
 		return nil, err
 	}
-	if err := buildRoot(config, sources); err != nil {
+	if p.view, err = buildRoot(sources); err != nil {
 		return nil, err
 	}
-	if err := forbidPrivilegeGain(); err != nil {
+	p.ending.homeLayer = p.view.homeLayer
+	if err := errors.Join(p.view.startWatching(), forbidPrivilegeGain(), restrictWrites(config)); err != nil {
 		return nil, err
 	}
 	if err := ignoreSignals(); err != nil {

@@ -26,6 +26,8 @@ type Leftovers struct {
 	// SavedFiles were in the home directory, and have been copied below SavedDirectory in the working directory.
 	SavedFiles     Sample
 	SavedDirectory string
+	// LostMount is the last result of Sandbox.FindLostMount.
+	LostMount string
 	// Failure, unless it is empty, is a predicate that says why the guest failed, whatever its status.
 	Failure string
 }

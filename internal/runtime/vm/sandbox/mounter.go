@@ -18,6 +18,10 @@ type mounter struct {
 	// writable until seal is called.
 	scaffolds            []int
 	temporaryDirectories []string
+	// writableTargets are those of Config.Mounts, whose contents the mounter must not replace.
+	writableTargets []string
+	// covers maps each host path that is hidden or replaced to the guest path that can cover it again.
+	covers map[string]string
 }
 
 // enterEmptyRoot replaces the root directory by an empty one, and releases all host mounts.
@@ -132,12 +136,14 @@ func (m *mounter) hide(paths ...string) error {
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		switch {
-		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission):
+		case isUnreachable(err):
 			continue
 		case err == nil && info.IsDir():
-			err = m.coverDirectory(path)
+			m.covers[path], err = emptyDirectoryPath, m.coverDirectory(path)
+		case err == nil && !info.Mode().IsRegular():
+			err = m.bind(emptyFilePath, path) // What replaces a socket or a named pipe may be data.
 		case err == nil:
-			err = m.bind(emptyFilePath, path)
+			m.covers[path], err = emptyFilePath, m.bind(emptyFilePath, path)
 		}
 		if err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
@@ -146,23 +152,52 @@ func (m *mounter) hide(paths ...string) error {
 	return nil
 }
 
-// createPath creates a directory or an empty file with its parents, unless it exists.
+// createPath creates a directory or an empty file with its parents, unless it exists. Afterwards the
+// guest can reach it, and without a symbolic link, because a checkpoint identifies files by path.
 func (m *mounter) createPath(path string, isDirectory bool) error {
-	info, err := os.Stat(path)
-	if err == nil && info.IsDir() != isDirectory {
-		return fmt.Errorf("%s exists with mode %s, which is the wrong file type", path, info.Mode())
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if path == "/" {
+		return nil
 	}
 	parent := filepath.Dir(path)
 	if err := m.createPath(parent, true); err != nil {
 		return err
 	}
-	if err := createEntry(path, isDirectory); !errors.Is(err, unix.EROFS) {
+	info, err := os.Lstat(path)
+	isReplaceable := !isWithinAny(parent, m.writableTargets)
+	switch {
+	case err == nil && info.Mode().Type() == fs.ModeSymlink && isReplaceable:
+		return m.replaceSymlink(path, isDirectory)
+	case err == nil && (info.IsDir() != isDirectory || info.Mode().Type() == fs.ModeSymlink):
+		return fmt.Errorf("%s exists with mode %s, which is the wrong file type", path, info.Mode())
+	case errors.Is(err, fs.ErrPermission) && isReplaceable:
+		if err := m.coverDirectory(parent); err != nil {
+			return err
+		}
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	if err := m.replaceWithScaffold(parent); err != nil {
+	return m.modifyDirectory(parent, func() error { return createEntry(path, isDirectory) })
+}
+
+// modifyDirectory calls modify, and again on a scaffold if directory is read-only.
+func (m *mounter) modifyDirectory(directory string, modify func() error) error {
+	if err := modify(); !errors.Is(err, unix.EROFS) {
 		return err
+	}
+	if err := m.replaceWithScaffold(directory); err != nil {
+		return err
+	}
+	return modify()
+}
+
+// replaceSymlink replaces a link by a mount of its target, or by an empty entry if that has another type.
+func (m *mounter) replaceSymlink(path string, isDirectory bool) error {
+	target, cloneError := cloneTree(path, path, readOnlyAttributes)
+	if err := m.modifyDirectory(filepath.Dir(path), func() error { return os.Remove(path) }); err != nil {
+		return err
+	}
+	if cloneError == nil && target.isDirectory == isDirectory {
+		return m.attach(target)
 	}
 	return createEntry(path, isDirectory)
 }
@@ -183,21 +218,18 @@ func createEntry(path string, isDirectory bool) error {
 // and mounts each of its entries again.
 func (m *mounter) replaceWithScaffold(directory string) error {
 	entries, err := os.ReadDir(directory)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	var trees []tree
 	symlinks := map[string]string{}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
-		if entry.Type() == fs.ModeSymlink {
-			symlinks[path], err = os.Readlink(path)
-		} else {
-			var cloned tree
-			cloned, err = cloneTree(path, path, writableAttributes) // A clone stays read-only if it was.
+		if target, err := os.Readlink(path); err == nil {
+			symlinks[path] = target
+		} else if cloned, err := cloneTree(path, path, writableAttributes); err == nil { // A clone stays read-only if it was.
 			trees = append(trees, cloned)
-		}
-		if err != nil {
+		} else if !isUnreachable(err) {
 			return err
 		}
 	}

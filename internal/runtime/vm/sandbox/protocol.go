@@ -30,9 +30,17 @@ type request struct {
 	Signal syscall.Signal
 	// GroupID is the process group that gets Signal.
 	GroupID int
+	View    *viewRequest
 	// StreamsClosed reports that no process has the standard output or error open.
 	StreamsClosed bool
 	Freeze        *freezeReport
+}
+
+// viewRequest changes the mounts of a running guest.
+type viewRequest struct {
+	// RemovedPath is a hostMount to detach, and ReplacedPath one to cover with the attached mount.
+	RemovedPath, ReplacedPath string
+	HiddenPaths               []string
 }
 
 type watchRequest struct{ Indexes []int }
@@ -57,12 +65,15 @@ type spawnRequest struct {
 
 // reply answers a request, unless it has MemberExit, or has Exit and is the last message of the init.
 type reply struct {
-	Failure       string
-	CannotExecute bool
-	NotExist      bool
-	Exit          *ExitStatus
-	MemberExit    *memberExit
-	Leftovers     Leftovers
+	// HostMounts and HasHomeOverlay describe the view after a setupRequest. The overlay adds its two files.
+	HostMounts     []hostMount
+	HasHomeOverlay bool
+	Failure        string
+	CannotExecute  bool
+	NotExist       bool
+	Exit           *ExitStatus
+	MemberExit     *memberExit
+	Leftovers      Leftovers
 }
 
 func newReply(err error) reply {

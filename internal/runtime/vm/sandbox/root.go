@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -17,6 +18,8 @@ const (
 	// generatedDirectory holds the files that are mounted over host files.
 	generatedDirectory = "/.sandbox"
 	emptyFilePath      = generatedDirectory + "/empty"
+	emptyDirectoryPath = generatedDirectory + "/empty-directory"
+	hostIDPath         = "/etc/hostid"
 )
 
 var (
@@ -30,35 +33,46 @@ var (
 )
 
 // buildRoot replaces the root directory by the guest's.
-func buildRoot(config *Config, opened *sources) error {
+func buildRoot(opened *sources) (*view, error) {
+	config := opened.config
 	// The kernel creates proc and sysfs only while the host's instances are still mounted.
 	virtualTrees, err := createVirtualFileSystems(config)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m := mounter{temporaryDirectories: config.ListTemporaryDirectories()}
+	m := &mounter{temporaryDirectories: config.ListTemporaryDirectories(), writableTargets: config.listWritableTargets(), covers: map[string]string{}}
+	built := &view{config: config, covers: m.covers}
 	for _, step := range []func() error{
+		// From here on, the init finds the same paths unreachable as the guest.
+		func() error { return setFileCapabilities(0) },
 		m.enterEmptyRoot,
-		func() error { return m.createPath(emptyFilePath, false) },
-		func() error { return m.attach(virtualTrees...) },
+		func() error {
+			return errors.Join(m.createPath(emptyFilePath, false), m.createPath(emptyDirectoryPath, true))
+		},
 		func() error { return m.attach(opened.system...) },
-		func() error { return errors.Join(createSymlinks(opened.symlinks), createSymlinks(deviceSymlinks)) },
-		func() error { return protectProc(&m, config.UID) },
+		func() error { return m.attach(virtualTrees...) },
+		func() error { return createSymlinks(deviceSymlinks) },
+		func() error { return protectProc(m, config.UID) },
 		func() error { return m.hide(hiddenKernelPaths...) },
-		func() error { return generateNameDatabases(&m, config) },
-		func() error { return m.attach(opened.mounts...) },
-		func() error { return m.createPath(cmp.Or(config.WorkingDirectory, "/"), true) },
-		func() error { return createCopiedFiles(opened.copiedFiles) },
-		func() error { return createPathEntries(config) },
+		func() error { return createPathEntries(m, opened.rootSymlinks, false) },
+		func() error { return generateNameDatabases(m, config) },
+		func() error { return built.attachHostTrees(m, opened.temporary) },
+		func() error { return built.mountHome(m, opened) },
+		func() error { return built.attachHostTrees(m, opened.mounts) },
+		func() error { return m.createPath(filepath.Clean(cmp.Or(config.WorkingDirectory, "/")), true) },
+		func() error { return createPathEntries(m, opened.pathEntries, config.IsRestored) },
+		func() error { return m.hide(findNamedPipes(listHostPaths(built.hostMounts), m.writableTargets)...) },
 		m.seal,
+		func() error { return setFileCapabilities(1 << unix.CAP_DAC_READ_SEARCH) },
 	} {
 		if err := step(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return built, nil
 }
 
+// createVirtualFileSystems omits the home directory.
 func createVirtualFileSystems(config *Config) ([]tree, error) {
 	proc, err := createFileSystem("proc", "/proc", writableAttributes|unix.MOUNT_ATTR_NOEXEC, map[string]string{"hidepid": "ptraceable"})
 	if err != nil {
@@ -69,18 +83,22 @@ func createVirtualFileSystems(config *Config) ([]tree, error) {
 		return nil, err
 	}
 	trees := []tree{proc, sys}
-	options := map[string]string{"mode": "1777"}
-	if config.TemporaryBytes > 0 {
-		options["size"] = strconv.FormatUint(config.TemporaryBytes, 10)
-	}
-	for _, path := range config.ListTemporaryDirectories() {
-		temporary, err := createFileSystem("tmpfs", path, writableAttributes, options)
+	for _, path := range standardTemporaryDirectories {
+		temporary, err := createTemporaryFileSystem(config, path)
 		if err != nil {
 			return nil, err
 		}
 		trees = append(trees, temporary)
 	}
 	return trees, nil
+}
+
+func createTemporaryFileSystem(config *Config, target string) (tree, error) {
+	options := map[string]string{"mode": "1777"}
+	if config.TemporaryBytes > 0 {
+		options["size"] = strconv.FormatUint(config.TemporaryBytes, 10)
+	}
+	return createFileSystem("tmpfs", target, writableAttributes, options)
 }
 
 // protectProc makes the system-wide parts of /proc read-only. A guest with UID 0 may own them all,
@@ -123,9 +141,19 @@ func generateNameDatabases(m *mounter, config *Config) error {
 	hosts := fmt.Sprintf("127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n%s %s\n", address, config.Hostname)
 	return errors.Join(
 		replaceFile(m, "/etc/hosts", hosts+config.HostEntries),
+		replaceHostID(m, config.Address),
 		addMissingEntry(m, "/etc/passwd", config.UID, cmp.Or(config.UserEntry, fmt.Sprintf("user%d:x:%[1]d:%d::%s:/bin/sh", config.UID, config.GID, cmp.Or(config.HomeDirectory, "/tmp")))),
 		addMissingEntry(m, "/etc/group", config.GID, cmp.Or(config.GroupEntry, fmt.Sprintf("group%d:x:%[1]d:", config.GID))),
 	)
+}
+
+// replaceHostID makes gethostid return what glibc derives from address on a host without /etc/hostid.
+func replaceHostID(m *mounter, address netip.Addr) error {
+	if _, err := os.Stat(hostIDPath); errors.Is(err, fs.ErrNotExist) || !address.IsValid() {
+		return nil
+	}
+	octets := address.As4()
+	return replaceFile(m, hostIDPath, string([]byte{octets[2], octets[3], octets[0], octets[1]}))
 }
 
 // addMissingEntry adds entry to a database in the format of /etc/passwd if id is not in it, as for
@@ -148,5 +176,6 @@ func replaceFile(m *mounter, path, contents string) error {
 	if err := os.WriteFile(generatedPath, []byte(contents), 0o644); err != nil {
 		return err
 	}
+	m.covers[path] = generatedPath
 	return m.bind(generatedPath, path)
 }

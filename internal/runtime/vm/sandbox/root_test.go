@@ -144,7 +144,7 @@ func FuzzParseSocketPaths(f *testing.F) {
 	})
 }
 
-func TestMountAsGuestHasOnlyTheGuestsAccess(t *testing.T) {
+func TestMountedPathHasOnlyTheGuestsAccess(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
@@ -154,11 +154,11 @@ func TestMountAsGuestHasOnlyTheGuestsAccess(t *testing.T) {
 	config := newConfig(unprivilegedID)
 	config.HiddenPaths = []string{host + "/hidden"}
 	for _, name := range []string{"/private/public", "/hidden"} {
-		config.Mounts = []Mount{{Source: host + name, Target: "/host", AsGuest: true}}
+		config.MountedPaths = []string{host + name}
 		if _, err := Start(t.Context(), config); err == nil || !strings.Contains(err.Error(), "permission denied") {
 			t.Errorf("Start with a mount of %s returned %v, expected a refusal", name, err)
 		}
 	}
-	config.Mounts = []Mount{{Source: host + "/open", Target: "/host", AsGuest: true}}
-	expectOutput(t, config, "cat /host/file", "open/file")
+	config.MountedPaths = []string{host + "/open"}
+	expectOutput(t, config, "cat "+host+"/open/file", "open/file")
 }

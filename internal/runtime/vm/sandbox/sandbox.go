@@ -50,6 +50,7 @@ type Sandbox struct {
 	hasGroups    bool // The init has the guest's supplementary groups, and not the caller's.
 	mainPID      int
 	listener     *os.File
+	view         callerView
 	onMemberExit func(index int, status ExitStatus)
 
 	callMu  sync.Mutex         // Held from a request until its reply.
@@ -123,10 +124,13 @@ func (s *Sandbox) configure(ctx context.Context, config Config) error {
 		return err
 	}
 	setup := setupRequest{Config: config, HostSockets: sockets, DropGroups: s.identity.canSetGroups && !s.hasGroups}
-	received, err := s.call(ctx, request{Setup: &setup}, nil)
+	homeMounts := cloneHomeMount(ctx, &config)
+	received, err := s.call(ctx, request{Setup: &setup}, homeMounts)
+	closeFiles(homeMounts)
 	if err != nil {
 		return err
 	}
+	received.files = s.adoptView(config, received)
 	if config.Attach != nil {
 		if err := config.Attach(s.GetInitPID()); err != nil {
 			closeFiles(received.files)
@@ -164,24 +168,24 @@ func (s *Sandbox) receiveReplies() {
 	close(s.exited)
 }
 
-// call sends a request and returns the attachments of its reply. If ctx ends first, the sandbox is
+// call sends a request and returns its reply. If ctx ends first, the sandbox is
 // killed, because the outcome of the request is unknown. It never waits for s.exited: the caller may
 // be the tracer of a guest process, which must reap it before the init can be reaped.
-func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (attachments, error) {
+func (s *Sandbox) call(ctx context.Context, message request, files []*os.File) (receivedReply, error) {
 	s.callMu.Lock()
 	defer s.callMu.Unlock()
 	if err := ctx.Err(); err != nil {
-		return attachments{}, err
+		return receivedReply{}, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = s.init.Kill() })()
 	if err := s.control.send(message, attachments{files: files}); err != nil {
-		return attachments{}, errors.Join(ctx.Err(), err)
+		return receivedReply{}, errors.Join(ctx.Err(), err)
 	}
 	received, isOpen := <-s.replies
 	if !isOpen {
-		return attachments{}, errors.Join(ctx.Err(), ErrExited)
+		return receivedReply{}, errors.Join(ctx.Err(), ErrExited)
 	}
-	return received.attachments, received.getError()
+	return received, received.getError()
 }
 
 // Run starts the main process, as leader of a new session, and returns its host PID.

@@ -14,14 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
-var (
-	systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/opt"}
-	devices           = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
-	// hostSecrets are hidden in addition to Config.HiddenPaths, because a guest with UID 0 owns them.
-	hostSecrets = []string{"/etc/shadow", "/etc/shadow-", "/etc/gshadow", "/etc/gshadow-", "/etc/ssh", "/etc/ssl/private"}
-)
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
 
 const (
 	writableAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
@@ -32,76 +28,78 @@ const (
 
 // tree is a detached mount with its submounts.
 type tree struct {
-	descriptor  int
-	isDirectory bool
-	target      string
-	hiddenPaths []string // Guest paths below target.
-}
-
-// hiddenPath is a canonical host path that a guest must not reach.
-type hiddenPath struct {
-	path     string
-	isSocket bool
-}
-
-// isStale reports whether another kind of file has replaced a socket, whose path the kernel lists as of its bind.
-func (h hiddenPath) isStale() bool {
-	if !h.isSocket {
-		return false
-	}
-	info, err := os.Lstat(h.path)
-	return err == nil && info.Mode().Type() != fs.ModeSocket
+	descriptor    int
+	isDirectory   bool
+	device, inode uint64 // Of a clone.
+	target        string
+	hiddenPaths   []string // Guest paths below target.
 }
 
 // sources holds what the new root directory needs from the host's.
 type sources struct {
-	system      []tree
-	mounts      []tree // Parents come before their children.
-	copiedFiles []tree
-	symlinks    map[string]string // System directories that are symlinks, by path.
+	config      *Config
+	hostMounts  []procfs.Mount
+	hiddenPaths []hiddenPath
+
+	system       []tree      // The entries of the host's root directory, and the devices.
+	temporary    []tree      // The entries of the host's temporary directories that the guest sees.
+	home         *homeSource // Nil unless the guest has a private home directory and can read the host's.
+	mounts       []tree      // Parents come before their children.
+	rootSymlinks []PathEntry // The links in the host's root directory.
+	pathEntries  []PathEntry // The links in its temporary directories that the guest sees, and Config.PathEntries.
 }
 
 // openSourcesAndAssumeIdentity clones all host mounts that the guest will see. In between, the init
-// changes from the caller's identity to the guest's.
-func openSourcesAndAssumeIdentity(setup *setupRequest) (*sources, error) {
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return nil, fmt.Errorf("make mounts private: %w", err)
+// changes from the caller's identity to the guest's. homeMounts is the result of cloneHomeMount.
+func openSourcesAndAssumeIdentity(setup *setupRequest, homeMounts []*os.File) (s *sources, err error) {
+	if err := configurePropagation(); err != nil {
+		return nil, fmt.Errorf("set the propagation of mounts: %w", err)
 	}
-	hiddenPaths := resolveHiddenPaths(slices.Concat(setup.Config.HiddenPaths, hostSecrets))
-	for _, path := range setup.HostSockets {
-		hiddenPaths = append(hiddenPaths, hiddenPath{path: path, isSocket: true})
-	}
-	opened := &sources{symlinks: map[string]string{}}
-	if err := opened.openSystem(hiddenPaths); err != nil {
+	s = &sources{config: &setup.Config}
+	if s.hostMounts, err = readOwnMounts(); err != nil {
 		return nil, err
 	}
-	ownMounts, err := openMounts(&setup.Config, hiddenPaths, false)
+	for _, path := range setup.HostSockets {
+		s.hiddenPaths = append(s.hiddenPaths, hiddenPath{path: path, isSocket: true})
+	}
+	s.addHiddenPaths()
+	ownMounts, err := s.openOwnMounts()
 	if err != nil {
 		return nil, err
 	}
 	if err := assumeIdentity(setup); err != nil {
 		return nil, err
 	}
-	userMounts, err := openMounts(&setup.Config, hiddenPaths, true)
-	if err != nil {
+	s.addHiddenPaths()
+	// The root directory is last, because the other steps can trigger automounts.
+	if err := errors.Join(s.openNamedPaths(), s.openHome(homeMounts), s.openSystem()); err != nil {
 		return nil, err
 	}
-	if opened.copiedFiles, err = openCopiedFiles(&setup.Config, hiddenPaths); err != nil {
-		return nil, err
-	}
-	opened.mounts = append(userMounts, ownMounts...) // Of two mounts with one target, the later is on top.
-	slices.SortStableFunc(opened.mounts, func(a, b tree) int { return cmp.Compare(len(a.target), len(b.target)) })
-	return opened, nil
+	s.pathEntries = append(s.pathEntries, s.config.PathEntries...)
+	s.mounts = append(s.mounts, ownMounts...) // Of two mounts with one target, the later is on top.
+	slices.SortStableFunc(s.mounts, func(a, b tree) int { return cmp.Compare(len(a.target), len(b.target)) })
+	return s, nil
 }
 
-// openMounts opens the mounts whose AsGuest equals asGuest.
-func openMounts(config *Config, hiddenPaths []hiddenPath, asGuest bool) (trees []tree, err error) {
-	for _, mount := range config.Mounts {
-		if mount.AsGuest != asGuest {
-			continue
-		}
-		isOwn := !asGuest && slices.ContainsFunc(config.HiddenPaths, func(hidden string) bool { return pathname.IsWithin(mount.Source, hidden) })
-		cloned, err := openMount(mount, hiddenPaths, isOwn)
+// configurePropagation lets the host's later mounts appear if Landlock can protect them until the mount watcher does.
+func configurePropagation() error {
+	if getLandlockVersion() < minLandlockVersion {
+		return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+	}
+	// The first call clears MS_UNBINDABLE, which would make the clone of an ancestor fail. Each mount keeps its master.
+	return errors.Join(unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""), unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""))
+}
+
+func readOwnMounts() ([]procfs.Mount, error) {
+	table, err := os.ReadFile("/proc/self/mountinfo")
+	return procfs.ParseMounts(string(table)), err
+}
+
+// openOwnMounts opens Config.Mounts.
+func (s *sources) openOwnMounts() (trees []tree, err error) {
+	for _, mount := range s.config.Mounts {
+		isOwn := isWithinAny(mount.Source, s.config.HiddenPaths)
+		cloned, err := s.openMount(mount, func(hidden hiddenPath) bool { return isOwn || hidden.isMountable })
 		if err != nil {
 			return nil, err
 		}
@@ -110,63 +108,33 @@ func openMounts(config *Config, hiddenPaths []hiddenPath, asGuest bool) (trees [
 	return trees, nil
 }
 
-func (s *sources) openSystem(hiddenPaths []hiddenPath) error {
-	for _, path := range systemDirectories {
-		if target, err := os.Readlink(path); err == nil && pathname.IsWithin(filepath.Join("/", target), "/usr") {
-			s.symlinks[path] = target
-			continue
-		}
-		cloned, err := openMount(Mount{Source: path, Target: path}, hiddenPaths, false)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		s.system = append(s.system, cloned)
-	}
-	for _, path := range devices {
-		cloned, err := cloneTree(path, path, deviceAttributes)
-		if err != nil {
-			return err
-		}
-		s.system = append(s.system, cloned)
-	}
-	return nil
+// openHostPath clones path, read-only, for the same path in the guest.
+func (s *sources) openHostPath(path string) (tree, error) {
+	return s.openMount(Mount{Source: path, Target: path}, func(hiddenPath) bool { return false })
 }
 
-// resolveHiddenPaths returns the canonical form of those paths that the init can reach.
-func resolveHiddenPaths(paths []string) []hiddenPath {
-	var resolvedPaths []hiddenPath
-	for _, path := range paths {
-		if resolved, err := filepath.EvalSymlinks(path); err == nil {
-			resolvedPaths = append(resolvedPaths, hiddenPath{path: resolved})
-		}
-	}
-	return resolvedPaths
-}
-
-// openMount clones mount.Source. Unless isOwn is set, the source must lie outside hiddenPaths.
-func openMount(mount Mount, hiddenPaths []hiddenPath, isOwn bool) (tree, error) {
+// openMount clones mount.Source, which must lie outside the hidden paths that isAllowed rejects.
+func (s *sources) openMount(mount Mount, isAllowed func(hiddenPath) bool) (tree, error) {
 	// The checks apply to an open descriptor, so that replacing a symlink cannot bypass them.
-	descriptor, err := unix.Open(mount.Source, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if mount.AsGuest && errors.Is(err, unix.EACCES) {
-		return tree{}, fmt.Errorf("%w the job: open mount source %s: %w", ErrCannotExecute, mount.Source, err)
-	}
+	descriptor, err := openMountSource(mount)
 	if err != nil {
-		return tree{}, fmt.Errorf("open mount source %s: %w", mount.Source, err)
+		return tree{}, fmt.Errorf("open mount source %s: %w", filepath.Join(mount.Source, mount.Subpath), err)
 	}
 	defer unix.Close(descriptor)
-	if mount.Subpath != "" {
-		how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-		if descriptor, err = unix.Openat2(descriptor, mount.Subpath, how); err != nil {
-			return tree{}, fmt.Errorf("open %s in mount source %s: %w", mount.Subpath, mount.Source, err)
-		}
-		defer unix.Close(descriptor)
-	}
-	link := "/proc/self/fd/" + strconv.Itoa(descriptor)
+	link := formatDescriptorPath(descriptor)
 	source, err := os.Readlink(link)
 	if err != nil {
 		return tree{}, err
+	}
+	var hiddenPaths []string
+	for _, hidden := range s.hiddenPaths {
+		if pathname.IsWithin(source, hidden.path) {
+			if !isAllowed(hidden) && !hidden.isStale() {
+				return tree{}, fmt.Errorf("mount source %s is inside the hidden path %s: %w", mount.Source, hidden.path, fs.ErrPermission)
+			}
+		} else if pathname.IsWithin(hidden.path, source) && !hidden.isStale() {
+			hiddenPaths = append(hiddenPaths, filepath.Join(mount.Target, strings.TrimPrefix(hidden.path, source)))
+		}
 	}
 	attributes := uint64(readOnlyAttributes)
 	if mount.Writable {
@@ -176,21 +144,38 @@ func openMount(mount Mount, hiddenPaths []hiddenPath, isOwn bool) (tree, error) 
 	if err != nil {
 		return tree{}, fmt.Errorf("mount source %s: %w", mount.Source, err)
 	}
-	for _, hidden := range hiddenPaths {
-		if pathname.IsWithin(source, hidden.path) {
-			if !isOwn && !hidden.isStale() {
-				return tree{}, fmt.Errorf("mount source %s is inside the hidden path %s: %w", mount.Source, hidden.path, fs.ErrPermission)
-			}
-		} else if pathname.IsWithin(hidden.path, source) && !hidden.isStale() {
-			cloned.hiddenPaths = append(cloned.hiddenPaths, filepath.Join(cloned.target, strings.TrimPrefix(hidden.path, source)))
-		}
-	}
+	cloned.hiddenPaths = hiddenPaths
 	return cloned, nil
+}
+
+func openMountSource(mount Mount) (descriptor int, err error) {
+	source, err := unix.Open(mount.Source, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil || mount.Subpath == "" {
+		return source, err
+	}
+	defer unix.Close(source)
+	return unix.Openat2(source, mount.Subpath, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+}
+
+func formatDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+
+func isWithinAny(path string, directories []string) bool {
+	return slices.ContainsFunc(directories, func(directory string) bool { return pathname.IsWithin(path, directory) })
+}
+
+func containsAny(directory string, paths []string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return pathname.IsWithin(path, directory) })
+}
+
+// isUnreachable reports whether err means that a path does not exist for the guest.
+func isUnreachable(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENOTDIR) ||
+		errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ESTALE)
 }
 
 // cloneTree clones the mounts at and below path, and adds attributes to all of them.
 func cloneTree(path, target string, attributes uint64) (tree, error) {
-	descriptor, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	descriptor, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT)
 	if err != nil {
 		return tree{}, fmt.Errorf("clone mount of %s: %w", path, err)
 	}
@@ -198,10 +183,13 @@ func cloneTree(path, target string, attributes uint64) (tree, error) {
 		return tree{}, fmt.Errorf("set attributes %#x on mount of %s: %w", attributes, path, err)
 	}
 	var status unix.Statx_t
-	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &status); err != nil {
+	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &status); err != nil {
 		return tree{}, fmt.Errorf("get file type of %s: %w", path, err)
 	}
-	return tree{descriptor: descriptor, target: target, isDirectory: status.Mode&unix.S_IFMT == unix.S_IFDIR}, nil
+	return tree{
+		descriptor: descriptor, target: target, isDirectory: status.Mode&unix.S_IFMT == unix.S_IFDIR,
+		device: unix.Mkdev(status.Dev_major, status.Dev_minor), inode: status.Ino,
+	}, nil
 }
 
 // createFileSystem returns a new instance of a virtual file system.
@@ -212,7 +200,12 @@ func createFileSystem(kind, target string, attributes int, options map[string]st
 	}
 	defer unix.Close(context)
 	for key, value := range options {
-		if err := unix.FsconfigSetString(context, key, value); err != nil {
+		if value == "" {
+			err = unix.FsconfigSetFlag(context, key)
+		} else {
+			err = unix.FsconfigSetString(context, key, value)
+		}
+		if err != nil {
 			return tree{}, fmt.Errorf("set option %s=%s of %s for %s: %w", key, value, kind, target, err)
 		}
 	}

@@ -23,6 +23,8 @@ const savedHomeDirectory = "gang-home"
 
 var (
 	standardTemporaryDirectories = []string{"/tmp", "/dev/shm", "/var/tmp"}
+	// systemDirectories hold the home directories of system accounts, such as /usr/sbin, which stay read-only.
+	systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/etc", "/opt"}
 	// runtimeFiles matches the names that MPI, OpenMP and language runtimes leave in temporary directories.
 	runtimeFiles = regexp.MustCompile(`^(ompi\.|openmpi-sessions|pmix|prte\.|vader_segment|sm_segment|mpich_sh|Intel_MPI_|ucx_|psm|sem\.|__KMP_|__pycache__$|hsperfdata_)`)
 	cacheFiles   = regexp.MustCompile(`^(\.cache|__pycache__)$`)
@@ -42,7 +44,7 @@ func (c *Config) getPrivateHome() string {
 	containsHome := func(directory string) bool { return pathname.IsWithin(home, filepath.Clean(directory)) }
 	if !filepath.IsAbs(home) ||
 		slices.ContainsFunc(standardTemporaryDirectories, func(directory string) bool { return pathname.IsWithin(directory, home) }) ||
-		slices.ContainsFunc(slices.Concat(systemDirectories, []string{"/proc", "/sys", "/dev", generatedDirectory}), containsHome) ||
+		slices.ContainsFunc(slices.Concat(systemDirectories, kernelDirectories, c.MountedPaths), containsHome) ||
 		slices.ContainsFunc(c.Mounts, func(mount Mount) bool { return containsHome(mount.Target) }) ||
 		slices.ContainsFunc(c.PathEntries, func(entry PathEntry) bool { return entry.SymlinkTarget != "" && containsHome(entry.Path) }) {
 		return ""
@@ -50,13 +52,33 @@ func (c *Config) getPrivateHome() string {
 	return home
 }
 
+// GetSavedHomeDirectory returns the directory, relative to the working directory, that receives the home directory's files.
+func GetSavedHomeDirectory(hostname string) string {
+	return filepath.Join(savedHomeDirectory, cmp.Or(hostname, "host"))
+}
+
+// IsSavedHomeFile reports whether a file that the guest wrote at that path below its home directory may be a result.
+func IsSavedHomeFile(relative string) bool {
+	return !strings.HasPrefix(relative, ".") && !slices.ContainsFunc(strings.Split(relative, "/"), cacheFiles.MatchString)
+}
+
+// IsStandardTemporaryDirectory reports whether path is private in every sandbox.
+func IsStandardTemporaryDirectory(path string) bool {
+	return slices.Contains(standardTemporaryDirectories, path)
+}
+
 // collectFiles saves the files of the home directory that may be results, and lists all other temporary files.
-func (l *Leftovers) collectFiles(config *Config) (err error) {
+// homeLayer is view.homeLayer.
+func (l *Leftovers) collectFiles(config *Config, homeLayer *os.File) (err error) {
 	home := config.getPrivateHome()
-	l.SavedDirectory = filepath.Join(savedHomeDirectory, cmp.Or(config.Hostname, "host"))
+	l.SavedDirectory = GetSavedHomeDirectory(config.Hostname)
 	for _, root := range config.ListTemporaryDirectories() {
-		for _, path := range listTemporaryFiles(root, root == home) {
-			if relative := strings.TrimPrefix(path, root+"/"); root != home || strings.HasPrefix(relative, ".") {
+		layer := root
+		if root == home && homeLayer != nil {
+			layer = formatDescriptorPath(int(homeLayer.Fd()))
+		}
+		for _, relative := range listTemporaryFiles(root, layer, root == home) {
+			if path := filepath.Join(root, relative); root != home || !IsSavedHomeFile(relative) {
 				l.Files.add(path)
 			} else if err == nil {
 				if err = copyFile(path, filepath.Join(config.WorkingDirectory, l.SavedDirectory, relative)); err == nil {
@@ -68,27 +90,30 @@ func (l *Leftovers) collectFiles(config *Config) (err error) {
 	return err
 }
 
-// listTemporaryFiles returns the files in the temporary directory root that may matter, without entering mounts.
-func listTemporaryFiles(root string, isHome bool) (paths []string) {
+// listTemporaryFiles returns the relative paths of the files in the temporary directory root that may matter,
+// without entering mounts. layer is the directory that has the guest's own files of root.
+func listTemporaryFiles(root, layer string, isHome bool) (paths []string) {
 	omittedFiles := runtimeFiles
 	if isHome {
 		omittedFiles = cacheFiles
 	}
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(root, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC || fileSystem.Flags&unix.ST_RDONLY != 0 {
+	if unix.Statfs(layer, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC || fileSystem.Flags&unix.ST_RDONLY != 0 {
 		return nil
 	}
-	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+	layer += "/"
+	_ = filepath.WalkDir(layer, func(path string, entry fs.DirEntry, err error) error {
+		relative := strings.TrimPrefix(path, layer)
 		var status unix.Statx_t
 		if err == nil {
-			err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+			err = unix.Statx(unix.AT_FDCWD, root+"/"+relative, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
 		}
-		isOmitted := err != nil || path != root && (status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || omittedFiles.MatchString(entry.Name()))
+		isOmitted := err != nil || relative != "" && (status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || omittedFiles.MatchString(entry.Name()))
 		switch {
 		case isOmitted && entry != nil && entry.IsDir():
 			return fs.SkipDir
 		case !isOmitted && entry.Type().IsRegular() && (status.Size > 0 || isHome):
-			paths = append(paths, path)
+			paths = append(paths, relative)
 		}
 		return nil
 	})
@@ -103,10 +128,6 @@ func copyFile(sourcePath, targetPath string) error {
 		return err
 	}
 	defer source.Close()
-	return copyOpenFile(source, targetPath)
-}
-
-func copyOpenFile(source *os.File, targetPath string) error {
 	info, err := source.Stat()
 	if err := errors.Join(err, os.MkdirAll(filepath.Dir(targetPath), 0o755)); err != nil {
 		return err

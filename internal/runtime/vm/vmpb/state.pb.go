@@ -80,6 +80,60 @@ func (File_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
+type HostPath_Kind int32
+
+const (
+	HostPath_KIND_UNSPECIFIED HostPath_Kind = 0
+	// Of a shared file system. It has no further fields.
+	HostPath_KIND_MOUNT_POINT HostPath_Kind = 1
+	// The guest may never use it.
+	HostPath_KIND_NAMED HostPath_Kind = 2
+	HostPath_KIND_USED  HostPath_Kind = 3
+)
+
+// Enum value maps for HostPath_Kind.
+var (
+	HostPath_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_MOUNT_POINT",
+		2: "KIND_NAMED",
+		3: "KIND_USED",
+	}
+	HostPath_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_MOUNT_POINT": 1,
+		"KIND_NAMED":       2,
+		"KIND_USED":        3,
+	}
+)
+
+func (x HostPath_Kind) Enum() *HostPath_Kind {
+	p := new(HostPath_Kind)
+	*p = x
+	return p
+}
+
+func (x HostPath_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HostPath_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_runtime_vm_vmpb_state_proto_enumTypes[1].Descriptor()
+}
+
+func (HostPath_Kind) Type() protoreflect.EnumType {
+	return &file_internal_runtime_vm_vmpb_state_proto_enumTypes[1]
+}
+
+func (x HostPath_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HostPath_Kind.Descriptor instead.
+func (HostPath_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{19, 0}
+}
+
 type Lock_Kind int32
 
 const (
@@ -116,11 +170,11 @@ func (x Lock_Kind) String() string {
 }
 
 func (Lock_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_runtime_vm_vmpb_state_proto_enumTypes[1].Descriptor()
+	return file_internal_runtime_vm_vmpb_state_proto_enumTypes[2].Descriptor()
 }
 
 func (Lock_Kind) Type() protoreflect.EnumType {
-	return &file_internal_runtime_vm_vmpb_state_proto_enumTypes[1]
+	return &file_internal_runtime_vm_vmpb_state_proto_enumTypes[2]
 }
 
 func (x Lock_Kind) Number() protoreflect.EnumNumber {
@@ -129,7 +183,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // State is all state of a VM except the contents of its pages and files. Process and thread IDs are
@@ -147,8 +201,11 @@ type State struct {
 	Descriptions []*Description `protobuf:"bytes,6,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
 	Inodes       []*Inode       `protobuf:"bytes,7,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	// The entries of /tmp and /dev/shm. A directory precedes its entries, which are in the order of readdir.
-	Links     []*Link     `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
-	HostFiles []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	Links []*Link `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
+	// The host's entries of the home directory that the guest has removed. A directory that links has too was only emptied.
+	RemovedPaths [][]byte    `protobuf:"bytes,150,rep,name=removed_paths,json=removedPaths,proto3" json:"removed_paths,omitempty"`
+	HostFiles    []*HostFile `protobuf:"bytes,9,rep,name=host_files,json=hostFiles,proto3" json:"host_files,omitempty"`
+	HostPaths    []*HostPath `protobuf:"bytes,151,rep,name=host_paths,json=hostPaths,proto3" json:"host_paths,omitempty"`
 	// The mount points come first.
 	PathIdentities []*PathIdentity `protobuf:"bytes,60,rep,name=path_identities,json=pathIdentities,proto3" json:"path_identities,omitempty"`
 	// Of the files in /proc/self/ns, by name.
@@ -256,9 +313,23 @@ func (x *State) GetLinks() []*Link {
 	return nil
 }
 
+func (x *State) GetRemovedPaths() [][]byte {
+	if x != nil {
+		return x.RemovedPaths
+	}
+	return nil
+}
+
 func (x *State) GetHostFiles() []*HostFile {
 	if x != nil {
 		return x.HostFiles
+	}
+	return nil
+}
+
+func (x *State) GetHostPaths() []*HostPath {
+	if x != nil {
+		return x.HostPaths
 	}
 	return nil
 }
@@ -2090,6 +2161,85 @@ func (x *ExtendedAttribute) GetValue() []byte {
 	return nil
 }
 
+// HostPath is a path that the saved VM's host had.
+type HostPath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Kind  HostPath_Kind          `protobuf:"varint,2,opt,name=kind,proto3,enum=gang.vm.v1.HostPath_Kind" json:"kind,omitempty"`
+	// Text that is equal for hosts that mount the same kind of file system in the same way.
+	Mount []byte `protobuf:"bytes,3,opt,name=mount,proto3" json:"mount,omitempty"`
+	// Text that identifies a local file system. Empty for a shared one.
+	Instance      []byte `protobuf:"bytes,4,opt,name=instance,proto3" json:"instance,omitempty"`
+	IsEmpty       bool   `protobuf:"varint,5,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostPath) Reset() {
+	*x = HostPath{}
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostPath) ProtoMessage() {}
+
+func (x *HostPath) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostPath.ProtoReflect.Descriptor instead.
+func (*HostPath) Descriptor() ([]byte, []int) {
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HostPath) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *HostPath) GetKind() HostPath_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return HostPath_KIND_UNSPECIFIED
+}
+
+func (x *HostPath) GetMount() []byte {
+	if x != nil {
+		return x.Mount
+	}
+	return nil
+}
+
+func (x *HostPath) GetInstance() []byte {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *HostPath) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2100,7 +2250,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2262,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[19]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2275,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Link) GetPath() []byte {
@@ -2164,7 +2314,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2326,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[20]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2339,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -2268,7 +2418,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2430,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[21]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2443,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2337,7 +2487,7 @@ type EpollEntry struct {
 
 func (x *EpollEntry) Reset() {
 	*x = EpollEntry{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2499,7 @@ func (x *EpollEntry) String() string {
 func (*EpollEntry) ProtoMessage() {}
 
 func (x *EpollEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[22]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2512,7 @@ func (x *EpollEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpollEntry.ProtoReflect.Descriptor instead.
 func (*EpollEntry) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpollEntry) GetDescriptor_() int32 {
@@ -2420,7 +2570,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2582,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[23]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2595,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2644,7 +2794,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2806,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2819,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2787,7 +2937,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2949,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2962,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2865,7 +3015,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3027,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3040,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 type EventCounter struct {
@@ -2903,7 +3053,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3065,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3078,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -2956,7 +3106,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3118,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3131,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -3014,7 +3164,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3176,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3189,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -3062,7 +3212,7 @@ type DirectoryListing_Entry struct {
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[33]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3224,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[33]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3266,7 @@ var File_internal_runtime_vm_vmpb_state_proto protoreflect.FileDescriptor
 const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\n" +
 	"$internal/runtime/vm/vmpb/state.proto\x12\n" +
-	"gang.vm.v1\"\xae\x06\n" +
+	"gang.vm.v1\"\x8a\a\n" +
 	"\x05State\x120\n" +
 	"\tjob_pipes\x18Z \x03(\v2\x13.gang.vm.v1.JobPipeR\bjobPipes\x12\x1b\n" +
 	"\tcpu_class\x18\x01 \x01(\tR\bcpuClass\x12\x1d\n" +
@@ -3127,9 +3277,12 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\tprocesses\x18\x05 \x03(\v2\x13.gang.vm.v1.ProcessR\tprocesses\x12;\n" +
 	"\fdescriptions\x18\x06 \x03(\v2\x17.gang.vm.v1.DescriptionR\fdescriptions\x12)\n" +
 	"\x06inodes\x18\a \x03(\v2\x11.gang.vm.v1.InodeR\x06inodes\x12&\n" +
-	"\x05links\x18\b \x03(\v2\x10.gang.vm.v1.LinkR\x05links\x123\n" +
+	"\x05links\x18\b \x03(\v2\x10.gang.vm.v1.LinkR\x05links\x12$\n" +
+	"\rremoved_paths\x18\x96\x01 \x03(\fR\fremovedPaths\x123\n" +
 	"\n" +
-	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x12A\n" +
+	"host_files\x18\t \x03(\v2\x14.gang.vm.v1.HostFileR\thostFiles\x124\n" +
+	"\n" +
+	"host_paths\x18\x97\x01 \x03(\v2\x14.gang.vm.v1.HostPathR\thostPaths\x12A\n" +
 	"\x0fpath_identities\x18< \x03(\v2\x18.gang.vm.v1.PathIdentityR\x0epathIdentities\x12^\n" +
 	"\x14namespace_identities\x18\xfa\x01 \x03(\v2*.gang.vm.v1.State.NamespaceIdentitiesEntryR\x13namespaceIdentities\x12\x12\n" +
 	"\x04vdso\x18\n" +
@@ -3335,7 +3488,19 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\x06buffer\x18\x02 \x01(\v2\x11.gang.vm.v1.InodeR\x06buffer\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"0\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xed\x01\n" +
+	"\bHostPath\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12-\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x19.gang.vm.v1.HostPath.KindR\x04kind\x12\x14\n" +
+	"\x05mount\x18\x03 \x01(\fR\x05mount\x12\x1a\n" +
+	"\binstance\x18\x04 \x01(\fR\binstance\x12\x19\n" +
+	"\bis_empty\x18\x05 \x01(\bR\aisEmpty\"Q\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10KIND_MOUNT_POINT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"KIND_NAMED\x10\x02\x12\r\n" +
+	"\tKIND_USED\x10\x03\"0\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\rR\x05inode\"\xfb\x02\n" +
@@ -3450,110 +3615,114 @@ func file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_runtime_vm_vmpb_state_proto_rawDescData
 }
 
-var file_internal_runtime_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_runtime_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_runtime_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_runtime_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_runtime_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
-	(Lock_Kind)(0),                 // 1: gang.vm.v1.Lock.Kind
-	(*State)(nil),                  // 2: gang.vm.v1.State
-	(*Process)(nil),                // 3: gang.vm.v1.Process
-	(*Thread)(nil),                 // 4: gang.vm.v1.Thread
-	(*ThreadAttributes)(nil),       // 5: gang.vm.v1.ThreadAttributes
-	(*CPUTime)(nil),                // 6: gang.vm.v1.CPUTime
-	(*PosixTimer)(nil),             // 7: gang.vm.v1.PosixTimer
-	(*TimerSetting)(nil),           // 8: gang.vm.v1.TimerSetting
-	(*Extent)(nil),                 // 9: gang.vm.v1.Extent
-	(*BorrowedPages)(nil),          // 10: gang.vm.v1.BorrowedPages
-	(*Mapping)(nil),                // 11: gang.vm.v1.Mapping
-	(*File)(nil),                   // 12: gang.vm.v1.File
-	(*Fingerprint)(nil),            // 13: gang.vm.v1.Fingerprint
-	(*HostFile)(nil),               // 14: gang.vm.v1.HostFile
-	(*FileIdentity)(nil),           // 15: gang.vm.v1.FileIdentity
-	(*PathIdentity)(nil),           // 16: gang.vm.v1.PathIdentity
-	(*DirectoryListing)(nil),       // 17: gang.vm.v1.DirectoryListing
-	(*Inode)(nil),                  // 18: gang.vm.v1.Inode
-	(*JobPipe)(nil),                // 19: gang.vm.v1.JobPipe
-	(*ExtendedAttribute)(nil),      // 20: gang.vm.v1.ExtendedAttribute
-	(*Link)(nil),                   // 21: gang.vm.v1.Link
-	(*Descriptor)(nil),             // 22: gang.vm.v1.Descriptor
-	(*Lock)(nil),                   // 23: gang.vm.v1.Lock
-	(*EpollEntry)(nil),             // 24: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 25: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 26: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 27: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 28: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 29: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 30: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 31: gang.vm.v1.SignalFile
-	nil,                            // 32: gang.vm.v1.State.NamespaceIdentitiesEntry
-	nil,                            // 33: gang.vm.v1.Process.SettingsEntry
-	nil,                            // 34: gang.vm.v1.ThreadAttributes.ValuesEntry
-	(*DirectoryListing_Entry)(nil), // 35: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 36: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 37: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 38: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(HostPath_Kind)(0),             // 1: gang.vm.v1.HostPath.Kind
+	(Lock_Kind)(0),                 // 2: gang.vm.v1.Lock.Kind
+	(*State)(nil),                  // 3: gang.vm.v1.State
+	(*Process)(nil),                // 4: gang.vm.v1.Process
+	(*Thread)(nil),                 // 5: gang.vm.v1.Thread
+	(*ThreadAttributes)(nil),       // 6: gang.vm.v1.ThreadAttributes
+	(*CPUTime)(nil),                // 7: gang.vm.v1.CPUTime
+	(*PosixTimer)(nil),             // 8: gang.vm.v1.PosixTimer
+	(*TimerSetting)(nil),           // 9: gang.vm.v1.TimerSetting
+	(*Extent)(nil),                 // 10: gang.vm.v1.Extent
+	(*BorrowedPages)(nil),          // 11: gang.vm.v1.BorrowedPages
+	(*Mapping)(nil),                // 12: gang.vm.v1.Mapping
+	(*File)(nil),                   // 13: gang.vm.v1.File
+	(*Fingerprint)(nil),            // 14: gang.vm.v1.Fingerprint
+	(*HostFile)(nil),               // 15: gang.vm.v1.HostFile
+	(*FileIdentity)(nil),           // 16: gang.vm.v1.FileIdentity
+	(*PathIdentity)(nil),           // 17: gang.vm.v1.PathIdentity
+	(*DirectoryListing)(nil),       // 18: gang.vm.v1.DirectoryListing
+	(*Inode)(nil),                  // 19: gang.vm.v1.Inode
+	(*JobPipe)(nil),                // 20: gang.vm.v1.JobPipe
+	(*ExtendedAttribute)(nil),      // 21: gang.vm.v1.ExtendedAttribute
+	(*HostPath)(nil),               // 22: gang.vm.v1.HostPath
+	(*Link)(nil),                   // 23: gang.vm.v1.Link
+	(*Descriptor)(nil),             // 24: gang.vm.v1.Descriptor
+	(*Lock)(nil),                   // 25: gang.vm.v1.Lock
+	(*EpollEntry)(nil),             // 26: gang.vm.v1.EpollEntry
+	(*Description)(nil),            // 27: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 28: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 29: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 30: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 31: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 32: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 33: gang.vm.v1.SignalFile
+	nil,                            // 34: gang.vm.v1.State.NamespaceIdentitiesEntry
+	nil,                            // 35: gang.vm.v1.Process.SettingsEntry
+	nil,                            // 36: gang.vm.v1.ThreadAttributes.ValuesEntry
+	(*DirectoryListing_Entry)(nil), // 37: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 38: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 39: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 40: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
-	19, // 0: gang.vm.v1.State.job_pipes:type_name -> gang.vm.v1.JobPipe
-	3,  // 1: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	25, // 2: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
-	18, // 3: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
-	21, // 4: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
-	14, // 5: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
-	16, // 6: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
-	32, // 7: gang.vm.v1.State.namespace_identities:type_name -> gang.vm.v1.State.NamespaceIdentitiesEntry
-	11, // 8: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
-	9,  // 9: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
-	9,  // 10: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
-	9,  // 11: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
-	10, // 12: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
-	9,  // 13: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
-	12, // 14: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
-	12, // 15: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
-	22, // 16: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
-	4,  // 17: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
-	7,  // 18: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
-	6,  // 19: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
-	6,  // 20: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
-	33, // 21: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
-	6,  // 22: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
-	5,  // 23: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
-	34, // 24: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
-	8,  // 25: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
-	9,  // 26: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
-	12, // 27: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
-	0,  // 28: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
-	13, // 29: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
-	15, // 30: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
-	15, // 31: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
-	15, // 32: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	35, // 33: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
-	15, // 34: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
-	20, // 35: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
-	12, // 36: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
-	18, // 37: gang.vm.v1.JobPipe.buffer:type_name -> gang.vm.v1.Inode
-	23, // 38: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
-	24, // 39: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
-	1,  // 40: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	15, // 41: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	17, // 42: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	12, // 43: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	26, // 44: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	28, // 45: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	29, // 46: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	30, // 47: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	31, // 48: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	27, // 49: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	36, // 50: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	37, // 51: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	38, // 52: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	8,  // 53: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	15, // 54: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	20, // 0: gang.vm.v1.State.job_pipes:type_name -> gang.vm.v1.JobPipe
+	4,  // 1: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
+	27, // 2: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	19, // 3: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
+	23, // 4: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
+	15, // 5: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
+	22, // 6: gang.vm.v1.State.host_paths:type_name -> gang.vm.v1.HostPath
+	17, // 7: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
+	34, // 8: gang.vm.v1.State.namespace_identities:type_name -> gang.vm.v1.State.NamespaceIdentitiesEntry
+	12, // 9: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
+	10, // 10: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
+	10, // 11: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
+	10, // 12: gang.vm.v1.Process.stable_pages:type_name -> gang.vm.v1.Extent
+	11, // 13: gang.vm.v1.Process.borrowed_pages:type_name -> gang.vm.v1.BorrowedPages
+	10, // 14: gang.vm.v1.Process.guard_regions:type_name -> gang.vm.v1.Extent
+	13, // 15: gang.vm.v1.Process.executable:type_name -> gang.vm.v1.File
+	13, // 16: gang.vm.v1.Process.working_directory:type_name -> gang.vm.v1.File
+	24, // 17: gang.vm.v1.Process.descriptors:type_name -> gang.vm.v1.Descriptor
+	5,  // 18: gang.vm.v1.Process.threads:type_name -> gang.vm.v1.Thread
+	8,  // 19: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
+	7,  // 20: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
+	7,  // 21: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
+	35, // 22: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	7,  // 23: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
+	6,  // 24: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
+	36, // 25: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	9,  // 26: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
+	10, // 27: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
+	13, // 28: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
+	0,  // 29: gang.vm.v1.File.kind:type_name -> gang.vm.v1.File.Kind
+	14, // 30: gang.vm.v1.File.fingerprint:type_name -> gang.vm.v1.Fingerprint
+	16, // 31: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
+	16, // 32: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
+	16, // 33: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
+	37, // 34: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	16, // 35: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
+	21, // 36: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
+	13, // 37: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
+	19, // 38: gang.vm.v1.JobPipe.buffer:type_name -> gang.vm.v1.Inode
+	1,  // 39: gang.vm.v1.HostPath.kind:type_name -> gang.vm.v1.HostPath.Kind
+	25, // 40: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
+	26, // 41: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
+	2,  // 42: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
+	16, // 43: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	18, // 44: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	13, // 45: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	28, // 46: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	30, // 47: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	31, // 48: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	32, // 49: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	33, // 50: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	29, // 51: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	38, // 52: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	39, // 53: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	40, // 54: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	9,  // 55: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	16, // 56: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_runtime_vm_vmpb_state_proto_init() }
@@ -3564,7 +3733,7 @@ func file_internal_runtime_vm_vmpb_state_proto_init() {
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_runtime_vm_vmpb_state_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_runtime_vm_vmpb_state_proto_msgTypes[24].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -3574,14 +3743,14 @@ func file_internal_runtime_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_runtime_vm_vmpb_state_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_runtime_vm_vmpb_state_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_runtime_vm_vmpb_state_proto_rawDesc), len(file_internal_runtime_vm_vmpb_state_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   37,
+			NumEnums:      3,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,237 @@
+package sandbox
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// hostDirectoryVariable tells a test that it runs in its own mount namespace, and names a directory there.
+const hostDirectoryVariable = "SANDBOX_TEST_HOST_DIRECTORY"
+
+// runWithHostDirectory runs test in a copy of the process, with an empty directory outside the temporary
+// directories. That is a shared mount of a private mount namespace.
+func runWithHostDirectory(t *testing.T, test func(host string)) {
+	if host := os.Getenv(hostDirectoryVariable); host != "" {
+		test(host)
+		return
+	}
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	command := exec.Command("unshare", "--mount", "sh", "-ec", `mount -t tmpfs tmpfs /mnt; mount --make-shared /mnt; exec "$@"`,
+		"sh", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	command.Env = append(os.Environ(), hostDirectoryVariable+"=/mnt")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	} else if strings.Contains(string(output), "--- SKIP") {
+		t.Skipf("%s", output)
+	}
+}
+
+func runOnHost(t *testing.T, directory, script string) {
+	t.Helper()
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("script %q: %v: %s", script, err, output)
+	}
+}
+
+func requireLandlock(t *testing.T, version int) {
+	if actual := getLandlockVersion(); actual < version {
+		t.Skipf("the kernel has version %d of Landlock, and the test needs %d", actual, version)
+	}
+}
+
+// shell is a guest that executes one line at a time.
+type shell struct {
+	*Sandbox
+	t      *testing.T
+	input  *os.File
+	output *bufio.Reader
+}
+
+func startShell(t *testing.T, config Config) shell {
+	inputReader, inputWriter, err := os.Pipe()
+	check(t, err)
+	outputReader, outputWriter, err := os.Pipe()
+	check(t, err)
+	defer closeFiles([]*os.File{inputReader, outputWriter})
+	t.Cleanup(func() { closeFiles([]*os.File{inputWriter, outputReader}) })
+	sandbox := startSandbox(t, config)
+	_, err = sandbox.Run(t.Context(), Command{
+		Path: "sh", Environment: []string{"PATH=/usr/bin:/bin", "HOME=" + config.HomeDirectory}, Files: []*os.File{inputReader, outputWriter, outputWriter},
+	})
+	check(t, err)
+	return shell{sandbox, t, inputWriter, bufio.NewReader(outputReader)}
+}
+
+// execute returns the output of script, with single spaces between its words.
+func (s shell) execute(script string) string {
+	_, err := fmt.Fprintf(s.input, "set -f; echo $(set +f; exec 2>&1; %s)\n", script)
+	check(s.t, err)
+	line, err := s.output.ReadString('\n')
+	check(s.t, err)
+	return strings.TrimSpace(line)
+}
+
+func (s shell) expectOutput(script, expected string) {
+	s.t.Helper()
+	if actual := s.execute(script); actual != expected {
+		s.t.Errorf("script %q printed %q, expected %q", script, actual, expected)
+	}
+}
+
+func (s shell) waitForOutput(script, expected string) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); s.execute(script) != expected && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	s.expectOutput(script, expected)
+}
+
+// formatError returns a script that prints only the cause with which command fails.
+func formatError(command string) string { return fmt.Sprintf("(%s) 2>&1 | sed 's/.*: //'", command) }
+
+func TestHostFilesAreLiveAndReadOnly(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, `mkdir -m 777 data run; mkdir -m 700 private; echo old >data/a; echo secret >private/a; echo group >data/g
+			chmod 666 data/a; chmod 640 data/g; chgrp 777 data/g; mknod -m 666 data/zero c 1 5; ln -s data link`)
+		config := newConfig(unprivilegedID)
+		config.SupplementaryGIDs, config.Mounts = []uint32{777}, []Mount{{Source: createFiles(t), Target: host + "/run", Writable: true}}
+		guest := startShell(t, config)
+		guest.expectOutput("cd /mnt/run; cat ../link/a ../data/g", "old group")
+		runOnHost(t, host, "echo new >data/b; mv data/b data/a; echo arrived >c")
+		guest.expectOutput("cat /mnt/data/a /mnt/c", "new arrived")
+		guest.expectOutput(formatError("touch /mnt/data/new"), "Read-only file system")
+		guest.expectOutput(formatError("cat /mnt/private/a"), "Permission denied")
+		guest.expectOutput(formatError("head -c 1 /mnt/data/zero"), "Permission denied")
+	})
+}
+
+func TestLaterMountIsVisibleAndReadOnly(t *testing.T) {
+	requireLandlock(t, minLandlockVersion)
+	runWithHostDirectory(t, func(host string) {
+		guest := startShell(t, newConfig(unprivilegedID))
+		runOnHost(t, host, "mkdir later; mount -t tmpfs tmpfs later; echo mounted >later/a")
+		guest.expectOutput("touch /mnt/later/b 2>/dev/null; ls /mnt/later; cat /mnt/later/a", "a mounted")
+		guest.waitForOutput(formatError("touch /mnt/later/b"), "Read-only file system")
+	})
+}
+
+func TestHostPipesAreNotWritable(t *testing.T) {
+	requireLandlock(t, minLandlockVersion)
+	runWithHostDirectory(t, func(host string) {
+		config, temporary := newConfig(0), createFiles(t)
+		runOnHost(t, host, "mkdir -p home/data; mkfifo home/pipe home/data/pipe "+temporary+"/pipe")
+		config.HomeDirectory, config.NamedPaths = host+"/home", []string{temporary}
+		guest := startShell(t, config)
+		runOnHost(t, host, "mkfifo later")
+		for _, path := range []string{host + "/later", host + "/home/pipe", host + "/home/data/pipe", temporary + "/pipe"} {
+			pipe, err := unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK, 0)
+			check(t, err)
+			guest.execute("echo message 1<>" + path)
+			if count, _ := unix.Read(pipe, make([]byte, 1)); count > 0 {
+				t.Errorf("the guest wrote to the host's pipe %s", path)
+			}
+			unix.Close(pipe)
+		}
+	})
+}
+
+func TestLaterHostSocketIsUnreachable(t *testing.T) {
+	requireLandlock(t, unixSocketLandlockVersion)
+	runWithHostDirectory(t, func(host string) {
+		config := newConfig(0)
+		executable, err := os.Executable()
+		check(t, err)
+		config.Mounts = []Mount{{Source: executable, Target: "/helper"}}
+		guest := startShell(t, config)
+		listener, err := net.Listen("unix", host+"/socket")
+		check(t, err)
+		defer listener.Close()
+		guest.expectOutput("/helper "+helperArgument+" connect /mnt/socket", "false")
+	})
+}
+
+func TestHiddenPathsAreHiddenInEveryMount(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, `mkdir -p disk/node/store disk/.ssh alias part; echo key | tee disk/node/store/key disk/.ssh/key >disk/.ssh/config
+			mount --bind disk alias; mount --bind disk/node/store part`)
+		config := newConfig(0)
+		config.HiddenPaths, config.SecretPaths = []string{host + "/disk/node"}, []string{host + "/disk/.ssh"}
+		expectOutput(t, config, "find /mnt -type f; ls /mnt/alias", "node")
+		config.MountedPaths = []string{host + "/disk/.ssh/config"}
+		expectOutput(t, config, "find /mnt -type f", "/mnt/disk/.ssh/config")
+	})
+}
+
+func TestMountPointNeedsNoHostPath(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "mkdir -p disk/user; mkdir -m 700 private; ln -s disk linked; echo data >disk/user/data")
+		for _, target := range []string{"/mnt/disk/user/absent/run", "/mnt/linked/user/run", "/mnt/private/run"} {
+			config := newConfig(unprivilegedID)
+			config.WorkingDirectory, config.Mounts = target, []Mount{{Source: createFiles(t), Target: target, Writable: true}}
+			config.PathEntries = []PathEntry{{Path: "/mnt/alias", SymlinkTarget: target}}
+			expectOutput(t, config, "touch /mnt/alias/output; pwd -P; ls; cat /mnt/linked/user/data", target+" output data")
+		}
+	})
+}
+
+func TestTemporaryDirectoryShowsOnlyTheEntriesInUse(t *testing.T) {
+	used := createFiles(t, "run/input", "forcing")
+	other, err := os.MkdirTemp("", "other")
+	check(t, err)
+	defer os.Remove(other)
+	if findTemporaryEntry(used) == "" {
+		t.Skipf("%s is not in a standard temporary directory", used)
+	}
+	config := newConfig(0)
+	config.Mounts = []Mount{{Source: createFiles(t), Target: used + "/run", Writable: true}}
+	expectOutput(t, config, fmt.Sprintf("cat %s/forcing; ls %[1]s/run; ls -d %s/*", used, filepath.Dir(other)), "forcing "+findTemporaryEntry(used))
+}
+
+func TestHomeShowsTheHostsFilesAndKeepsWritesPrivate(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, fmt.Sprintf(`mkdir -p home/data home/.cache/a home/.config/gang home/.config/tool home/.local/remote; cd home
+			echo old | tee .modelrc log data/forcing .cache/a/font .config/gang/client.yaml; chown -R %[1]d:%[1]d .
+			mount -t tmpfs tmpfs .local/remote; echo mounted >.local/remote/a`, unprivilegedID))
+		config, job := newConfig(unprivilegedID), createFiles(t)
+		config.HomeDirectory, config.SecretPaths = host+"/home", []string{host + "/home/.config/gang", host + "/home/.ssh"}
+		config.WorkingDirectory, config.Mounts = host+"/home/runs/today", []Mount{{Source: job, Target: host + "/home/runs/today", Writable: true}}
+		guest := startShell(t, config)
+		guest.expectOutput("cd; cat .modelrc data/forcing .local/remote/a; ls .config; [ -e stop ] || echo running", "old old mounted tool running")
+		guest.expectOutput("cd; echo private | tee -a log .cache/a/font >.config/tool/settings; cat log .config/tool/settings", "old private private")
+		guest.expectOutput(formatError("true 1<>~/data/forcing"), "Read-only file system")
+		identity := guest.execute("stat -c %d:%i ~/.local ~/.cache/a")
+
+		runOnHost(t, host+"/home", "mkdir .ssh; for name in .ssh/key .modelrc data/forcing stop; do echo new >next; mv next $name; done")
+		guest.expectOutput("cat ~/data/forcing", "new")
+		guest.waitForOutput("cd; cat .modelrc stop; [ -e .ssh ] || echo hidden", "new new hidden")
+		guest.expectOutput("stat -c %d:%i ~/.local ~/.cache/a", identity)
+
+		check(t, guest.input.Close())
+		guest.Wait()
+		runOnHost(t, host+"/home", `[ "$(cat log .cache/a/font; ls .config/tool)" = "$(printf 'old\nold')" ]`)
+		runOnHost(t, job, `[ "$(find . -type f -exec cat {} +)" = "$(printf 'old\nprivate')" ]; [ -f gang-home/rank-7/log ]`)
+	})
+}
+
+func TestHostIDIsThatOfTheAddress(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		config := newConfig(0)
+		runOnHost(t, host, "mkdir upper work; mount -t overlay -o lowerdir=/etc,upperdir=upper,workdir=work overlay /etc; rm -f /etc/hostid")
+		expectOutput(t, config, "hostid", "12c60800")
+		runOnHost(t, host, "printf 1234 >/etc/hostid")
+		expectOutput(t, config, "hostid", "12c60800")
+	})
+}

@@ -1,0 +1,160 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+)
+
+// The init maintains the mounts of a running guest on other threads than the main one, which may not change them.
+
+// startWatching makes each mount that the host adds read-only, because propagation copies the host's flags.
+// It also restores each cover that the host detaches by replacing the file below it.
+func (v *view) startWatching() error {
+	table, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open the mount table: %w", err)
+	}
+	v.repairMounts()
+	go func() {
+		for {
+			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); count > 0 {
+				v.repairMounts()
+				runtime.GC() // The init has no automatic collection.
+			}
+		}
+	}()
+	v.hideRequests = make(chan []string, 1)
+	go func() {
+		for paths := range v.hideRequests {
+			v.hideHostPaths(paths)
+			runtime.GC()
+		}
+	}()
+	return nil
+}
+
+// repairMounts ignores errors, which occur for paths that the guest cannot reach either.
+func (v *view) repairMounts() {
+	mounts, err := readOwnMounts()
+	if err != nil {
+		return
+	}
+	writablePaths, isMountPoint := v.config.listWritablePaths(), map[string]bool{}
+	for _, mount := range mounts {
+		isMountPoint[mount.Path] = true
+		if isProtected := slices.Contains(mount.Options, "ro") && slices.Contains(mount.Options, "nodev"); !isProtected && !slices.Contains(writablePaths, mount.Path) {
+			_ = unix.MountSetattr(unix.AT_FDCWD, mount.Path, unix.AT_NO_AUTOMOUNT|unix.AT_SYMLINK_NOFOLLOW, &unix.MountAttr{Attr_set: readOnlyAttributes})
+		}
+	}
+	for path, source := range v.covers {
+		if !isMountPoint[path] && v.isHostFile(path) {
+			coverPath(source, path)
+		}
+	}
+}
+
+// isHostFile reports whether path exists, has no links, and is neither a mount point nor one of the guest's own files.
+func (v *view) isHostFile(path string) bool {
+	if isWithinAny(path, v.config.listWritableTargets()) {
+		return false
+	}
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	var status unix.Statx_t
+	var fileSystem unix.Statfs_t
+	return errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, 0, &status), unix.Fstatfs(descriptor, &fileSystem)) == nil &&
+		(status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 || slices.Contains(listHostPaths(v.hostMounts), path)) &&
+		(fileSystem.Flags&unix.ST_RDONLY != 0 || fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC)
+}
+
+func coverPath(source, path string) {
+	if cover, err := cloneTree(source, path, readOnlyAttributes); err == nil {
+		_ = moveTree(cover) // The host may have changed path again.
+		unix.Close(cover.descriptor)
+	}
+}
+
+func (v *view) hideHostPaths(paths []string) {
+	for _, path := range paths {
+		if !v.isHostFile(path) || containsAny(path, v.config.listWritablePaths()) {
+			continue
+		}
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			coverPath(emptyDirectoryPath, path)
+		} else {
+			coverPath(emptyFilePath, path)
+		}
+	}
+}
+
+// handleRequest does not wait for a host's file system, which may be stalled.
+func (v *view) handleRequest(request *viewRequest, files []*os.File) error {
+	result := make(chan error)
+	switch {
+	case request.ReplacedPath != "":
+		go func() { result <- attachReplacement(int(files[0].Fd()), request.ReplacedPath) }()
+	case request.RemovedPath != "" && containsAny(request.RemovedPath, v.config.listWritablePaths()):
+		return fmt.Errorf("unmount %s: it contains a writable mount", request.RemovedPath)
+	case request.RemovedPath != "":
+		go func() { result <- removeMounts(request.RemovedPath) }()
+	default:
+		select {
+		case v.hideRequests <- request.HiddenPaths:
+			return nil
+		default:
+			return errors.New("earlier paths are still being hidden")
+		}
+	}
+	return <-result
+}
+
+// attachReplacement leaves the old mount below the new one, so that open files keep their paths.
+func attachReplacement(descriptor int, path string) error {
+	attributes := unix.MountAttr{Attr_set: readOnlyAttributes, Propagation: unix.MS_PRIVATE}
+	if err := unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attributes); err != nil {
+		return fmt.Errorf("make the new mount of %s read-only: %w", path, err)
+	}
+	return moveTree(tree{descriptor: descriptor, target: path})
+}
+
+// removeMounts detaches every mount at path.
+func removeMounts(path string) error {
+	for {
+		if err := unix.Unmount(path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); errors.Is(err, unix.EINVAL) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("unmount %s: %w", path, err)
+		}
+	}
+}
+
+// findLostMount is Sandbox.FindLostMount for the init with that PID.
+func findLostMount(config *Config, pid int) string {
+	mounts, err := procfs.ReadMounts(pid)
+	if err != nil || len(mounts) == 0 { // The init has exited.
+		return ""
+	}
+	isMountPoint := map[string]bool{}
+	for _, mount := range mounts {
+		isMountPoint[mount.Path] = true
+	}
+	targets := config.listWritableTargets()
+	for _, path := range slices.Concat(config.ListTemporaryDirectories(), targets) {
+		// The job itself may move a mount point that lies in its own files.
+		if !isMountPoint[path] && !isWithinAny(filepath.Dir(path), targets) {
+			return path
+		}
+	}
+	return ""
+}
