@@ -169,7 +169,7 @@ func (c *Core) loadJob(record *statepb.JobRecord) {
 	record.Version = getRecordVersion(record)
 	j := c.addJob(record)
 	j.release.version = record.GetVersion()
-	c.publishJob(j)
+	c.publishJob(j, c.staleHosts)
 	if record.GetSaveTime() != nil && j.GetState() == stateRunning {
 		j.unconfirmedRunTime = min(max(c.now.Sub(record.GetSaveTime().AsTime()), 0), 2*runTimeSaveInterval)
 	}
@@ -183,13 +183,14 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	j.publishCause(events)
 	j.pruneSignals()
 	c.advanceRecordVersion(j)
+	staleHosts := c.selectStaleHosts(j)
 	if j.hasNewCheckpoints() || getCommitFloor(j.record).Compare(getCommitFloor(j.saved)) != 0 {
-		c.markStoringHostsStale(j.GetId())
+		c.addStoringHosts(staleHosts, j.GetId())
 	}
 	if isSharedInput(j.Job) {
 		c.markInputReadersStale()
 	}
-	c.publishJob(j)
+	c.publishJob(j, staleHosts)
 	for _, event := range events {
 		event.Job = j.GetId()
 	}
@@ -198,15 +199,15 @@ func (c *Core) saveJob(j *job, events ...*gangpb.Event) {
 	c.requestReconcile()
 }
 
-// publishJob brings the saved record and the ledger up to date with the working copy.
-func (c *Core) publishJob(j *job) {
-	c.chargeJob(j, -1)
+// publishJob brings the saved record and the ledger up to date with the working copy. It adds the job's hosts to staleHosts.
+func (c *Core) publishJob(j *job, staleHosts map[string]bool) {
+	c.chargeJob(j, -1, staleHosts)
 	j.saved, j.savedAt = proto.CloneOf(j.record), c.uptime
-	c.chargeJob(j, +1)
+	c.chargeJob(j, +1, staleHosts)
 }
 
 // chargeJob adds the job's saved record to the ledger if sign is +1, and subtracts it if sign is -1.
-func (c *Core) chargeJob(j *job, sign int) {
+func (c *Core) chargeJob(j *job, sign int, staleHosts map[string]bool) {
 	saved := j.saved.GetJob()
 	if !holdsHosts(saved) {
 		return
@@ -219,7 +220,7 @@ func (c *Core) chargeJob(j *job, sign int) {
 		} else {
 			delete(h.jobs, j.GetId())
 		}
-		c.staleHosts[name] = true
+		staleHosts[name] = true
 	}
 	charge(saved.GetCoordinator(), 0)
 	if j.isBatch() {

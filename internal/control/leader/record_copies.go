@@ -24,7 +24,7 @@ const RecordCopyTimeout = 10 * time.Second
 type releaseGate struct {
 	version  uint64
 	closedAt time.Duration
-	// waitingHosts have had a directive without the job's releases.
+	// waitingHosts get a directive once the gate opens.
 	waitingHosts map[string]bool
 }
 
@@ -103,11 +103,25 @@ func (c *Core) passReleaseGate(j *job, h *host) bool {
 	if c.isReleaseGateOpen(j) {
 		return true
 	}
-	if j.release.waitingHosts == nil {
-		j.release.waitingHosts = map[string]bool{}
-	}
-	j.release.waitingHosts[h.name] = true
+	j.release.getWaitingHosts()[h.name] = true
 	return false
+}
+
+func (g *releaseGate) getWaitingHosts() map[string]bool {
+	if g.waitingHosts == nil {
+		g.waitingHosts = map[string]bool{}
+	}
+	return g.waitingHosts
+}
+
+// selectStaleHosts returns the set to which saveJob adds the hosts that need a directive. If the incarnation continues
+// after a commit, only its coordinator needs one before the gate opens, so that a commit costs one directive for each host.
+func (c *Core) selectStaleHosts(j *job) map[string]bool {
+	if !j.isPlaced() || !holdsHosts(j.saved.GetJob()) || !j.hasNewCheckpoints() {
+		return c.staleHosts
+	}
+	c.staleHosts[j.GetCoordinator()] = true
+	return j.release.getWaitingHosts()
 }
 
 func (c *Core) openReleaseGate(j *job) {

@@ -29,7 +29,7 @@ func (s removalSet) listJobIDs() []string { return slices.Sorted(maps.Keys(s)) }
 // recordRemoval deletes the job's record, if there is one, and lets hosts delete its data.
 func (c *Core) recordRemoval(jobID string, events ...*gangpb.Event) {
 	c.removals[jobID] = c.uptime
-	c.markStoringHostsStale(jobID)
+	c.addStoringHosts(c.staleHosts, jobID)
 	c.record(&statepb.Change{RemovedJob: jobID}, events...)
 }
 

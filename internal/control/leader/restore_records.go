@@ -37,7 +37,7 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 		j.Job, j.record, j.stepHistory, j.exhaustedSources = record.GetJob(), record, record.GetStepHistory(), nil
 	}
 	// The difference from the previous record is no change of the job's state.
-	c.publishJob(j)
+	c.publishJob(j, c.staleHosts)
 	if isResumed && j.GetState() == stateSuspended {
 		c.requeueJob(j)
 	}
@@ -48,7 +48,7 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 		Numbers: map[string]float64{"checkpoint": float64(j.GetCheckpoint().GetId())},
 	})
 	c.closeReleaseGate(j)
-	c.markStoringHostsStale(j.GetId())
+	c.addStoringHosts(c.staleHosts, j.GetId())
 }
 
 // mayBeRemoved reports whether the job of reported, which is unknown, may have been removed by these managers.

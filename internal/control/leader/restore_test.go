@@ -89,6 +89,19 @@ func TestPinsAreReleasedOnceBothHoldersHaveTheRecord(t *testing.T) {
 	}
 }
 
+func TestCommitSendsOnlyTheHoldersOfTheRecordAnExtraDirective(t *testing.T) {
+	h := newHarness(t, 6)
+	job := h.run(newSpec(8))
+	h.storeOnAllHosts(job)
+	request, err := h.buildCommit(job)
+	h.check(err)
+	h.flush()
+	h.check(h.core.CommitCheckpoint(job.GetCoordinator(), request))
+	if count := len(h.core.Flush().Directives); count != 2 {
+		t.Fatalf("%d directives precede the release, expected 2", count)
+	}
+}
+
 func TestHolderThatSyncsNoRecordDelaysTheReleaseOnlyUntilTheTimeout(t *testing.T) {
 	h := newHarness(t, 4)
 	job := h.run(newSpec(2))

@@ -139,11 +139,11 @@ func (c *Core) Disconnect(name string, session SessionID) {
 	}
 }
 
-// markStoringHostsStale schedules directives for the hosts whose stores have the job.
-func (c *Core) markStoringHostsStale(jobID string) {
+// addStoringHosts adds the hosts whose stores have the job to names.
+func (c *Core) addStoringHosts(names map[string]bool, jobID string) {
 	for _, h := range c.hosts {
 		if h.storesJob(jobID) {
-			c.staleHosts[h.name] = true
+			names[h.name] = true
 		}
 	}
 }
