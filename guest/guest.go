@@ -24,7 +24,7 @@ const (
 	LibraryDirectory = "/.gang/lib"
 	// TimingPath is where the first rank's timing page is mounted, writable.
 	TimingPath = "/.gang/timing"
-	// FileCachePath is where the file of CreateFileCache is mounted, writable.
+	// FileCachePath is where the file of CreateFileCache is mounted, writable, for libraries with NeedsFileCache.
 	FileCachePath = "/.gang/file-cache"
 	// StatLogPath is where the file of fileview.CreateStatLog is mounted, writable.
 	StatLogPath = "/.gang/stat-log"

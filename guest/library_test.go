@@ -200,6 +200,18 @@ func TestShellIsUnaffected(t *testing.T) {
 	}
 }
 
+func TestVariablesMayHaveTheNamesOfLibraryFunctions(t *testing.T) {
+	directory := installLibraries(t)
+	library, program := filepath.Join(directory, "libvariables.so"), filepath.Join(directory, "variables")
+	runCommand(t, exec.Command("cc", "-w", "-DLIBRARY", "-shared", "-fPIC", "-o", library, "testdata/variables.c"))
+	runCommand(t, exec.Command("cc", "-w", "-o", program, "testdata/variables.c", library))
+	command := exec.Command(program)
+	command.Env = []string{"LD_PRELOAD=" + filepath.Join(directory, PreloadLibraryName)}
+	if actual, expected := runCommand(t, command), "11 6 15\n"; actual != expected {
+		t.Errorf("output is %q, expected %q", actual, expected)
+	}
+}
+
 func TestPMIClientWorksWithMpirun(t *testing.T) {
 	mpi, directory := mpitest.FindMPICH(t), installLibraries(t)
 	program := filepath.Join(directory, "client")

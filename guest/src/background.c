@@ -120,7 +120,7 @@ static bool is_main_placeholder(void) {
 }
 
 // A monitor that polls for the end of the main process, with either of these calls, must see it.
-EXPORT int kill(pid_t pid, int signal_number) {
+EXPORT_VERSION(kill, "GLIBC_2.2.5") int kill(pid_t pid, int signal_number) {
   if (pid != get_main_pid() || !is_main_placeholder()) return syscall(SYS_kill, pid, signal_number);
   errno = ESRCH;
   return -1;

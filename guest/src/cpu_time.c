@@ -26,7 +26,7 @@ static const volatile struct timing_page *map_earlier_times(void) {
   const char *path = getenv("GANG_TIMING_PAGE");
   long descriptor = path ? call_kernel(SYS_open, (long)path, O_RDONLY | O_CLOEXEC, 0, 0, 0, 0) : -1;
   if (descriptor < 0) return timing_page->earlier_times[0].id != 0 ? timing_page : &empty_page;
-  long address = call_kernel(SYS_mmap, 0, sizeof *page, PROT_READ, MAP_SHARED, descriptor, 0);
+  long address = invoke_syscall(SYS_mmap, (long[5]){0, sizeof *page, PROT_READ, MAP_SHARED, descriptor}, 0);
   call_kernel(SYS_close, descriptor, 0, 0, 0, 0, 0);
   return page = address < 0 ? &empty_page : (void *)address;
 }
@@ -83,7 +83,7 @@ EXPORT int getrusage(__rusage_who_t who, struct rusage *usage) {
   return result;
 }
 
-EXPORT clock_t times(struct tms *usage) {
+EXPORT_VERSION(times, "GLIBC_2.2.5") clock_t times(struct tms *usage) {
   clock_t result;
   struct cpu_time children, earlier = READ_CLOCK(TIME_OF_PROCESS, 0, (children = find_earlier_time(TIME_OF_CHILDREN, 0), result = read_kernel_time(SYS_times, (long)usage, 0)));
   // glibc declares the argument as not null, but the kernel accepts a null pointer.
@@ -127,7 +127,7 @@ EXPORT int clock_gettime(clockid_t clock, struct timespec *time) {
   }
 }
 
-EXPORT clock_t clock(void) {
+EXPORT_VERSION(clock, "GLIBC_2.2.5") clock_t clock(void) {
   struct timespec time;
   if (read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID, &time) != 0) return -1;
   return time.tv_sec * CLOCKS_PER_SEC + time.tv_nsec / (1000000000 / CLOCKS_PER_SEC);

@@ -23,7 +23,7 @@ static bool is_shared_directory(int descriptor) {
          fstatfs(descriptor, &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC && !(file_system.f_flags & ST_RDONLY);
 }
 
-EXPORT int flock(int descriptor, int operation) {
+EXPORT_VERSION(flock, "GLIBC_2.2.5") int flock(int descriptor, int operation) {
   if ((operation & ~LOCK_NB) == LOCK_EX && is_shared_directory(descriptor)) {
     char link[32], path[PATH_MAX] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);

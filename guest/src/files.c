@@ -140,7 +140,10 @@ static int replace_fxstatat(VERSION, int directory, const char *path, struct sta
   return replace_fstatat(directory, path, status, flags);
 }
 
-static const struct replacement status_replacements[] = {
+static const struct replacement {
+  const char *name, *version;
+  void *function;
+} status_replacements[] = {
     {"stat", "GLIBC_2.33", replace_stat},        {"lstat", "GLIBC_2.33", replace_lstat},
     {"fstat", "GLIBC_2.33", replace_fstat},      {"fstatat", "GLIBC_2.33", replace_fstatat},
     {"statx", "GLIBC_2.28", replace_statx},      {"getdents64", "GLIBC_2.30", replace_getdents64},
@@ -159,12 +162,6 @@ static void redirect_function(void *function, void *replacement) {
   mprotect(page, PAGE_BYTES, PROT_READ | PROT_EXEC);
 }
 
-void redirect_functions(void *libc, const struct replacement *replacements, unsigned count) {
-  for (unsigned index = 0; index < count; index++) {
-    redirect_function(dlvsym(libc, replacements[index].name, replacements[index].version), replacements[index].function);
-  }
-}
-
 __attribute__((constructor)) static void redirect_file_functions(void) {
   int saved_errno = errno;
   int descriptor = open("/.gang/lib/identities", O_RDONLY | O_CLOEXEC);  // IdentityTablePath in ../guest.go
@@ -172,9 +169,9 @@ __attribute__((constructor)) static void redirect_file_functions(void) {
     table = mmap(NULL, TABLE_SIZE, PROT_READ, MAP_SHARED, descriptor, 0);
     close(descriptor);
     void *libc = table == MAP_FAILED ? NULL : dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
-    if (libc) {
-      redirect_functions(libc, status_replacements, sizeof status_replacements / sizeof *status_replacements);
-      redirect_transfer_functions(libc);
+    for (unsigned index = 0; libc && index < sizeof status_replacements / sizeof *status_replacements; index++) {
+      const struct replacement *replacement = &status_replacements[index];
+      redirect_function(dlvsym(libc, replacement->name, replacement->version), replacement->function);
     }
   }
   errno = saved_errno;

@@ -46,7 +46,7 @@ static void *_Atomic next_read;
 // Signal handlers call read, and they must not be the first to look it up.
 __attribute__((constructor)) static void resolve_read(void) { resolve_symbol(&next_read, "read"); }
 
-EXPORT ssize_t read(int descriptor, void *buffer, size_t capacity) {
+EXPORT_VERSION(read, "GLIBC_2.2.5") ssize_t read(int descriptor, void *buffer, size_t capacity) {
   if (finalizing_worker) drive_worker_until_readable(descriptor);
   __typeof__(read) *next = resolve_symbol(&next_read, "read");
   return next(descriptor, buffer, capacity);

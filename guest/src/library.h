@@ -16,6 +16,11 @@
 #include "call_kinds.h"
 
 #define EXPORT __attribute__((visibility("default")))
+// Exports a function only to the callers that were linked against that version of glibc's. It is for names that a program's
+// own library may give to a variable or function, which a plain export would hide. dlsym does not find it either.
+#define EXPORT_VERSION(name, version)                             \
+  __asm__(".symver " #name ", " #name "@" version ", hidden");    \
+  EXPORT
 
 // Mirrored in ../guest.go and in package sandbox.
 #define GUEST_LIBRARY_PATH "/.gang/lib/libgang.so"
@@ -106,21 +111,12 @@ int refuse_spawn(void *function, const char *name, const long *arguments);
 // Handles the signals of faults that have no handler yet.
 void install_crash_reporter(void);
 
-struct replacement {
-  const char *name, *version;
-  void *function;
-};
-
-// Overwrites the entry points of functions in libc with jumps, which also redirects its internal calls.
-void redirect_functions(void *libc, const struct replacement *replacements, unsigned count);
-// Redirects write, writev and lseek, if the process has a job directory.
-void redirect_transfer_functions(void *libc);
-// Reports whether number is a system call for transfer_with_current_size.
-bool uses_cached_size(long number);
+// Reports whether a system call is one for call_with_current_size.
+bool uses_cached_size(long number, const long arguments[6]);
 // Makes such a call, and returns its result or a negated errno.
-long transfer_with_current_size(long number, const long arguments[6], bool is_cancelable);
-// Must precede a mapping of descriptor.
-void prepare_file_mapping(int descriptor, int flags);
+long call_with_current_size(long number, const long arguments[6], bool is_cancelable);
+// Takes the result of a successful mmap of a file.
+void record_file_mapping(void *address);
 
 // Returns a number that changes at each restore.
 uint64_t get_restore_generation(void);
@@ -140,6 +136,8 @@ void *find_mpi_function(struct mpi_function *function, const void *caller);
 // Returns the definition of name for the first loaded object that also has one of required_name, or NULL.
 void *search_local_objects(const char *name, const char *required_name);
 
+// Returns address, a definition of name, or the C library's function of that name if address is a variable.
+void *bypass_variable(void *address, const char *name);
 // Returns the definition of name that this library hides. Aborts if there is none.
 void *find_hidden_symbol(const char *name);
 

@@ -8,6 +8,7 @@
 #include <poll.h>
 #include <semaphore.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -43,6 +44,7 @@ static bool must_repeat(long number, int first_argument) {
     case SYS_bind: case SYS_listen: case SYS_shutdown: case SYS_getsockname: case SYS_getpeername: case SYS_getsockopt: case SYS_setsockopt:
     case SYS_mmap: case SYS_madvise: case SYS_process_madvise: case SYS_mlock: case SYS_mlock2: case SYS_mlockall: case SYS_pkey_mprotect:
     case SYS_stat: case SYS_fstat: case SYS_lstat: case SYS_newfstatat: case SYS_statx: case SYS_getdents: case SYS_getdents64:
+    case SYS_rename: case SYS_renameat: case SYS_renameat2: case SYS_link: case SYS_linkat:
       return true;
     default:
       return false;
@@ -57,7 +59,7 @@ EXPORT long syscall(long number, ...) {
   va_end(list);
   if (number == SYS_sched_getaffinity) return convert_to_errno(get_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
   if (number == SYS_sched_setaffinity) return convert_to_errno(set_affinity(arguments[0], (unsigned)arguments[1], (void *)arguments[2]));
-  if (uses_cached_size(number)) return convert_to_errno(transfer_with_current_size(number, arguments, false));
+  if (uses_cached_size(number, arguments)) return convert_to_errno(call_with_current_size(number, arguments, false));
   do {
     result = call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
   } while (result == -EINTR && must_repeat(number, arguments[0]));
@@ -71,11 +73,11 @@ EXPORT long syscall(long number, ...) {
     if (result != -1 || errno != EINTR || !must_repeat(SYS_##function, (long)first_argument)) return result;  \
   }
 
-EXPORT int accept(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(accept, socket, address, length) }
+EXPORT_VERSION(accept, "GLIBC_2.2.5") int accept(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(accept, socket, address, length) }
 EXPORT int accept4(int socket, __SOCKADDR_ARG address, socklen_t *length, int flags) { RETURN_REPEATED(accept4, socket, address, length, flags) }
-EXPORT int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) { RETURN_REPEATED(bind, socket, address, length) }
-EXPORT int listen(int socket, int backlog) { RETURN_REPEATED(listen, socket, backlog) }
-EXPORT int shutdown(int socket, int how) { RETURN_REPEATED(shutdown, socket, how) }
+EXPORT_VERSION(bind, "GLIBC_2.2.5") int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) { RETURN_REPEATED(bind, socket, address, length) }
+EXPORT_VERSION(listen, "GLIBC_2.2.5") int listen(int socket, int backlog) { RETURN_REPEATED(listen, socket, backlog) }
+EXPORT_VERSION(shutdown, "GLIBC_2.2.5") int shutdown(int socket, int how) { RETURN_REPEATED(shutdown, socket, how) }
 EXPORT int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(getsockname, socket, address, length) }
 EXPORT int getpeername(int socket, __SOCKADDR_ARG address, socklen_t *length) { RETURN_REPEATED(getpeername, socket, address, length) }
 
@@ -98,7 +100,7 @@ static bool is_mpi_transport(const void *caller) {
   return false;
 }
 
-EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+EXPORT_VERSION(connect, "GLIBC_2.2.5") int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
   struct sockaddr_in marked;
   if (address.__sockaddr__ && length >= sizeof marked && length <= sizeof(struct sockaddr_storage) && address.__sockaddr__->sa_family == AF_INET &&
       !this_thread.is_inside_mpi && !is_mpi_transport(__builtin_return_address(0))) {
@@ -127,8 +129,8 @@ __attribute__((constructor)) static void resolve_memory_calls(void) {
 
 EXPORT void *mmap(void *address, size_t length, int protection, int flags, int descriptor, off_t offset) {
   void *result;
-  if (!(flags & MAP_ANONYMOUS)) prepare_file_mapping(descriptor, flags);
   while ((result = next_mmap(address, length, protection, flags, descriptor, offset)) == MAP_FAILED && errno == EINTR) continue;
+  if (result != MAP_FAILED && !(flags & MAP_ANONYMOUS)) record_file_mapping(result);
   return result;
 }
 
@@ -158,4 +160,20 @@ EXPORT int mlockall(int flags) { return syscall(SYS_mlockall, flags); }
 
 EXPORT int pkey_mprotect(void *address, size_t length, int protection, int key) {
   return syscall(SYS_pkey_mprotect, address, length, protection, key);
+}
+
+// Signal handlers may call these, so they look nothing up.
+EXPORT_VERSION(rename, "GLIBC_2.2.5") int rename(const char *source, const char *target) { return syscall(SYS_rename, source, target); }
+EXPORT_VERSION(link, "GLIBC_2.2.5") int link(const char *source, const char *target) { return syscall(SYS_link, source, target); }
+
+EXPORT int renameat(int source_directory, const char *source, int target_directory, const char *target) {
+  return syscall(SYS_renameat, source_directory, source, target_directory, target);
+}
+
+EXPORT int renameat2(int source_directory, const char *source, int target_directory, const char *target, unsigned flags) {
+  return syscall(SYS_renameat2, source_directory, source, target_directory, target, flags);
+}
+
+EXPORT int linkat(int source_directory, const char *source, int target_directory, const char *target, int flags) {
+  return syscall(SYS_linkat, source_directory, source, target_directory, target, flags);
 }

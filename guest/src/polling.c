@@ -97,7 +97,7 @@ EXPORT int epoll_wait(int descriptor, struct epoll_event *events, int capacity, 
   return end_poll(timeout, next(descriptor, events, capacity, timeout));
 }
 
-EXPORT int poll(struct pollfd *descriptors, nfds_t count, int timeout) {
+EXPORT_VERSION(poll, "GLIBC_2.2.5") int poll(struct pollfd *descriptors, nfds_t count, int timeout) {
   __typeof__(poll) *next = NEXT(poll);
   if (timeout != 0 || !this_thread.is_inside_mpi) return next(descriptors, count, timeout);
   timeout = begin_poll();

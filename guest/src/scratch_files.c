@@ -33,7 +33,7 @@ EXPORT int mkostemp(char *template, int flags) {
 
 EXPORT int mkostemp64(char *template, int flags) { return mkostemp(template, flags); }
 
-EXPORT FILE *tmpfile(void) {
+EXPORT_VERSION(tmpfile, "GLIBC_2.2.5") FILE *tmpfile(void) {
   int descriptor = open_scratch_file(0);
   if (descriptor < 0) return NEXT(tmpfile)();
   FILE *file = fdopen(descriptor, "w+");

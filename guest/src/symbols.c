@@ -45,5 +45,5 @@ void *find_hidden_symbol(const char *name) {
     fprintf(stderr, "libgang.so: the program called %s, which no loaded library defines\n", name);
     abort();
   }
-  return address;
+  return bypass_variable(address, name);
 }

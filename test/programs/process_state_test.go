@@ -24,12 +24,16 @@ func TestSignalsInterruptOnlyWaitingCallsOfStaticProgram(t *testing.T) {
 	compareStaticHelperWithMpirun(t, "static_signals.c")
 }
 
-func compareStaticHelperWithMpirun(t *testing.T, source string) {
-	mpi := mpitest.FindMPICH(t)
-	helper := filepath.Join(t.TempDir(), "helper")
-	if output, err := exec.Command("cc", "-static", "-pthread", "-o", helper, "testdata/"+source).CombinedOutput(); err != nil {
-		t.Fatalf("compile the helper: %v\n%s", err, output)
+func compileStatically(t *testing.T, source string, flags ...string) string {
+	program := filepath.Join(t.TempDir(), "helper")
+	if output, err := exec.Command("cc", append(flags, "-static", "-pthread", "-o", program, "testdata/"+source)...).CombinedOutput(); err != nil {
+		t.Fatalf("compile %s: %v\n%s", source, err, output)
 	}
+	return program
+}
+
+func compareStaticHelperWithMpirun(t *testing.T, source string) {
+	mpi, helper := mpitest.FindMPICH(t), compileStatically(t, source)
 	s := newScenario(t, mpi, "helper_client.c")
 	prepare := s.prepare
 	s.prepare = func(root tree) {

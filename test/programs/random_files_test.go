@@ -1,6 +1,7 @@
 package programs
 
 import (
+	"flag"
 	"fmt"
 	"strconv"
 	"testing"
@@ -8,14 +9,20 @@ import (
 	"github.com/gang-cluster/gang/internal/testsupport/mpitest"
 )
 
+var fileSeedCount = flag.Int("file-seeds", 2, "the number of seeds of TestRandomFileOperationsMatchTheModel")
+
+// Each new fast path of the job directory must pass this test with -file-seeds 20.
 func TestRandomFileOperationsMatchTheModel(t *testing.T) {
 	t.Parallel()
 	mpi := mpitest.FindMPICH(t)
-	program := mpi.Compile(t, "testdata/random_files.c", "-D_GNU_SOURCE")
-	for seed, ranksPerVM := range []int{0, 2} {
+	program, helper := mpi.Compile(t, "testdata/random_files.c", "-D_GNU_SOURCE", "-pthread"), compileStatically(t, "file_helper.c", "-D_GNU_SOURCE")
+	for seed := range *fileSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			prepare := func(root tree) { root.copyFile("run/model", program) }
-			scenario{mpi: mpi, prepare: prepare, arguments: []string{"./model", strconv.Itoa(seed)}, ranksPerVM: ranksPerVM}.compareWithMpirun(t)
+			prepare := func(root tree) {
+				root.copyFile("run/model", program)
+				root.copyFile("run/helper", helper)
+			}
+			scenario{mpi: mpi, prepare: prepare, arguments: []string{"./model", strconv.Itoa(seed)}, ranksPerVM: seed % 2 * 2}.compareWithMpirun(t)
 		})
 	}
 }

@@ -2,15 +2,16 @@ package rank
 
 import (
 	"fmt"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
 )
 
-// cachedFileSyscalls are those of sandbox.Config.NotifiesCachedFileCalls. For them the kernel relies on its cached
+// cachedFileSyscalls are those of sandbox.Config.NotifiesCachedFileCalls, with FIONREAD. For them the kernel relies on its cached
 // size or pages of a file without a FUSE request, although another VM may have changed the file.
-var cachedFileSyscalls = []int{unix.SYS_MMAP, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}
+var cachedFileSyscalls = []int{unix.SYS_MMAP, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_FCNTL}
 
 func (r *Rank) hasOtherVMs() bool { return r.getSpec().CountRanks() > r.getSpec().GetVMSize() }
 
@@ -36,16 +37,22 @@ func (r *Rank) prepareCachedFileCall(call vnet.DelegatedCall) {
 	switch number {
 	case unix.SYS_MMAP:
 		descriptor = arguments[4]
-		r.endpoint.RecordOtherSyscall()
+		if arguments[3]&(unix.MAP_GROWSDOWN|unix.MAP_LOCKED|unix.MAP_DROPPABLE) != 0 {
+			r.endpoint.RecordOtherSyscall()
+		}
 	case unix.SYS_SENDFILE:
 		descriptor = arguments[1]
 	}
 	var err error
 	link := formatDescriptorLink(threadID, descriptor)
 	switch inode := r.findJobInode(link, unix.S_IFREG); {
-	case inode == 0:
+	case number == unix.SYS_MMAP && int32(descriptor) == -1 && arguments[1] == 0: // The guest library makes this call after munmap.
+		err = r.mount.WaitForUnmappings()
+	case inode == 0, number == unix.SYS_FCNTL && !isLockFromEnd(threadID, arguments[2]):
+	case number == unix.SYS_FCNTL, number == unix.SYS_IOCTL:
+		err = r.mount.RefreshSize(r.ctx, inode, link)
 	case number == unix.SYS_MMAP:
-		// The guest library reports a private mapping as a shared one of length 0.
+		// The library of an earlier release reports a private mapping as a shared one of length 0.
 		err = r.mount.PrepareMapping(r.ctx, inode, arguments[3]&unix.MAP_SHARED != 0 && arguments[1] > 0)
 	case number == unix.SYS_PWRITEV2:
 		r.mount.PrepareAppendFlags(inode)
@@ -57,9 +64,32 @@ func (r *Rank) prepareCachedFileCall(call vnet.DelegatedCall) {
 	}
 }
 
-// correctOffset implements jobfs.MountConfig.CorrectOffset.
-func (r *Rank) correctOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func()) {
-	if machine := r.waitForMachine(); machine != nil {
+// isLockFromEnd reports whether the struct flock at address has SEEK_END.
+func isLockFromEnd(threadID int, address uint64) bool {
+	var lock unix.Flock_t
+	size := int(unsafe.Sizeof(lock))
+	local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&lock)), Len: uint64(size)}}
+	_, err := unix.ProcessVMReadv(threadID, local, []unix.RemoteIovec{{Base: uintptr(address), Len: size}}, 0)
+	return err == nil && lock.Whence == unix.SEEK_END
+}
+
+// mountGuest implements jobfs.Guest. Once the rank is disconnected, its requests need no reply.
+type mountGuest struct{ rank *Rank }
+
+func (g mountGuest) CorrectOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func()) {
+	if machine := g.rank.waitForMachine(); machine != nil {
 		machine.CorrectOffset(threadID, descriptor, assumedOffset, trueOffset, reply)
 	}
+}
+
+func (g mountGuest) CorrectSeek(threadID, descriptor int, offset int64, reply func()) {
+	if machine := g.rank.waitForMachine(); machine != nil {
+		machine.CorrectSeek(threadID, descriptor, offset, reply)
+	}
+}
+
+// HasMapping does not wait for the machine, because a restore closes files.
+func (g mountGuest) HasMapping(device, inode uint64) bool {
+	machine := g.rank.getMachine()
+	return machine == nil || machine.HasMapping(device, inode)
 }

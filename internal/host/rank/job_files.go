@@ -2,15 +2,10 @@ package rank
 
 import (
 	"context"
-	"path/filepath"
 
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
 )
-
-func (r *Rank) getFileCachePath() string {
-	return filepath.Join(r.getWritableDirectory(), "file-cache")
-}
 
 // resolveJobFiles implements vm.Config.ResolveJobFiles.
 func (r *Rank) resolveJobFiles(ctx context.Context, files []vm.JobFile) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/gang-cluster/gang/guest"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -45,6 +46,14 @@ func (r *Rank) installSavedLibraries(ctx context.Context, image sparse.Reader) e
 	saved := &rankpb.Libraries{}
 	if err := sparse.ReadMessage(ctx, image, libraryRegion, formatVersion, saved); err != nil {
 		return err
+	}
+	if (guest.Libraries{Preload: saved.Preload}).NeedsFileCache() {
+		path := filepath.Join(r.getWritableDirectory(), filepath.Base(guest.FileCachePath))
+		if err := guest.CreateFileCache(path, r.mount.GetDeviceNumber()); err != nil {
+			return err
+		}
+		r.vmConfig.Sandbox.Mounts = append(r.vmConfig.Sandbox.Mounts, sandbox.Mount{Source: path, Target: guest.FileCachePath, Writable: true})
+		r.vmConfig.VolatilePaths = append(r.vmConfig.VolatilePaths, guest.FileCachePath)
 	}
 	return r.installLibraries(saved)
 }

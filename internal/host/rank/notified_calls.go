@@ -20,6 +20,7 @@ func (r *Rank) delegateSyscalls() {
 	r.endpoint.Delegate([]int{unix.SYS_FLOCK}, r.checkExclusiveLock)
 	r.endpoint.Delegate([]int{unix.SYS_MADVISE}, r.recordMemoryAdvice)
 	r.endpoint.Delegate(cachedFileSyscalls, r.prepareCachedFileCall)
+	r.endpoint.DelegateIoctl(unix.TIOCINQ, r.prepareCachedFileCall) // FIONREAD
 	r.endpoint.Delegate(crossroot.ListSyscalls(r.getSpec()), crossroot.NewServer(r.getSpec(), r.mount).ServeCall)
 	r.endpoint.Delegate([]int{vm.ProgramStartSyscall}, func(call vnet.DelegatedCall) {
 		if machine := r.waitForMachine(); machine != nil {

@@ -122,11 +122,8 @@ func (r *Rank) acquireResources(ctx context.Context, isRestored bool) (err error
 		return err
 	}
 	mountConfig := jobfs.MountConfig{Rank: r.index, Path: mountPath, UID: job.Owner.GetUid(), GID: job.Owner.GetGid(), Restoring: isRestored}
-	mountConfig.ReportsMappings, mountConfig.CorrectOffset = r.hasOtherVMs(), r.correctOffset
+	mountConfig.ReportsMappings, mountConfig.Guest = r.hasOtherVMs(), mountGuest{r}
 	if r.mount, err = r.group.files.Mount(ctx, mountConfig); err != nil {
-		return err
-	}
-	if err := guest.CreateFileCache(r.getFileCachePath(), r.mount.GetDeviceNumber()); err != nil {
 		return err
 	}
 	if err := fileview.CreateStatLog(r.getStatLogPath()); err != nil {
@@ -160,9 +157,8 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	}
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
-		sandbox.Mount{Source: r.getStatLogPath(), Target: guest.StatLogPath, Writable: true},
-		sandbox.Mount{Source: r.getFileCachePath(), Target: guest.FileCachePath, Writable: true})
-	volatilePaths := []string{guest.IdentityTablePath, guest.StatLogPath, guest.FileCachePath}
+		sandbox.Mount{Source: r.getStatLogPath(), Target: guest.StatLogPath, Writable: true})
+	volatilePaths := []string{guest.IdentityTablePath, guest.StatLogPath}
 	for _, m := range r.members {
 		target := guest.GetTimingPath(m.localIndex)
 		config.Mounts = append(config.Mounts, sandbox.Mount{Source: r.getTimingPath(m), Target: target, Writable: true})

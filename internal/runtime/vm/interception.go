@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
@@ -64,12 +65,31 @@ func (vm *VM) runAndUpdate(call fileview.Call, update func()) {
 func (vm *VM) CorrectOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, release func()) {
 	if err := vm.intercept(threadID, release, func(thread *ptrace.Thread) {
 		if info, err := procfs.ReadDescriptorInfo(threadID, descriptor); err == nil && uint64(info.Offset) == assumedOffset {
-			// It fails only if the thread was killed or the descriptor closed.
+			// It fails only if the thread was killed.
 			_ = thread.RunAtInterception("set the offset", unix.SYS_LSEEK, uint64(descriptor), trueOffset, unix.SEEK_SET)
 		}
 	}); err != nil {
 		release()
 	}
+}
+
+// CorrectSeek calls release, which lets a thread return from lseek. If that call has not gone to offset, it is repeated.
+func (vm *VM) CorrectSeek(threadID, descriptor int, offset int64, release func()) {
+	if err := vm.intercept(threadID, release, func(thread *ptrace.Thread) {
+		if result := thread.GetResult(); result != offset && (result >= 0 || offset >= 0) {
+			thread.ReplaceInterceptedCall(unix.SYS_LSEEK, uint64(descriptor), uint64(offset), unix.SEEK_SET)
+		}
+	}); err != nil {
+		release()
+	}
+}
+
+// HasMapping reports whether a process has the file mapped.
+func (vm *VM) HasMapping(device, inode uint64) bool {
+	return slices.ContainsFunc(proctree.ListTree(vm.sandbox.GetInitPID()), func(pid int) bool {
+		mappings, _ := procfs.ReadMappings(pid) // A process that has exited has none.
+		return slices.ContainsFunc(mappings, func(mapping procfs.Mapping) bool { return mapping.Device == device && mapping.Inode == inode })
+	})
 }
 
 // lacksGuestLibrary returns false if the thread has exited.

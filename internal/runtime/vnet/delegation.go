@@ -22,8 +22,20 @@ func (e *Endpoint) Delegate(numbers []int, handle func(DelegatedCall)) {
 	}
 }
 
+// DelegateIoctl is Delegate for one request of ioctl. The endpoint must answer the others itself.
+func (e *Endpoint) DelegateIoctl(request uint32, handle func(DelegatedCall)) {
+	e.Delegate([]int{getIoctlKey(request)}, handle)
+}
+
+// getIoctlKey returns a key of Endpoint.delegates that is no system call's number.
+func getIoctlKey(request uint32) int { return 1<<32 | int(request) }
+
 func (e *Endpoint) delegateNotification(n *notification, handlers *sync.WaitGroup) (isDelegated bool) {
-	handle, isDelegated := e.delegates[int(n.number)]
+	key := int(n.number)
+	if key == unix.SYS_IOCTL {
+		key = getIoctlKey(uint32(n.arguments[1]))
+	}
+	handle, isDelegated := e.delegates[key]
 	if isDelegated {
 		handlers.Go(func() { handle(DelegatedCall{n}) })
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/fusedev"
 )
 
 // mappingProcess has the file "shared" mapped. It is a child process, so that its page faults cannot
@@ -29,7 +31,7 @@ func startMappingProcess(t *testing.T, mount testMount, isWritable bool) mapping
 	if isWritable {
 		mode, access = "r+b", "WRITE"
 	}
-	command := mount.runShell(`exec python3 -I -c 'import mmap, sys
+	command := mount.runShell(`exec python3 -I -c 'import mmap, os, sys, threading
 file = open("shared", "` + mode + `"); data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_` + access + `)
 for line in sys.stdin: print(eval(line), flush=True)'`)
 	p := mappingProcess{must(command.StdinPipe()), bufio.NewReader(must(command.StdoutPipe()))}
@@ -89,6 +91,32 @@ func TestReadSeesStoresToSecondOfTwoLargeMappings(t *testing.T) {
 		actual := []byte{0}
 		must(unix.Pread(descriptor, actual, 0))
 		expectEqual(t, "first byte", actual[0], value)
+	}
+}
+
+// The write drops the page that the waiting read has pinned.
+func TestReadIntoMappingSurvivesWriteToItsPage(t *testing.T) {
+	for name, read := range map[string]string{
+		"pread": "os.preadv(source, [memoryview(data)[:2]], 1)",
+		"readv": "os.lseek(source, 1, 0) and os.readv(source, [memoryview(data)[:1], memoryview(data)[1:2], bytearray(9)])",
+	} {
+		t.Run(name, func(t *testing.T) {
+			mount := startJob(t, createFiles(t.TempDir(), map[string]string{"shared": "....", "source": "-ab"})).mount(0, 0)
+			mapping := startMappingProcess(t, mount, true)
+			mapping.readText()
+			check(mount.readSlots.Acquire(t.Context(), maxReadCount))
+			mapping.evaluate(`globals().update(source=os.open("source", os.O_RDONLY), reader=threading.Thread(target=lambda: ` + read + `)) or reader.start()`)
+			canceled, cancel := context.WithCancel(t.Context())
+			cancel()
+			waitUntil(t, "the read waits", func() bool {
+				return mount.device.WaitForTransfers(canceled, func(transfer fusedev.Transfer) bool { return !transfer.UsesPageCache }) != nil
+			})
+			mapping.evaluate(`os.pwrite(file.fileno(), b"W", 3)`)
+			mount.readSlots.Release(maxReadCount)
+			mapping.evaluate("reader.join()")
+			expectEqual(t, "mapped contents", mapping.readText(), "ab.W")
+			expectEqual(t, "contents", mount.readText("shared"), "ab.W")
+		})
 	}
 }
 

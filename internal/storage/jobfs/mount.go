@@ -35,9 +35,19 @@ type MountConfig struct {
 	RunsDuringCuts bool
 	// ReportsMappings means that the user calls PrepareMapping. Otherwise any read into the page cache counts as a mapping.
 	ReportsMappings bool
-	// CorrectOffset, if set, calls reply, which answers an append. The kernel then sets the offset of the thread's
-	// descriptor to assumedOffset, and CorrectOffset must change it to trueOffset before the thread continues.
-	CorrectOffset func(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func())
+	// Guest, if set, runs the mount's processes.
+	Guest Guest
+}
+
+// Guest does to the processes of a mount what FUSE cannot. Each Correct method calls reply, which answers the request
+// that the thread waits for, and acts before the thread returns from its system call.
+type Guest interface {
+	// CorrectOffset changes the offset of descriptor from assumedOffset to trueOffset.
+	CorrectOffset(threadID, descriptor int, assumedOffset, trueOffset uint64, reply func())
+	// CorrectSeek makes the thread's lseek go to offset.
+	CorrectSeek(threadID, descriptor int, offset int64, reply func())
+	// HasMapping reports whether any process has the inode mapped.
+	HasMapping(device, inode uint64) bool
 }
 
 // Mount is one rank's view of the job directory.
@@ -61,6 +71,8 @@ type Mount struct {
 	unmountErr      error
 	hasLocks        atomic.Bool
 	hasMappings     atomic.Bool
+	// writableMappingCount is the number of files with openFile.hasWritableMapping.
+	writableMappingCount atomic.Int64
 	// isActive is clear while the mount is restoring.
 	isActive atomic.Bool
 	// restoreView is set from ResolveFiles to FinishRestore.
@@ -72,6 +84,8 @@ type Mount struct {
 	// lockedInodes contains at least the inodes on which the rank holds fcntl locks.
 	lockedInodes map[uint64]struct{}
 	openFiles    map[uint64]*openFile // by inode
+	// unmappings has the inode of each unanswered Mapping.has_ended, by a channel that its response closes.
+	unmappings map[chan struct{}]uint64
 	// pipeModes has the mode of each named pipe that the kernel has looked up.
 	pipeModes sync.Map
 	// lockWaits maps the kernel's ID of a blocking lock request to the request sent for it.
@@ -89,6 +103,7 @@ func newMount(client *Client, connection *connection, id uint64, config MountCon
 		handles:        map[uint64]*fileHandle{},
 		lockedInodes:   map[uint64]struct{}{},
 		openFiles:      map[uint64]*openFile{},
+		unmappings:     map[chan struct{}]uint64{},
 		lockWaits:      map[uint64]*jobfspb.Request{},
 		reopenedInodes: map[uint32]uint64{},
 	}
@@ -232,7 +247,9 @@ func (m *Mount) handleRequest(request fusedev.Request, message []byte) {
 	case fusedev.OpLookup:
 		m.lookUpName(request, message)
 	case fusedev.OpGetattr:
-		m.replyAttributes(request)
+		m.getAttributes(request, message)
+	case fusedev.OpLseek:
+		m.seekDataOrHole(request, message)
 	case fusedev.OpReadlink:
 		m.fetchAttributes(request, request.NodeId, func(attributes *jobfspb.Attributes) { request.ReplyBytes(attributes.GetSymlinkTarget()) })
 	case fusedev.OpAccess:

@@ -39,7 +39,9 @@ func (m *Mount) executeCommand(command *jobfspb.MountCommand) {
 	case *jobfspb.MountCommand_WriteBack:
 		err = m.writeBackPages(command.Inode)
 	case *jobfspb.MountCommand_Probe:
-		err = m.forwardCloses(command.Inode)
+		err = m.forwardCloses(func(inode uint64) bool { return inode == command.Inode })
+	case *jobfspb.MountCommand_AwaitUnmappings:
+		err = m.waitForUnmappings(func(inode uint64) bool { return inode == command.Inode })
 	case *jobfspb.MountCommand_NewPath:
 		if m.seenDirectories.mayContain(command.Inode) {
 			err = m.followRename(string(action.NewPath))
@@ -54,15 +56,15 @@ func (m *Mount) executeCommand(command *jobfspb.MountCommand) {
 	}
 }
 
-// forwardCloses handles the RELEASE requests for inode that are due. The kernel delays them until read-ahead has ended.
-func (m *Mount) forwardCloses(inode uint64) error {
+// forwardCloses handles the RELEASE requests for the selected inodes that are due. The kernel delays them until read-ahead has ended.
+func (m *Mount) forwardCloses(isSelected func(inode uint64) bool) error {
 	if err := m.device.Drain(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
 	defer cancel()
 	// After the timeout, the file counts as open.
-	_ = m.device.WaitForTransfers(ctx, func(t fusedev.Transfer) bool { return t.NodeID == inode && t.UsesPageCache && !t.IsWrite })
+	_ = m.device.WaitForTransfers(ctx, func(t fusedev.Transfer) bool { return isSelected(t.NodeID) && t.UsesPageCache && !t.IsWrite })
 	return m.device.Drain()
 }
 

@@ -31,6 +31,9 @@ type openFile struct {
 	wasOpenedWritable bool
 	// isMapped is set by PrepareMapping, and hasAppendFlags by PrepareAppendFlags.
 	isMapped, hasAppendFlags bool
+	// hasWritableMapping means that a process can store to the file's pages. wasUnmappedAtClose means that none had
+	// it mapped at its latest close.
+	hasWritableMapping, wasUnmappedAtClose bool
 	// registered is the latest result of registerCachedPages, or nil.
 	registered           chan struct{}
 	isRegisteredWritable bool
@@ -157,13 +160,18 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	}
 	m.mu.Lock()
 	delete(m.handles, input.Fh)
-	if file := m.openFiles[request.NodeId]; file != nil && file.handleCount > 1 {
+	file := m.openFiles[request.NodeId]
+	isLast := file == nil || file.handleCount == 1
+	if !isLast {
 		file.handleCount--
 	} else {
 		delete(m.openFiles, request.NodeId)
 		delete(m.lockedInodes, request.NodeId)
 	}
 	m.mu.Unlock()
+	if isLast && file != nil {
+		m.endMappings(request.NodeId, file)
+	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}
 	m.connection.send(remote, nil, nil)

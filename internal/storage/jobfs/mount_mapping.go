@@ -3,7 +3,6 @@ package jobfs
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -22,38 +21,45 @@ func (m *Mount) PrepareMapping(ctx context.Context, inode uint64, isShared bool)
 	}
 	file.isMapped = true
 	mapping := &jobfspb.Mapping{IsMapped: true, IsWritable: isShared && file.wasOpenedWritable}
+	if mapping.IsWritable {
+		m.markWritableMappingLocked(file)
+	}
 	m.mu.Unlock()
-	return m.registerMapping(ctx, inode, mapping)
+	_, err := m.registerMapping(ctx, inode, mapping)
+	return err
 }
 
 // PrepareCachedRead precedes a call such as sendfile, which reads inode from the page cache, and only
 // up to the size that the kernel has cached. It brings both up to date. link is the descriptor's path in /proc.
 func (m *Mount) PrepareCachedRead(ctx context.Context, inode uint64, link string) error {
-	if err := m.collectMappedChanges(ctx, inode); err != nil {
+	if _, err := m.collectMappedChanges(ctx, inode); err != nil {
 		return err
 	}
-	result := make(chan error, 1)
-	go func() { result <- m.device.RefreshFileSize(link) }()
-	select {
-	case err := <-result:
-		if err != nil && m.ctx.Err() == nil {
-			m.connection.fail(fmt.Errorf("refresh the size of inode %d for rank %d: %w", inode, m.config.Rank, err))
-		}
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return m.RefreshSize(ctx, inode, link)
+}
+
+// mayHaveWritableMapping returns false if a lease shows that no mount has a writable mapping of inode.
+func (m *Mount) mayHaveWritableMapping(inode uint64) bool {
+	lease := m.connection.getLease(inode)
+	return lease.attributes == nil || lease.hasWritableMapping
 }
 
 // collectMappedChanges returns once other mounts have written back their stores to mappings of inode.
-func (m *Mount) collectMappedChanges(ctx context.Context, inode uint64) error {
-	if lease := m.connection.getLease(inode); lease.attributes != nil && !lease.hasWritableMapping {
-		return nil
+func (m *Mount) collectMappedChanges(ctx context.Context, inode uint64) (hasOtherWriter bool, err error) {
+	if !m.mayHaveWritableMapping(inode) {
+		return false, nil
 	}
 	return m.registerMapping(ctx, inode, &jobfspb.Mapping{})
 }
 
-func (m *Mount) registerMapping(ctx context.Context, inode uint64, mapping *jobfspb.Mapping) error {
+func (m *Mount) markWritableMappingLocked(file *openFile) {
+	if !file.hasWritableMapping {
+		file.hasWritableMapping = true
+		m.writableMappingCount.Add(1)
+	}
+}
+
+func (m *Mount) registerMapping(ctx context.Context, inode uint64, mapping *jobfspb.Mapping) (hasOtherWriter bool, err error) {
 	ctx, cancel := m.joinContext(ctx)
 	defer cancel()
 	m.hasMappings.Store(true)
@@ -62,9 +68,9 @@ func (m *Mount) registerMapping(ctx context.Context, inode uint64, mapping *jobf
 	case err == nil && !mapping.CachesPages:
 		m.device.RaiseFileSize(inode, response.Inode.GetAttributes().GetSize())
 	case errors.Is(err, guestError(unix.ESTALE)): // A precopy has opened a deleted file. Its reads fail.
-		return nil
+		return false, nil
 	}
-	return err
+	return response.GetHasOtherWriter(), err
 }
 
 // writeBackPages returns once the server has the earlier stores to this mount's mappings of inode.
@@ -90,13 +96,16 @@ func (m *Mount) registerCachedPages(inode uint64, handle *fileHandle) <-chan str
 	if file.registered != nil && (!isWritable || file.isRegisteredWritable) {
 		return file.registered
 	}
+	if isWritable {
+		m.markWritableMappingLocked(file)
+	}
 	previous, registered := file.registered, make(chan struct{})
 	file.registered, file.isRegisteredWritable = registered, isWritable
 	go func() {
 		if previous != nil && !m.waitUntilClosed(previous) {
 			return
 		}
-		if m.registerMapping(m.ctx, inode, &jobfspb.Mapping{CachesPages: true, IsMapped: isMapping, IsWritable: isWritable}) == nil {
+		if _, err := m.registerMapping(m.ctx, inode, &jobfspb.Mapping{CachesPages: true, IsMapped: isMapping, IsWritable: isWritable}); err == nil {
 			close(registered)
 		}
 	}()
@@ -132,22 +141,4 @@ func (m *Mount) registerRestoredMappings(ctx context.Context, view *restoreView)
 		registrations.Go(func() error { return m.PrepareMapping(ctx, file.Inode, file.RequiredAccess&unix.W_OK != 0) })
 	}
 	return registrations.Wait()
-}
-
-// checkMappedLoads calls next, on any goroutine, once the stores of other ranks' mappings of inode have reached the
-// server. If this rank's mapping has missed any, that is a conflict, which the server could not see after a close.
-func (m *Mount) checkMappedLoads(inode uint64, next func()) {
-	m.mu.Lock()
-	file := m.openFiles[inode]
-	hasLoaded := file != nil && file.isMapped && file.registered != nil
-	m.mu.Unlock()
-	if !hasLoaded {
-		next()
-		return
-	}
-	go func() {
-		if m.collectMappedChanges(m.ctx, inode) == nil {
-			next()
-		}
-	}()
 }

@@ -80,6 +80,23 @@ func (m *Mount) serveRead(read fileRead) {
 	m.readFromCache(read, lease.attributes)
 }
 
+// replyRead answers read with data.
+//
+// The kernel has pinned the pages of the caller's buffer. If they belong to a mapping of this mount, a write or an mmap
+// can drop them from the page cache meanwhile, and the data with them. So it is first stored through the caller's mapping.
+func (m *Mount) replyRead(read fileRead, data []byte) {
+	if read.isForMapping || len(data) == 0 || m.writableMappingCount.Load() == 0 {
+		read.ReplyBytes(data)
+		return
+	}
+	buffer := wire.Append(nil, data)
+	go func() {
+		defer buffer.Release()
+		read.StoreToMappedBuffer(read.extent.Offset, buffer.Bytes())
+		read.ReplyBytes(buffer.Bytes())
+	}()
+}
+
 // replyFromVolume answers read and releases its transfer slot, if this host has written all of it.
 func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
 	if !m.connection.ownsOffset(read.NodeId, read.extent.Offset) {
@@ -89,7 +106,7 @@ func (m *Mount) replyFromVolume(read fileRead) (isAnswered bool) {
 	defer buffer.Release()
 	length, isRead := m.connection.readOwned(read.NodeId, buffer.Bytes(), read.extent.Offset)
 	if isRead {
-		read.ReplyBytes(buffer.Bytes()[:length])
+		m.replyRead(read, buffer.Bytes()[:length])
 		read.slots.Release(1)
 	}
 	return isRead
@@ -114,7 +131,7 @@ func (m *Mount) readFromServer(read fileRead) {
 			read.ReplyStatus(unix.Errno(response.Errno))
 			return
 		}
-		read.ReplyBytes(data)
+		m.replyRead(read, data)
 	})
 }
 
@@ -187,6 +204,6 @@ func (m *Mount) replyFromBlocks(read fileRead, blocks []*cachedBlock) {
 		m.readFromServer(read)
 		return
 	}
-	read.ReplyBytes(buffer.Bytes())
+	m.replyRead(read, buffer.Bytes())
 	read.slots.Release(1)
 }

@@ -57,12 +57,19 @@ func probeMounts(c *call, isSelected func(*attachment, *openState) bool) error {
 		return nil
 	}
 	c.hasProbed = true
+	sendToOtherRanks(c, isSelected, func() *jobfspb.MountCommand {
+		return &jobfspb.MountCommand{Action: &jobfspb.MountCommand_Probe{Probe: true}}
+	})
+	return c.deferForCommands()
+}
+
+// sendToOtherRanks sends a command to each selected, active mount of another rank that has c.node open.
+func sendToOtherRanks(c *call, isSelected func(*attachment, *openState) bool, newCommand func() *jobfspb.MountCommand) {
 	for mount, open := range c.node.getSharing().opens {
 		if mount.rank != c.mount.rank && !mount.isRestoring && isSelected(mount, open) {
-			sendCommand(c, mount, c.node, &jobfspb.MountCommand{Action: &jobfspb.MountCommand_Probe{Probe: true}})
+			sendCommand(c, mount, c.node, newCommand())
 		}
 	}
-	return c.deferForCommands()
 }
 
 func (c *call) deferForCommands() error {

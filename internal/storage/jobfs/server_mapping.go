@@ -15,6 +15,9 @@ import (
 //     first read into the page cache does so: each holds a page lock, for which an invalidation would wait.
 //
 // FUSE does not report munmap, so that state lasts until the rank closes the file.
+//
+// A store to a mapping sends no request, so another mount's mapping misses it. That is detected at its writeback,
+// which each close, and the end of each mapping, therefore requests (journal/mapped-files.md).
 
 // registerMapping ends the leases under which a client could overlook the mapping.
 func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
@@ -22,6 +25,9 @@ func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 	open := sharing.opens[c.mount]
 	if open == nil {
 		return nil
+	}
+	if mapping.HasEnded { // The Release request follows, and must not overtake the commands.
+		return collectMappedChanges(c)
 	}
 	// The requester's own host may have a write in progress, or cached blocks that a mapping is about to change.
 	_, hadWritableMapping := sharing.findMappings()
@@ -36,6 +42,12 @@ func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 		return err
 	}
 	if mayBlockInvalidation := mapping.CachesPages && open.hasCachedPages; !mayBlockInvalidation && !c.mount.isRestoring {
+		// The stores that follow must not count against the mappings that have ended by now.
+		if mayStore := mapping.IsWritable || mapping.CachesPages && open.isMappedWritable; mayStore && !c.hasCollectedChanges {
+			sendToOtherRanks(c, showsCachedPages, func() *jobfspb.MountCommand {
+				return &jobfspb.MountCommand{Action: &jobfspb.MountCommand_AwaitUnmappings{AwaitUnmappings: true}}
+			})
+		}
 		if err := collectMappedChanges(c); err != nil {
 			return err
 		}
@@ -44,6 +56,10 @@ func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 	open.hasCachedPages = open.hasCachedPages || mapping.CachesPages
 	c.response.Inode = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
 	return nil
+}
+
+func showsCachedPages(_ *attachment, open *openState) bool {
+	return open.isMapped && open.hasCachedPages
 }
 
 // findMappings counts cached pages as a mapping.
@@ -87,6 +103,7 @@ func collectMappedChanges(c *call) error {
 	c.hasCollectedChanges = true
 	for mount, open := range c.node.getSharing().opens {
 		if open.isMappedWritable && open.hasCachedPages && mount != c.mount && !mount.isRestoring {
+			c.response.HasOtherWriter = true
 			sendCommand(c, mount, c.node, &jobfspb.MountCommand{Action: &jobfspb.MountCommand_WriteBack{WriteBack: true}})
 		}
 	}
@@ -108,21 +125,24 @@ func invalidateOutdatedMappings(c *call) {
 // not returned. Another rank's change is a conflict, and so is its mapping, which did not show the pages.
 func checkWriteback(c *call, start, end uint64) (extentMap, error) {
 	writer, node := c.mount, c.node
-	showsOldPages := func(mount *attachment, open *openState) bool {
-		return mount.rank != writer.rank && !mount.isRestoring && open.isMapped && open.hasCachedPages
+	newMissedStoreError := func(reader *attachment) error {
+		return fmt.Errorf("%w: rank %d wrote %q through a mapping while rank %d had the file mapped",
+			ErrMappingConflict, writer.rank, node.getPath(), reader.rank)
 	}
-	if err := probeMounts(c, showsOldPages); err != nil {
+	if err := probeMounts(c, showsCachedPages); err != nil {
 		return nil, err
 	}
 	for mount, open := range node.getSharing().opens {
-		if showsOldPages(mount, open) {
-			return nil, fmt.Errorf("%w: rank %d wrote %q through a mapping while rank %d had the file mapped",
-				ErrMappingConflict, writer.rank, node.getPath(), mount.rank)
+		if mount.rank != writer.rank && !mount.isRestoring && showsCachedPages(mount, open) {
+			return nil, newMissedStoreError(mount)
 		}
 	}
 	var overwritten extentMap
 	for _, pending := range writer.commands {
 		changed, changer := pending.command.GetInvalidate(), pending.waiter.mount
+		if pending.command.Inode == node.number && pending.waiter.request.GetRegisterMapping().GetHasEnded() && changer.rank != writer.rank {
+			return nil, newMissedStoreError(changer)
+		}
 		if pending.command.Inode != node.number || changed.GetLength() == 0 || changed.Offset >= end || changed.Offset+changed.Length <= start {
 			continue
 		}

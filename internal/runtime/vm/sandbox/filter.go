@@ -85,7 +85,13 @@ func listRules(config *Config) []rule {
 	if config.NotifiesCachedFileCalls {
 		isUnmarked := condition{firstArgumentHighIndex, bpf.JumpNotEqual, translatedCallMark}
 		rules = append(rules, allowInjected(unix.SYS_MMAP),
+			// Only the loader passes MAP_DENYWRITE, for the segments of a complete file.
+			notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsNotSet, unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE}),
 			notify(unix.SYS_MMAP, condition{3, bpf.JumpBitsSet, unix.MAP_SHARED}, condition{3, bpf.JumpBitsNotSet, unix.MAP_ANONYMOUS}),
+			allowInjected(unix.SYS_IOCTL), notify(unix.SYS_IOCTL, condition{1, bpf.JumpEqual, unix.TIOCINQ}, isUnmarked), // FIONREAD
+			allowInjected(unix.SYS_FCNTL),
+			notify(unix.SYS_FCNTL, condition{1, bpf.JumpGreaterOrEqual, unix.F_GETLK}, condition{1, bpf.JumpLessOrEqual, unix.F_SETLKW}, isUnmarked),
+			notify(unix.SYS_FCNTL, condition{1, bpf.JumpGreaterOrEqual, unix.F_OFD_GETLK}, condition{1, bpf.JumpLessOrEqual, unix.F_OFD_SETLKW}, isUnmarked),
 			notify(unix.SYS_PWRITEV2, condition{5, bpf.JumpBitsSet, unix.RWF_APPEND | unix.RWF_NOAPPEND}, isUnmarked))
 		for _, number := range []int{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE} {
 			rules = append(rules, allowInjected(number), notify(number, isUnmarked))

@@ -2,18 +2,15 @@ package fusedev
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxWriteBytes is the kernel's MAX_RW_COUNT, and maxVectorCount its UIO_MAXIOV.
-	maxWriteBytes  = 1<<31 - pageSize
-	maxVectorCount = 1024
 	// maxYieldCount is how often ReadSystemCall yields the CPU before it sleeps for callerPollPeriod.
 	maxYieldCount    = 20
 	callerPollPeriod = 100 * time.Microsecond
@@ -70,8 +67,8 @@ func (c SystemCall) HasEnded() bool {
 	return !isRunning && current != c
 }
 
-func (c SystemCall) isVectoredWrite() bool {
-	return c.Number == unix.SYS_WRITEV || c.Number == unix.SYS_PWRITEV || c.Number == unix.SYS_PWRITEV2
+func (c SystemCall) isVectored() bool {
+	return slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, c.Number)
 }
 
 // UsesDescriptorOffset reports whether the call is a read or write that advances the offset of its first argument.
@@ -87,36 +84,18 @@ func (c SystemCall) UsesDescriptorOffset() bool {
 
 // MayContinueAfter reports whether the call is a write whose first request, of byteCount bytes, may not be its last.
 func (c SystemCall) MayContinueAfter(byteCount int) bool {
-	if c.isVectoredWrite() { // Each vector can begin and end with a part of a page.
+	if c.isVectored() { // Each vector can begin and end with a part of a page.
 		return uint64(byteCount/pageSize)+2*uint64(uint32(c.Arguments[2])) >= MaxPageCount
 	}
 	return (c.Number == unix.SYS_WRITE || c.Number == unix.SYS_PWRITE64) && c.Arguments[2] > uint64(byteCount)
 }
 
-// CountWriteBytes returns the length of a write. The handler must not call it.
-func (d *Device) CountWriteBytes(call SystemCall) (byteCount uint64) {
-	if !call.isVectoredWrite() {
-		return min(call.Arguments[2], maxWriteBytes)
-	}
-	vectors := new([maxVectorCount]struct{ address, length uint64 })
-	vectorCount := min(uint32(call.Arguments[2]), maxVectorCount)
-	d.accessCallerMemory(unix.ProcessVMReadv, call, call.Arguments[1], getBytes(vectors)[:uintptr(vectorCount)*unsafe.Sizeof(vectors[0])])
-	for _, vector := range vectors[:vectorCount] {
-		byteCount += min(vector.length, maxWriteBytes)
-	}
-	return min(byteCount, maxWriteBytes)
-}
+// GetDescriptor returns the first argument.
+func (c SystemCall) GetDescriptor() int { return int(int32(c.Arguments[0])) }
 
-// WriteCallerWord stores value in the memory of the thread that is in call. The handler must not call it.
-func (d *Device) WriteCallerWord(call SystemCall, address, value uint64) {
-	d.accessCallerMemory(unix.ProcessVMWritev, call, address, getBytes(&value))
-}
-
-// accessCallerMemory does nothing if the address is invalid. It may be in a mapping of this mount.
-func (d *Device) accessCallerMemory(transfer func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), call SystemCall, address uint64, data []byte) {
-	_ = d.runIsolated(func() error {
-		local := []unix.Iovec{{Base: unsafe.SliceData(data), Len: uint64(len(data))}}
-		_, err := transfer(int(call.threadID), local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}, 0)
-		return err
-	})
+// HasCachedSize reports whether the kernel has cached size for the file of GetDescriptor.
+func (c SystemCall) HasCachedSize(size uint64) bool {
+	var status unix.Statx_t
+	link := fmt.Sprintf("/proc/%d/fd/%d", c.threadID, c.GetDescriptor())
+	return unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status) == nil && status.Size == size
 }

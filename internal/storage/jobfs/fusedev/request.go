@@ -44,6 +44,7 @@ const (
 	opBatchForget = 42
 	OpFallocate   = 43
 	OpRename2     = 45
+	OpLseek       = 46
 )
 
 // direntHeaderSize is the size of struct fuse_dirent without the name.

@@ -1025,7 +1025,9 @@ type Mapping struct {
 	IsWritable bool `protobuf:"varint,1,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
 	IsMapped   bool `protobuf:"varint,2,opt,name=is_mapped,json=isMapped,proto3" json:"is_mapped,omitempty"`
 	// The mount is about to fill its page cache, for a page fault or a call such as sendfile.
-	CachesPages   bool `protobuf:"varint,3,opt,name=caches_pages,json=cachesPages,proto3" json:"caches_pages,omitempty"`
+	CachesPages bool `protobuf:"varint,3,opt,name=caches_pages,json=cachesPages,proto3" json:"caches_pages,omitempty"`
+	// The mount's mappings have ended without a later close. Stores that other mappings still hold are a conflict.
+	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1079,13 @@ func (x *Mapping) GetIsMapped() bool {
 func (x *Mapping) GetCachesPages() bool {
 	if x != nil {
 		return x.CachesPages
+	}
+	return false
+}
+
+func (x *Mapping) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
 	}
 	return false
 }
@@ -2166,6 +2175,7 @@ type MountCommand struct {
 	//	*MountCommand_WriteBack
 	//	*MountCommand_Probe
 	//	*MountCommand_NewPath
+	//	*MountCommand_AwaitUnmappings
 	Action        isMountCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2265,6 +2275,15 @@ func (x *MountCommand) GetNewPath() []byte {
 	return nil
 }
 
+func (x *MountCommand) GetAwaitUnmappings() bool {
+	if x != nil {
+		if x, ok := x.Action.(*MountCommand_AwaitUnmappings); ok {
+			return x.AwaitUnmappings
+		}
+	}
+	return false
+}
+
 type isMountCommand_Action interface {
 	isMountCommand_Action()
 }
@@ -2288,6 +2307,11 @@ type MountCommand_NewPath struct {
 	NewPath []byte `protobuf:"bytes,7,opt,name=new_path,json=newPath,proto3,oneof"`
 }
 
+type MountCommand_AwaitUnmappings struct {
+	// Like probe, but also wait for the responses to Mapping.has_ended.
+	AwaitUnmappings bool `protobuf:"varint,8,opt,name=await_unmappings,json=awaitUnmappings,proto3,oneof"`
+}
+
 func (*MountCommand_Invalidate) isMountCommand_Action() {}
 
 func (*MountCommand_WriteBack) isMountCommand_Action() {}
@@ -2295,6 +2319,8 @@ func (*MountCommand_WriteBack) isMountCommand_Action() {}
 func (*MountCommand_Probe) isMountCommand_Action() {}
 
 func (*MountCommand_NewPath) isMountCommand_Action() {}
+
+func (*MountCommand_AwaitUnmappings) isMountCommand_Action() {}
 
 // Invalidation writes back and drops the pages of a range, and raises the kernel's file size to size.
 type Invalidation struct {
@@ -2393,8 +2419,10 @@ type Response struct {
 	WriteOffset uint64 `protobuf:"varint,40,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
 	// For get_lock: LockRequest.host_pid of conflicting_lock, if it belongs to the same mount.
 	HolderHostPid uint32 `protobuf:"varint,41,opt,name=holder_host_pid,json=holderHostPid,proto3" json:"holder_host_pid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For register_mapping: another mount may be storing to a mapping.
+	HasOtherWriter bool `protobuf:"varint,42,opt,name=has_other_writer,json=hasOtherWriter,proto3" json:"has_other_writer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -2567,6 +2595,13 @@ func (x *Response) GetHolderHostPid() uint32 {
 	return 0
 }
 
+func (x *Response) GetHasOtherWriter() bool {
+	if x != nil {
+		return x.HasOtherWriter
+	}
+	return false
+}
+
 var File_internal_storage_jobfs_jobfspb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
@@ -2637,12 +2672,13 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"ObjectData\x12\x1d\n" +
 	"\n" +
-	"is_missing\x18\x01 \x01(\bR\tisMissing\"j\n" +
+	"is_missing\x18\x01 \x01(\bR\tisMissing\"\x87\x01\n" +
 	"\aMapping\x12\x1f\n" +
 	"\vis_writable\x18\x01 \x01(\bR\n" +
 	"isWritable\x12\x1b\n" +
 	"\tis_mapped\x18\x02 \x01(\bR\bisMapped\x12!\n" +
-	"\fcaches_pages\x18\x03 \x01(\bR\vcachesPages\"\x8d\x01\n" +
+	"\fcaches_pages\x18\x03 \x01(\bR\vcachesPages\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"\x8d\x01\n" +
 	"\x06Attach\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12!\n" +
@@ -2736,7 +2772,7 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"freeInodes\"S\n" +
 	"\x06Recall\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x123\n" +
-	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\"\xe6\x01\n" +
+	"\x15needs_acknowledgement\x18\x02 \x01(\bR\x14needsAcknowledgement\"\x93\x02\n" +
 	"\fMountCommand\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x04R\x05mount\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x0e\n" +
@@ -2747,12 +2783,13 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"write_back\x18\x05 \x01(\bH\x00R\twriteBack\x12\x16\n" +
 	"\x05probe\x18\x06 \x01(\bH\x00R\x05probe\x12\x1b\n" +
-	"\bnew_path\x18\a \x01(\fH\x00R\anewPathB\b\n" +
+	"\bnew_path\x18\a \x01(\fH\x00R\anewPath\x12+\n" +
+	"\x10await_unmappings\x18\b \x01(\bH\x00R\x0fawaitUnmappingsB\b\n" +
 	"\x06action\"R\n" +
 	"\fInvalidation\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xdf\a\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\x89\b\n" +
 	"\bResponse\x12*\n" +
 	"\x06recall\x18\x01 \x01(\v2\x12.gang.jobfs.RecallR\x06recall\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x14\n" +
@@ -2774,7 +2811,8 @@ const file_internal_storage_jobfs_jobfspb_protocol_proto_rawDesc = "" +
 	"\runused_object\x18\x11 \x01(\v2\x15.gang.jobfs.ObjectKeyR\funusedObject\x12-\n" +
 	"\x04path\x18F \x03(\v2\x19.gang.jobfs.PathComponentR\x04path\x12!\n" +
 	"\fwrite_offset\x18( \x01(\x04R\vwriteOffset\x12&\n" +
-	"\x0fholder_host_pid\x18) \x01(\rR\rholderHostPid\x1aB\n" +
+	"\x0fholder_host_pid\x18) \x01(\rR\rholderHostPid\x12(\n" +
+	"\x10has_other_writer\x18* \x01(\bR\x0ehasOtherWriter\x1aB\n" +
 	"\x14VolumeAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*>\n" +
@@ -2927,6 +2965,7 @@ func file_internal_storage_jobfs_jobfspb_protocol_proto_init() {
 		(*MountCommand_WriteBack)(nil),
 		(*MountCommand_Probe)(nil),
 		(*MountCommand_NewPath)(nil),
+		(*MountCommand_AwaitUnmappings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
