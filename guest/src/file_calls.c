@@ -24,9 +24,7 @@ static bool is_regular_file(int descriptor) {
   return invoke_syscall(SYS_statx, arguments, TRANSLATED_CALL_MARK) == 0 && S_ISREG(status.stx_mode);
 }
 
-// Makes a system call, which is a cancellation point as in glibc if is_cancelable is set. The sixth
-// argument does not stay in its register, where another call would inherit it.
-static long call_once_in_kernel(long number, const long arguments[6], bool is_cancelable) {
+long call_once_in_kernel(long number, const long arguments[6], bool is_cancelable) {
   extern char __libc_single_threaded __attribute__((weak));
   int previous_type;
   is_cancelable = is_cancelable && (!&__libc_single_threaded || !__libc_single_threaded);

@@ -143,12 +143,13 @@ static int replace_fxstatat(VERSION, int directory, const char *path, struct sta
 static const struct replacement {
   const char *name, *version;
   void *function;
-} status_replacements[] = {
+} replacements[] = {
     {"stat", "GLIBC_2.33", replace_stat},        {"lstat", "GLIBC_2.33", replace_lstat},
     {"fstat", "GLIBC_2.33", replace_fstat},      {"fstatat", "GLIBC_2.33", replace_fstatat},
     {"statx", "GLIBC_2.28", replace_statx},      {"getdents64", "GLIBC_2.30", replace_getdents64},
     {"__xstat", "GLIBC_2.2.5", replace_xstat},   {"__lxstat", "GLIBC_2.2.5", replace_lxstat},
     {"__fxstat", "GLIBC_2.2.5", replace_fxstat}, {"__fxstatat", "GLIBC_2.4", replace_fxstatat},
+    {"write", "GLIBC_2.2.5", replace_write},     {"writev", "GLIBC_2.2.5", replace_writev},
 };
 
 // Functions are aligned to 16 bytes, so the jump fits into any of them, and into one page.
@@ -169,8 +170,8 @@ __attribute__((constructor)) static void redirect_file_functions(void) {
     table = mmap(NULL, TABLE_SIZE, PROT_READ, MAP_SHARED, descriptor, 0);
     close(descriptor);
     void *libc = table == MAP_FAILED ? NULL : dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
-    for (unsigned index = 0; libc && index < sizeof status_replacements / sizeof *status_replacements; index++) {
-      const struct replacement *replacement = &status_replacements[index];
+    for (unsigned index = 0; libc && index < sizeof replacements / sizeof *replacements; index++) {
+      const struct replacement *replacement = &replacements[index];
       redirect_function(dlvsym(libc, replacement->name, replacement->version), replacement->function);
     }
   }

@@ -11,6 +11,7 @@
 
 #include <stdbool.h>
 #include <stdint.h>
+#include <sys/uio.h>
 #include <x86intrin.h>
 
 #include "call_kinds.h"
@@ -111,6 +112,12 @@ int refuse_spawn(void *function, const char *name, const long *arguments);
 // Handles the signals of faults that have no handler yet.
 void install_crash_reporter(void);
 
+// Makes a system call, which is a cancellation point as in glibc if is_cancelable is set. The sixth
+// argument does not stay in its register, where another call would inherit it.
+long call_once_in_kernel(long number, const long arguments[6], bool is_cancelable);
+// These replace glibc's write and writev.
+ssize_t replace_write(int descriptor, const void *data, size_t length);
+ssize_t replace_writev(int descriptor, const struct iovec *parts, int part_count);
 // Reports whether a system call is one for call_with_current_size.
 bool uses_cached_size(long number, const long arguments[6]);
 // Makes such a call, and returns its result or a negated errno.

@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// appendReportMark, combined with the second argument, is the sixth argument of the guest library's write and
+	// writev. The fifth is then where it expects the end of an append. guest/src/appends.c mirrors it.
+	appendReportMark = 0x67616e67617070
 	// A call can end before its last request, as after EFAULT or SIGKILL. Its thread is examined after
 	// each appendPollPeriod, and the lock on appends ends after appendTimeout without a request at the latest.
 	appendPollPeriod = 50 * time.Millisecond
@@ -158,9 +161,13 @@ func (m *Mount) replyWrite(request fusedev.Request, input fuse.WriteIn, offset u
 		go func() {
 			m.device.RaiseFileSize(request.NodeId, end)
 			reply := func() { fusedev.Reply(request, &fuse.WriteOut{Size: input.Size}) }
-			if call := request.ReadSystemCall(); call.UsesDescriptorOffset() && m.config.Guest != nil {
+			switch call := request.ReadSystemCall(); {
+			case call.Arguments[5] == appendReportMark^call.Arguments[1]:
+				m.device.WriteCallerWord(call, call.Arguments[4], end)
+				reply()
+			case call.UsesDescriptorOffset() && m.config.Guest != nil:
 				m.config.Guest.CorrectOffset(int(request.Pid), call.GetDescriptor(), input.Offset+uint64(input.Size), end, reply)
-			} else {
+			default:
 				reply()
 			}
 		}()

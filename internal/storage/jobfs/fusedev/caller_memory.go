@@ -52,6 +52,14 @@ func sumLengths(vectors []unix.RemoteIovec) (byteCount uint64) {
 // CountWriteBytes returns the length of a write. The handler must not call it.
 func (d *Device) CountWriteBytes(call SystemCall) uint64 { return sumLengths(d.listVectors(call)) }
 
+// WriteCallerWord stores value in the memory of the thread that is in call, if address is valid. The handler must not call it.
+func (d *Device) WriteCallerWord(call SystemCall, address, value uint64) {
+	_ = d.runIsolated(func() error { // It fails only if the mount is closed.
+		call.transferMemory(unix.ProcessVMWritev, getBytes(&value), unix.RemoteIovec{Base: uintptr(address), Len: int(unsafe.Sizeof(value))})
+		return nil
+	})
+}
+
 // clipVectors returns the part of a buffer that has length bytes from start.
 func clipVectors(vectors []unix.RemoteIovec, start, length uint64) (parts []unix.RemoteIovec) {
 	for _, vector := range vectors {
