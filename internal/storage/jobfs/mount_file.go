@@ -19,10 +19,11 @@ const (
 	writeBackHandle = 0
 )
 
-// fileHandle is an open file description. Only the sequential request handler uses reads and writes.
+// fileHandle is an open file description. Only the sequential request handler uses reads, writes and writebacks.
 type fileHandle struct {
 	isReadOnly    bool
 	reads, writes accessPattern
+	writebacks    fusedev.WritebackWatch
 }
 
 // openFile is a mount's state of an inode that has handles. Mount.mu guards it.

@@ -32,6 +32,8 @@ type fileRead struct {
 	// stride, unless it is 0, is the distance to each of the following reads.
 	stride                         uint64
 	isForMapping, isHandleReadOnly bool
+	// hasIntactBuffer is valid only until the handler returns. It says that no page of the caller's buffer can be dropped.
+	hasIntactBuffer bool
 }
 
 func (m *Mount) readFile(request fusedev.Request, message []byte) {
@@ -50,6 +52,7 @@ func (m *Mount) readFile(request fusedev.Request, message []byte) {
 		read.readAhead, read.slots, registered = mappingReadAhead, m.pageReadSlots, m.registerCachedPages(request.NodeId, handle)
 	}
 	if (registered == nil || isChannelClosed(registered)) && read.slots.TryAcquire(1) {
+		read.hasIntactBuffer = handle.writebacks.IsBufferIntact(request)
 		m.serveRead(read)
 		return
 	}
@@ -85,7 +88,7 @@ func (m *Mount) serveRead(read fileRead) {
 // The kernel has pinned the pages of the caller's buffer. If they belong to a mapping of this mount, a write or an mmap
 // can drop them from the page cache meanwhile, and the data with them. So it is first stored through the caller's mapping.
 func (m *Mount) replyRead(read fileRead, data []byte) {
-	if read.isForMapping || len(data) == 0 || m.writableMappingCount.Load() == 0 {
+	if read.isForMapping || len(data) == 0 || read.hasIntactBuffer || m.writableMappingCount.Load() == 0 {
 		read.ReplyBytes(data)
 		return
 	}
@@ -125,6 +128,7 @@ func (m *Mount) sendRead(inode uint64, extent sparse.Extent, isForMapping bool, 
 
 // readFromServer answers read and releases its transfer slot.
 func (m *Mount) readFromServer(read fileRead) {
+	read.hasIntactBuffer = false
 	m.sendRead(read.NodeId, read.extent, read.isForMapping, func(response *jobfspb.Response, data []byte) {
 		defer read.slots.Release(1)
 		if response.Errno != 0 {
@@ -152,6 +156,7 @@ func (m *Mount) readFromCache(read fileRead, attributes *jobfspb.Attributes) {
 	}
 	m.fetchStridedBlocks(read, attributes)
 	if slices.ContainsFunc(blocks, func(block *cachedBlock) bool { return !block.isFilled() }) {
+		read.hasIntactBuffer = false
 		go m.replyFromBlocks(read, blocks)
 	} else {
 		m.replyFromBlocks(read, blocks)
