@@ -13,3 +13,5 @@ checkpoint.
 Tests: `test/regression/checkpoints/checkpoint-after-oom-kill`.
 
 Cost: a program whose MPI process forks after `MPI_Init` and exits is treated as failed. An optional field in the PMI state.
+
+The 16 refused cuts have since been replaced: see [recorded-endings.md](recorded-endings.md).

@@ -11,3 +11,5 @@ Tests: test/regression/campaign/crash-in-grace-period-loses-output/check, and th
 after a single crash; its assertion now applies after two crashes, and without hosts.
 
 Cost: such a cancellation takes a restart and a second grace period longer. Job records have two new optional fields.
+
+The stop is now repeated after further faults too: see [recorded-endings.md](recorded-endings.md).

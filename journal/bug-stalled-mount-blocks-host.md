@@ -10,8 +10,9 @@ cache's lock, the permits for sandbox starts (2 s), and the resolution of the ho
 A snapshot still opens such a file briefly, so a server that stalls exactly then has the old effect. A process that is closing a file of the stalled
 mount cannot be killed.
 
-Still open (test/regression/guards/stalled-mount-blocks-cancel): that job therefore does not end until the server answers or its connection is
-aborted. The agent waits to reap the init, and the ranks keep their slots.
+Such a job did not end until the server answered (test/regression/guards/stalled-mount-blocks-cancel). A sandbox now counts as ended once all of its
+threads have been without a descriptor table for 2.5 s. In an exit that follows the release of memory, so the slot is really free. The init is reaped
+whenever the server answers; the slot's empty cgroup then stays behind.
 
 Test: test/regression/guards/stalled-mount-blocks-host.
 

@@ -62,6 +62,28 @@ func (c *Client) FollowLogs(ctx context.Context, idOrName string, options LogOpt
 	return job, printer.Finish()
 }
 
+// FollowSavedLogs is FollowLogs, but prints a line only once a checkpoint includes it, so that no restart changes it.
+func (c *Client) FollowSavedLogs(ctx context.Context, idOrName string, options LogOptions) (*gangpb.Job, error) {
+	printer := joblog.NewPrinter(joblog.PrinterConfig(options))
+	for printedID := uint64(0); ; {
+		job, err := c.followJobUntil(ctx, idOrName, nil, func(job *gangpb.Job) bool { return job.GetState().IsFinal() || job.GetCheckpoint().GetId() > printedID })
+		if err != nil {
+			return nil, err
+		}
+		if job.GetState().IsFinal() {
+			return job, c.readLogs(ctx, job.GetId(), printer)
+		}
+		idOrName, printedID = job.GetId(), job.GetCheckpoint().GetId()
+		err = c.readFromAnyHolder(job, job.GetCheckpoint().GetLogs(), func(address *gangpb.HostAddress) error {
+			return c.printLog(ctx, address, &gangpb.ReadLogsRequest{JobId: job.GetId(), IsSavedOnly: true}, printer)
+		})
+		// The next reading includes the lines that a host could not send.
+		if err != nil && !isHostError(err) {
+			return nil, err
+		}
+	}
+}
+
 // hasFinalState reports whether the job's checkpoint was taken after its ranks ended.
 func hasFinalState(job *gangpb.Job) bool {
 	return job.GetCheckpoint().GetLogs() != nil && len(job.GetCheckpoint().GetRanks()) == 0

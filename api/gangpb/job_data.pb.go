@@ -309,7 +309,9 @@ type ReadLogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId" json:"job_id,omitempty"`
 	// Keep sending until the incarnation ends.
-	Follow        bool `protobuf:"varint,2,opt,name=follow" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,2,opt,name=follow" json:"follow,omitempty"`
+	// Send the log of the job's checkpoint, also if this host has a live one.
+	IsSavedOnly   bool `protobuf:"varint,3,opt,name=is_saved_only,json=isSavedOnly" json:"is_saved_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *ReadLogsRequest) GetJobId() string {
 func (x *ReadLogsRequest) GetFollow() bool {
 	if x != nil {
 		return x.Follow
+	}
+	return false
+}
+
+func (x *ReadLogsRequest) GetIsSavedOnly() bool {
+	if x != nil {
+		return x.IsSavedOnly
 	}
 	return false
 }
@@ -661,10 +670,11 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\x0frestored_inputs\x18\n" +
 	" \x03(\fR\x0erestoredInputs\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"@\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"d\n" +
 	"\x0fReadLogsRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x16\n" +
-	"\x06follow\x18\x02 \x01(\bR\x06follow\"w\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\"\n" +
+	"\ris_saved_only\x18\x03 \x01(\bR\visSavedOnly\"w\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12*\n" +
 	"\x06stream\x18\x02 \x01(\x0e2\x12.gang.v1.LogStreamR\x06stream\x12\x16\n" +

@@ -118,7 +118,7 @@ func (s *jobDataService) ReadLogs(request *gangpb.ReadLogsRequest, stream grpc.S
 			return status.Error(codes.Unavailable, readErr.Error())
 		}
 	}
-	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() {
+	if log := s.worker.GetLog(getIncarnation(job)); log != nil && len(job.Ranks) > 0 && !job.State.IsFinal() && !request.IsSavedOnly {
 		if err := log.Read(ctx, request.Follow, stream.Send); !errors.Is(err, joblog.ErrClosed) {
 			return convertStoreError(err)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 func (a *application) newLogsCommand() *cobra.Command {
-	var follow, label, isJSON bool
+	var follow, label, isJSON, isSavedOnly bool
 	command := &cobra.Command{
 		Use:               "logs JOB",
 		Short:             "Print a job's standard output and error",
@@ -18,26 +18,27 @@ func (a *application) newLogsCommand() *cobra.Command {
 		Args:              expectArguments("JOB"),
 		ValidArgsFunction: completeInOrder(a.completeJob),
 		RunE: a.withClient(func(ctx context.Context, cluster *client.Client, arguments []string) error {
-			if follow && !isJSON {
-				_, err := a.newJobLogPrinter(label).followLogs(ctx, cluster, arguments[0])
-				return err
-			}
-			options := a.getLogOptions(label)
+			printer := a.newJobLogPrinter(label, isSavedOnly)
 			if isJSON {
-				options.OnOutput = a.printOutputAsJSON
+				printer.options.OnOutput, printer.stdoutLog, printer.stderrLog = a.printOutputAsJSON, nil, nil
 			}
-			if !follow {
-				return cluster.ReadLogs(ctx, arguments[0], options)
+			if !follow && !isSavedOnly {
+				return cluster.ReadLogs(ctx, arguments[0], printer.options)
 			}
-			_, err := cluster.FollowLogs(ctx, arguments[0], options)
+			_, err := printer.followLogs(ctx, cluster, arguments[0])
 			return err
 		}),
 	}
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue until the job ends")
 	command.Flags().BoolVarP(&label, "label", "l", false, "prefix each line with its rank")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each line as a JSON object with its rank and stream")
+	addSavedOutputFlag(command, &isSavedOnly)
 	command.MarkFlagsMutuallyExclusive("label", "json")
 	return command
+}
+
+func addSavedOutputFlag(command *cobra.Command, isSavedOnly *bool) {
+	command.Flags().BoolVar(isSavedOnly, "saved-output", false, "follow the output, but print a line only once no restart can change it")
 }
 
 type logLineView struct {

@@ -19,7 +19,7 @@ import (
 
 // launchOptions are the settings of `gang run` and `gang batch` that are not part of the job.
 type launchOptions struct {
-	detach, dryRun, label bool
+	detach, dryRun, label, isSavedOnly bool
 	// outputOnly is config.Job.OutputOnly.
 	outputOnly []string
 	// completeInput is the standard input if it is uploaded with the job, and otherwise nil.
@@ -77,6 +77,7 @@ func (a *application) newRunCommand() *cobra.Command {
 	}
 	job.AddFlags(command.Flags())
 	command.Flags().BoolVarP(&options.label, "label", "l", false, "prefix each line of output with its rank")
+	addSavedOutputFlag(command, &options.isSavedOnly)
 	options.addFlags(command.Flags())
 	return command
 }

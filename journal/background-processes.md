@@ -1,0 +1,43 @@
+# Processes that outlive a rank's script
+
+## Problem
+
+`(sleep 14; echo 42 >level) >/dev/null 2>&1 &` lost its file, and the job succeeded. `mpirun` returns at once and lets such a process run on. A VM cannot
+do that, and a process that never ends, such as a monitor, must not hold the job.
+
+Whether a process will end is undecidable, so each rule errs somewhere. The choice is where.
+
+| Option | Writers | Daemons |
+|---|---|---|
+| A fixed time: 10 s, or 60 s with an open output file (before) | Lost, whatever they do | Work |
+| Wait until the PID namespace is empty | Exact | Hang until the time limit, or need a flag |
+| Fail if any process is killed | Named | Fail, although they work under `mpirun` |
+| A new session means a daemon | `setsid ./archive &` is lost | A monitor started with `&` hangs |
+| Let sleeps expire early | Changes what the program does | A loop still never ends |
+| Sample what the processes do (chosen) | Lost only if they poll for over 60 s | Work, 10 to 60 s later |
+
+## The rule
+
+Every 100 ms the init reads each thread's state, system call and count of context switches. Processes that are runnable, or wait for the job directory, for
+75% of 10 s are working, and get unlimited time. One that waits for a timeout has something left to do, until it has been seen to wake and wait again. If
+all wait without a timeout, nothing in the VM can wake them. A single sleep of 10 minutes fails the job by name.
+
+A freeze interrupts every wait, so with checkpoints every 3 s a single long sleep would look like polling. `restart_syscall` does not identify the
+interrupted waits, because an absolute sleep, as Python's, is restarted as itself. The agent therefore reports freezes, only while the init watches such processes.
+
+One run each, with a checkpoint every 3 s except in the batch job:
+
+| Background command | Job ends after | File |
+|---|---|---|
+| `sleep 75; echo`, in a shell and in Python | 76 s | Present |
+| 70 s of computation, then `echo` | 71 s | Present |
+| `sleep 20; echo`, in a batch job | 21 s | Present |
+| `sleep 600` alone | 11 s | |
+| A Python server in `poll` | 21 s | |
+| A loop with `sleep 1`, or `time.sleep(2)` | 61 s | |
+
+## What remains
+
+- A loop that mostly sleeps and would end after more than 60 s cannot be told from a monitor. It is killed, with a warning, and the job succeeds. Failing instead would fail every script with a monitor.
+- A daemon that computes without end holds the job until its time limit. A monitor delays the end by 60 s, where one without an open output file took 10 s.
+- An idle server is killed even if ranks in other VMs still run and would call it later, as before.

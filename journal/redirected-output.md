@@ -1,0 +1,32 @@
+# When the job's output goes to a file
+
+## Numbers of a run that was rolled back
+
+A replayed line that differed only in its numbers stayed in its old version, unless it was among the last five. Reprinting every such line had been
+[tried before](client-write-back-and-streams.md#replays), and repeats the rows of every table with timings.
+
+No rule is exact for a pipe that gets lines at once: what was read cannot be taken back, and the replay is not known yet. So there are two exact cases.
+A regular file is rewritten from the saved log when the job ends, if anything differed and its size shows that nobody else has written to it. `--saved-output` delays
+lines until their commit. It is not the default for pipes, because `| tee` would then show nothing for 10 minutes. It reads the whole saved log after each commit.
+
+## Long lines
+
+A line above 64 KiB is logged in parts. The client now collects them in a temporary file. Doing so on the coordinator's host would have changed the saved
+format, and would not help logs that exist. Letting the long line own the output would need no buffer in the common case, but would delay the error messages of all other ranks behind a progress bar.
+
+## A log in the run directory
+
+With `gang run ./forecast.sh >stdout.log`, the script's `grep` of `stdout.log` saw the empty file that was uploaded.
+
+| Option | Verdict |
+|---|---|
+| Give ranks the file as their standard output | `gang logs` and the user's own `tail -f` get nothing until the end |
+| A `tee` in each VM | Changes every job's process tree |
+| Fail when a rank opens the file | The right result is possible |
+| The directory server appends each log record (chosen) | Both are on the coordinator's host and in the same cut, so they roll back together |
+
+The append does not raise the file's version, so write-back skips the file, whose real copy the client has written. That is safe only because no client gets a
+lease on it, and so none caches its blocks. The log remembers the inode, so a renamed file keeps growing, as under `mpirun`.
+
+Such a log is stored twice. With 200 MiB of output to such a file, `gang run` took 4.5, 4.8 and 3.4 s, and b55ae3e 4.4, 4.2 and 3.6 s, alternately on four shared CPUs.
+To a file outside the input it took 4.1, 4.4 and 3.1 s, against 3.7, 4.6 and 3.2 s. The difference is within the noise.
