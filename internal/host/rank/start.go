@@ -203,6 +203,7 @@ func (r *Rank) reconnectStreams(ctx context.Context, operation uint64) error {
 }
 
 func (r *Rank) attachMachine(machine *vm.VM) {
+	r.endpoint.SetFileReplacer(machine)
 	if r.isShared() {
 		r.watchMembers(machine)
 	} else {

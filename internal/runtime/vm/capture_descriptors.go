@@ -3,7 +3,9 @@ package vm
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +52,7 @@ func captureDescriptors(ctx context.Context, parent *capture, unixSockets map[Fi
 			}
 		}
 	}
-	return c.captureEdges(c.detectSemaphores)
+	return preserveEdges(slices.Collect(maps.Values(c.epollSets)), c.detectSemaphores)
 }
 
 // eventCounterHolder is a descriptor of an eventfd.
@@ -151,17 +153,17 @@ func (c *descriptorCapture) addInternal(ctx context.Context, p *capturedProcess,
 	}
 	description := &vmpb.Description{Flags: flags, Offset: info.Offset}
 	state.Descriptions = append(state.Descriptions, description)
-	return c.describeObject(ctx, p.pid, d, info, description)
+	return c.describeObject(ctx, p.process, d, info, description)
 }
 
-func (c *descriptorCapture) describeObject(ctx context.Context, pid int, d descriptor, info procfs.DescriptorInfo, description *vmpb.Description) error {
-	switch {
+func (c *descriptorCapture) describeObject(ctx context.Context, p *process, d descriptor, info procfs.DescriptorInfo, description *vmpb.Description) error {
+	switch pid := p.pid; {
 	case isNetlinkSocket(d, c.unixSockets):
 		socket, err := captureNetlinkSocket(pid, d.number)
 		description.Object = &vmpb.Description_NetlinkSocket{NetlinkSocket: socket}
 		return err
 	case d.isSocket:
-		socket, err := c.captureUnixSocket(pid, d, info)
+		socket, err := c.captureUnixSocket(p, d, info)
 		description.Object = &vmpb.Description_UnixSocket{UnixSocket: socket}
 		return err
 	case d.link == epollLink:

@@ -34,6 +34,8 @@ type epollRegistration struct {
 	holder epollHolder
 	saved  *vmpb.EpollEntry
 	target descriptor
+	// isReplaced says that the target's number gets a new socket, which continues the old one.
+	isReplaced bool
 }
 
 // assignEpollEntry gives a registration to a process that can repeat it: one that has both the
@@ -47,7 +49,7 @@ func (c *descriptorCapture) assignEpollEntry(set *epollSet, entry procfs.EpollEn
 		if found && c.inodes[descriptors[index]] == entry.Inode {
 			saved := &vmpb.EpollEntry{Descriptor_: int32(entry.Descriptor), Events: entry.Events, Data: entry.Data}
 			holder.descriptor.EpollEntries = append(holder.descriptor.EpollEntries, saved)
-			set.registrations = append(set.registrations, epollRegistration{holder, saved, holder.process.descriptors[index]})
+			set.registrations = append(set.registrations, epollRegistration{holder: holder, saved: saved, target: holder.process.descriptors[index]})
 			return nil
 		}
 	}
@@ -57,16 +59,72 @@ func (c *descriptorCapture) assignEpollEntry(set *epollSet, entry procfs.EpollEn
 func isDisarmed(entry *vmpb.EpollEntry) bool { return entry.Events&^epollModeFlags == 0 }
 
 // canSuppressEdge reports whether the registration is edge-triggered and its target cannot become
-// ready during a freeze. A restore must report any other target, because an edge may have followed the capture.
+// ready during a freeze. An edge of any other target may follow the capture.
 func (r epollRegistration) canSuppressEdge() bool {
 	isFrozen := !r.target.isExternal && (r.target.id != 0 || r.target.link == eventCounterLink || strings.HasPrefix(r.target.link, "/"))
-	return isFrozen && r.saved.Events&(unix.EPOLLET|unix.EPOLLONESHOT) == unix.EPOLLET
+	return isFrozen && r.isEdgeTriggered()
+}
+
+func (r epollRegistration) isEdgeTriggered() bool {
+	return r.saved.Events&(unix.EPOLLET|unix.EPOLLONESHOT) == unix.EPOLLET
+}
+
+// isOnExternalSocket reports whether the registration is edge-triggered and its target's readiness can show a later edge.
+func (r epollRegistration) isOnExternalSocket() bool {
+	return r.target.isExternal && r.target.isSocket && r.isEdgeTriggered()
+}
+
+// readReadiness returns what entry sees of its target in process pid, or nil unless that is a stream socket.
+// Its ioctl takes the socket's lock, so the wake-ups for that state have ended when it returns.
+func readReadiness(pid int, entry *vmpb.EpollEntry) *vmpb.StreamReadiness {
+	socket, err := fetchDescriptor(pid, int(entry.Descriptor_))
+	if err != nil {
+		return nil
+	}
+	defer socket.close()
+	if socketType, _ := unix.GetsockoptInt(int(socket), unix.SOL_SOCKET, unix.SO_TYPE); socketType != unix.SOCK_STREAM {
+		return nil
+	}
+	events := socket.pollEvents(int16(entry.Events))
+	unreadBytes, err := unix.IoctlGetUint32(int(socket), unix.SIOCINQ)
+	if err != nil {
+		return nil
+	}
+	if entry.Events&unix.EPOLLIN == 0 {
+		unreadBytes = 0
+	}
+	return &vmpb.StreamReadiness{Events: uint32(uint16(events)), UnreadBytes: uint64(unreadBytes)}
+}
+
+// hasSameReadiness reports whether a new socket has nothing to report that the saved one had not.
+func hasSameReadiness(pid int, entry *vmpb.EpollEntry) bool {
+	current := readReadiness(pid, entry)
+	return entry.Readiness != nil && current != nil && current.Events == entry.Readiness.Events && current.UnreadBytes <= entry.Readiness.UnreadBytes
+}
+
+// describeEpollSet returns nil unless one of files replaces the target of an edge-triggered entry, and p can repeat each entry
+// whose event epoll_wait consumes.
+func (p *process) describeEpollSet(number int, entries []procfs.EpollEntry, files map[FileID]*os.File) *epollSet {
+	if !slices.ContainsFunc(entries, func(entry procfs.EpollEntry) bool { return entry.Events&unix.EPOLLET != 0 && files[entry.Inode] != nil }) {
+		return nil
+	}
+	holder := epollHolder{&capturedProcess{process: p}, &vmpb.Descriptor{Number: int32(number)}}
+	set := &epollSet{entries: entries, holders: []epollHolder{holder}}
+	for _, entry := range entries {
+		index, found := slices.BinarySearchFunc(p.descriptors, entry.Descriptor, func(d descriptor, number int) int { return cmp.Compare(d.number, number) })
+		if info, err := procfs.ReadDescriptorInfo(p.pid, entry.Descriptor); !found || err != nil || info.Inode != entry.Inode {
+			return nil
+		}
+		saved := &vmpb.EpollEntry{Descriptor_: int32(entry.Descriptor), Events: entry.Events, Data: entry.Data}
+		set.registrations = append(set.registrations, epollRegistration{holder, saved, p.descriptors[index], files[p.descriptors[index].id] != nil})
+	}
+	return set
 }
 
 // needsEdgeCapture excludes a set with a signalfd or another set. The readiness of a signalfd
 // depends on the calling thread, so listReadyData would discard its event.
 func (s *epollSet) needsEdgeCapture() bool {
-	return slices.ContainsFunc(s.registrations, epollRegistration.canSuppressEdge) &&
+	return slices.ContainsFunc(s.registrations, func(r epollRegistration) bool { return r.canSuppressEdge() || r.isOnExternalSocket() }) &&
 		!slices.ContainsFunc(s.registrations, func(r epollRegistration) bool { return r.target.link == signalFileLink || r.target.link == epollLink })
 }
 
@@ -86,14 +144,19 @@ func (s *epollSet) listReadyData() (map[uint64]bool, error) {
 	return isReady, os.NewSyscallError("epoll_wait", err)
 }
 
-// captureEdges records which edge-triggered registrations have no unreported event, and calls
-// probe, whose wake-ups of frozen targets it discards. Only epoll_wait shows those events, so they
+// preserveEdges records which edge-triggered registrations have no unreported event, and calls
+// probe, whose wake-ups of frozen and replaced targets it discards. Only epoll_wait shows those events, so they
 // are consumed and then raised again.
-func (c *descriptorCapture) captureEdges(probe func() error) error {
+func preserveEdges(sets []*epollSet, probe func() error) error {
 	var errs []error
 	readyData := map[*epollSet]map[uint64]bool{}
-	for _, set := range c.epollSets {
+	for _, set := range sets {
 		if set.needsEdgeCapture() {
+			for _, r := range set.registrations {
+				if r.isOnExternalSocket() {
+					r.saved.Readiness = readReadiness(r.holder.process.pid, r.saved)
+				}
+			}
 			isReady, err := set.listReadyData()
 			if errs = append(errs, err); err == nil {
 				readyData[set] = isReady
@@ -106,24 +169,29 @@ func (c *descriptorCapture) captureEdges(probe func() error) error {
 		errs = append(errs, err)
 		injectors := map[*capturedProcess]*injector{}
 		for _, r := range set.registrations {
-			hasEvent := wasReady[r.saved.Data] || isReady[r.saved.Data] && !r.canSuppressEdge()
-			r.saved.HasNoEdge = !hasEvent && r.canSuppressEdge()
+			isUnchanged := r.canSuppressEdge() || r.isReplaced && hasSameReadiness(r.holder.process.pid, r.saved)
+			hasEvent := wasReady[r.saved.Data] || isReady[r.saved.Data] && !isUnchanged
+			r.saved.HasNoEdge = !hasEvent && (r.canSuppressEdge() || r.saved.Readiness != nil)
 			if !hasEvent || r.saved.Events&(unix.EPOLLET|unix.EPOLLONESHOT) == 0 || isDisarmed(r.saved) {
 				continue
 			}
 			if injectors[r.holder.process] == nil {
 				injectors[r.holder.process] = newInjector(r.holder.process.process, -1, -1)
 			}
-			// EPOLL_CTL_MOD would reject EPOLLEXCLUSIVE.
-			for _, operation := range []int{unix.EPOLL_CTL_DEL, unix.EPOLL_CTL_ADD} {
-				injectors[r.holder.process].addEpollControl(int(r.holder.descriptor.Number), operation, r.target.number, r.saved.Events, r.saved.Data)
-			}
+			addEdge(injectors[r.holder.process], int(r.holder.descriptor.Number), r.saved)
 		}
 		for _, j := range injectors {
 			errs = append(errs, j.flush())
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// addEdge makes entry report its target if that is ready. EPOLL_CTL_MOD would reject EPOLLEXCLUSIVE.
+func addEdge(j *injector, epoll int, entry *vmpb.EpollEntry) {
+	for _, operation := range []int{unix.EPOLL_CTL_DEL, unix.EPOLL_CTL_ADD} {
+		j.addEpollControl(epoll, operation, int(entry.Descriptor_), entry.Events, entry.Data)
+	}
 }
 
 // detectSemaphore reports whether an eventfd that holds count has EFD_SEMAPHORE, which fdinfo
@@ -193,11 +261,20 @@ func (r *Restoration) restoreReportedEntries(p *restorer) error {
 	return j.flush()
 }
 
+// addChangedEdge raises the edge of a socket that has received more than the saved one. All processes have consumed their events.
+func addChangedEdge(j *injector, d *vmpb.Descriptor, entry *vmpb.EpollEntry) {
+	if entry.Readiness != nil && !hasSameReadiness(j.process.pid, entry) {
+		addEdge(j, int(d.Number), entry)
+	}
+}
+
 // addOtherEntries adds the registrations of d that restoreReportedEntries has not.
 func addOtherEntries(j *injector, d *vmpb.Descriptor) {
 	for _, entry := range d.EpollEntries {
 		if !isReported(entry) {
 			j.addEpollControl(int(d.Number), unix.EPOLL_CTL_ADD, int(entry.Descriptor_), entry.Events, entry.Data)
+		} else {
+			addChangedEdge(j, d, entry)
 		}
 	}
 }

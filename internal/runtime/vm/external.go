@@ -192,26 +192,34 @@ func (f *Frozen) ReplaceFiles(ctx context.Context, files map[FileID]*os.File) er
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := f.scanDescriptors(); err != nil {
+		return f.installFiles(files)
+	}))
+}
+
+// installFiles is ReplaceFiles on the tracer's thread. It also replaces sockets that are not external.
+func (f *Frozen) installFiles(files map[FileID]*os.File) error {
+	if err := f.scanDescriptors(); err != nil {
+		return err
+	}
+	f.isScanned = false
+	for id, file := range files {
+		if !f.vm.externalIDs[id] {
+			continue
+		}
+		if err := f.vm.registerExternalFile(file); err != nil {
 			return err
 		}
-		f.isScanned = false
-		for _, file := range files {
-			if err := f.vm.registerExternalFile(file); err != nil {
-				return err
-			}
+	}
+	for _, p := range f.listLiveProcesses() {
+		if len(p.descriptors) == 0 {
+			continue
 		}
-		for _, p := range f.listLiveProcesses() {
-			if len(p.descriptors) == 0 {
-				continue
-			}
-			minLimit := p.descriptors[len(p.descriptors)-1].number + 3 // The socket pair needs two numbers.
-			if err := runWithDescriptorLimit(p.pid, minLimit, func() error { return p.replaceFiles(files) }); err != nil {
-				return fmt.Errorf("process %d: %w", p.getGuestPID(), err)
-			}
+		minLimit := p.descriptors[len(p.descriptors)-1].number + 3 // The socket pair needs two numbers.
+		if err := runWithDescriptorLimit(p.pid, minLimit, func() error { return p.replaceFiles(files) }); err != nil {
+			return fmt.Errorf("process %d: %w", p.getGuestPID(), err)
 		}
-		return nil
-	}))
+	}
+	return nil
 }
 
 func (p *process) replaceFiles(files map[FileID]*os.File) error {
@@ -219,14 +227,14 @@ func (p *process) replaceFiles(files map[FileID]*os.File) error {
 	var targets []descriptor
 	var queries []flagQuery
 	for _, d := range p.descriptors {
-		if d.isExternal && files[d.id] != nil {
+		if files[d.id] != nil {
 			targets, queries = append(targets, d), append(queries, addFlagQuery(&batch, d.number))
 		}
 	}
 	if len(targets) == 0 {
 		return nil
 	}
-	registrations, err := p.listEpollRegistrations()
+	registrations, sets, err := p.listEpollRegistrations(files)
 	if err != nil {
 		return err
 	}
@@ -243,6 +251,12 @@ func (p *process) replaceFiles(files map[FileID]*os.File) error {
 	defer sender.close()
 
 	j := newInjector(p, sender, receiveEnd)
+	return preserveEdges(sets, func() error { return p.exchangeDescriptors(j, sendEnd, targets, queries, files, registrations) })
+}
+
+// exchangeDescriptors installs the replacement of each target with the flags of its query, and closes the socket pair of j.
+func (p *process) exchangeDescriptors(j *injector, sendEnd int, targets []descriptor, queries []flagQuery, files map[FileID]*os.File, registrations map[registrationKey][]registration) error {
+	receiveEnd := j.receiveEnd
 	isOpen := map[int]bool{receiveEnd: true, sendEnd: true}
 	for _, d := range p.descriptors {
 		isOpen[d.number] = true
@@ -278,7 +292,8 @@ type registration struct {
 	procfs.EpollEntry
 }
 
-func (p *process) listEpollRegistrations() (map[registrationKey][]registration, error) {
+// listEpollRegistrations also returns the sets whose edges can be preserved while files are installed.
+func (p *process) listEpollRegistrations(files map[FileID]*os.File) (_ map[registrationKey][]registration, sets []*epollSet, _ error) {
 	registrations := map[registrationKey][]registration{}
 	var seen descriptionSet
 	for _, d := range p.descriptors {
@@ -286,18 +301,21 @@ func (p *process) listEpollRegistrations() (map[registrationKey][]registration, 
 			continue
 		}
 		if _, isDuplicate, err := seen.insert(p.pid, d.number, 0); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if isDuplicate {
 			continue
 		}
 		info, err := procfs.ReadDescriptorInfo(p.pid, d.number)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if set := p.describeEpollSet(d.number, info.EpollEntries, files); set != nil {
+			sets = append(sets, set)
 		}
 		for _, entry := range info.EpollEntries {
 			key := registrationKey{entry.Descriptor, entry.Inode}
 			registrations[key] = append(registrations[key], registration{d.number, entry})
 		}
 	}
-	return registrations, nil
+	return registrations, sets, nil
 }

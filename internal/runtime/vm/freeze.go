@@ -70,7 +70,13 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 	if f.vforkPID != 0 {
 		return &Frozen{vm: vm, tracer: tracer, incomplete: f}, nil
 	}
-	return &Frozen{vm: vm, tracer: tracer, processes: f.processes}, nil
+	frozen := &Frozen{vm: vm, tracer: tracer, processes: f.processes}
+	if !vm.replacements.isEmpty() {
+		if err := frozen.explainFailure("freeze", tracer.Do(frozen.installQueuedReplacements)); err != nil {
+			return nil, errors.Join(err, frozen.resumeLocked())
+		}
+	}
+	return frozen, nil
 }
 
 func (vm *VM) beginFreeze() (*ptrace.Tracer, error) {
@@ -84,9 +90,13 @@ func (vm *VM) beginFreeze() (*ptrace.Tracer, error) {
 }
 
 func (f *freezer) stopTree(ctx context.Context) error {
+	defer f.vm.replacements.stoppingThreads.Clear()
 	for {
 		f.processes, f.seized, f.isUnstable, f.vforkPID = nil, nil, false, 0
 		walkError := f.walkTree()
+		for _, thread := range f.seized {
+			f.vm.replacements.stoppingThreads.Store(thread.TID, true)
+		}
 		if err := errors.Join(walkError, f.waitForSeized(ctx), f.normalizeSeized()); err != nil {
 			return err
 		}

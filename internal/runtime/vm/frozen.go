@@ -139,6 +139,8 @@ func (f *Frozen) resumeLocked() error {
 		processes := f.listLiveProcesses()
 		if !processes[0].threads[0].IsStopped() {
 			errs = append(errs, ErrExited)
+		} else {
+			errs = append(errs, f.installQueuedReplacements())
 		}
 		for _, p := range processes {
 			if p.hasWorkArea {

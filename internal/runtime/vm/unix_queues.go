@@ -28,7 +28,7 @@ func (vm *VM) captureReceiveQueue(id FileID, socket handle, saved *vmpb.UnixSock
 	if err != nil {
 		return os.NewSyscallError("get the length of a receive queue", err)
 	}
-	saved.IsResetPending = saved.Type != unix.SOCK_DGRAM && socket.pollConditions()&unix.POLLERR != 0
+	saved.IsResetPending = saved.Type != unix.SOCK_DGRAM && (socket.pollConditions()&unix.POLLERR != 0 || vm.replacements.contains(id))
 	if length == 0 && (saved.Type == unix.SOCK_STREAM || saved.IsResetPending) {
 		return nil // A peek would clear a pending error.
 	}
@@ -56,8 +56,10 @@ func restorePeekOptions(socket handle, saved *vmpb.UnixSocket) error {
 }
 
 // pollConditions returns the POLLERR and POLLHUP bits of a socket or pipe.
-func (h handle) pollConditions() int16 {
-	entries := []unix.PollFd{{Fd: int32(h)}}
+func (h handle) pollConditions() int16 { return h.pollEvents(0) }
+
+func (h handle) pollEvents(events int16) int16 {
+	entries := []unix.PollFd{{Fd: int32(h), Events: events}}
 	for {
 		if _, err := unix.Poll(entries, 0); !errors.Is(err, unix.EINTR) {
 			return entries[0].Revents

@@ -4,18 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/runtime/vm/peercred"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 	"github.com/gang-cluster/gang/internal/runtime/vm/vmpb"
 )
 
 // unixSocketOptions are the SOL_SOCKET options that affect an AF_UNIX socket.
 var unixSocketOptions = slices.Concat(commonSocketOptions, []int32{unix.SO_PEEK_OFF, unix.SO_TIMESTAMP, unix.SO_TIMESTAMPNS})
 
-func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorInfo procfs.DescriptorInfo) (*vmpb.UnixSocket, error) {
+func (c *descriptorCapture) captureUnixSocket(p *process, d descriptor, descriptorInfo procfs.DescriptorInfo) (*vmpb.UnixSocket, error) {
 	info := c.unixSockets[d.id]
 	switch {
 	case info.pendingCount > 0:
@@ -40,7 +43,7 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 	case !isConnection:
 		saved.Address = info.address
 	}
-	socket, err := fetchDescriptor(pid, d.number)
+	socket, err := fetchDescriptor(p.pid, d.number)
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +59,52 @@ func (c *descriptorCapture) captureUnixSocket(pid int, d descriptor, descriptorI
 			delete(saved.Options, option)
 		}
 	}
+	if info.isConnected || info.isListening {
+		if saved.PeerPid, err = queryPeerPID(p, d.number); err != nil {
+			return nil, err
+		}
+	}
 	if info.isConnected || info.socketType == unix.SOCK_DGRAM {
 		err = c.vm.captureReceiveQueue(d.id, socket, saved)
 	}
+	if err == nil && saved.IsResetPending && socket.pollConditions()&unix.POLLERR == 0 && !c.vm.replacements.contains(d.id) {
+		err = c.vm.queueResetSocket(p.pid, d.id, saved)
+	}
 	return saved, err
+}
+
+// queryPeerPID asks the guest, because the host cannot translate the ID of a process that has exited.
+func queryPeerPID(p *process, number int) (uint32, error) {
+	var batch ptrace.Batch
+	credentials := batch.Allocate(16)
+	batch.Add("get the peer's credentials", unix.SYS_GETSOCKOPT, uint64(number), unix.SOL_SOCKET, unix.SO_PEERCRED, credentials.Address, batch.PutWords(unix.SizeofUcred))
+	if err := p.run(&batch); err != nil {
+		return 0, err
+	}
+	return uint32(credentials.GetWord(0)), nil
+}
+
+// queueResetSocket rebuilds a packet socket whose pending ECONNRESET the capture has consumed. Linux reports
+// that error before the unread packets, even to a peek.
+func (vm *VM) queueResetSocket(pid int, id FileID, saved *vmpb.UnixSocket) error {
+	r := &fileRestore{descriptions: map[uint32]handle{}}
+	err := runOnDisposableThread(func() error {
+		if err := enterNetworkNamespace(pid); err != nil {
+			return err
+		}
+		if err := r.createUnixSocket(0, saved); err != nil {
+			return err
+		}
+		return r.configureUnixSocket(0, saved)
+	})
+	if socket, isCreated := r.descriptions[0]; isCreated && err != nil {
+		socket.close()
+	}
+	if err != nil {
+		return fmt.Errorf("rebuild a socket with a pending reset: %w", err)
+	}
+	vm.QueueReplacement(id, os.NewFile(uintptr(r.descriptions[0]), "socket"))
+	return nil
 }
 
 // hasQueuedFiles reports whether d is an AF_UNIX socket of the guest with unreceived SCM_RIGHTS messages.
@@ -165,7 +210,7 @@ func (r *fileRestore) bindUnixSocket(index uint32, saved *vmpb.UnixSocket) (err 
 	if err != nil || !saved.IsListening {
 		return err
 	}
-	return unix.Listen(int(r.descriptions[index]), int(saved.Backlog))
+	return peercred.RunForProcess(saved.PeerPid, func() error { return unix.Listen(int(r.descriptions[index]), int(saved.Backlog)) })
 }
 
 func (r *fileRestore) connectUnixSocket(index uint32, saved *vmpb.UnixSocket) error {
@@ -183,6 +228,11 @@ func (r *fileRestore) configureUnixSocket(index uint32, saved *vmpb.UnixSocket) 
 	socket := int(r.descriptions[index])
 	if err := restoreSocketOptions(handle(socket), unix.SOL_SOCKET, saved.Options); err != nil {
 		return err
+	}
+	if saved.IsConnected && saved.PeerPid != 0 {
+		if err := peercred.SetPeer(socket, saved.PeerPid); err != nil {
+			return err
+		}
 	}
 	for direction, isShutdown := range map[int]bool{unix.SHUT_RD: saved.IsReadShutdown, unix.SHUT_WR: saved.IsWriteShutdown} {
 		if isShutdown {

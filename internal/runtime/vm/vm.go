@@ -132,9 +132,10 @@ type VM struct {
 	waits       map[int]ptrace.Wait // the interrupted system calls of the last freeze, by host TID
 	externalIDs map[FileID]bool     // the files that are known to be external
 
-	diagnostics socketDiagnostics
-	view        fileview.View
-	examined    examinedFiles
+	diagnostics  socketDiagnostics
+	replacements replacementQueue
+	view         fileview.View
+	examined     examinedFiles
 
 	captureMu sync.Mutex                // held by Snapshot and Precopy
 	trackers  map[int32]*trackedProcess // by guest PID

@@ -57,7 +57,7 @@ func (e *Endpoint) connectStream(call socketCall) error {
 	e.mu.Lock()
 	e.attachSocketLocked(s, opened.socket)
 	e.mu.Unlock()
-	return call.replaceSocket(opened.socket.descriptor)
+	return e.replaceSocket(call, opened.socket.descriptor)
 }
 
 func (e *Endpoint) buildStream(call socketCall) (*stream, error) {

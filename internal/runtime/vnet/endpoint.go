@@ -27,6 +27,7 @@ type Endpoint struct {
 	peekMu sync.Mutex
 
 	mu           sync.Mutex
+	replacer     FileReplacer
 	guestPID     int
 	connectCount uint32
 	bindCount    uint32

@@ -152,6 +152,7 @@ func startGuest(t testing.TB, rank int, endpoint *Endpoint) *guest {
 	pid, err := box.Run(t.Context(), sandbox.Command{Path: executable, Environment: environment, Files: files})
 	checkNoError(t, err)
 	endpoint.SetGuestPID(pid)
+	endpoint.SetFileReplacer(struct{ FileReplacer }{}) // The guest is one process.
 	g := &guest{t: t, rank: rank, endpoint: endpoint, sandbox: box, pid: pid, encoder: gob.NewEncoder(control), decoder: gob.NewDecoder(control), transfer: transfer}
 	g.mustCall(unix.SYS_GETPID)
 	return g

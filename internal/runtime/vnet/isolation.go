@@ -20,6 +20,8 @@ import (
 const (
 	sockaddrStorageBytes = 128
 	maxOptionBytes       = 4096
+	// effectiveIDIndex is the position of the effective ID in the Uid and Gid lines of /proc/THREAD/status.
+	effectiveIDIndex = 1
 	// firstNetfilterOption is IPT_BASE_CTL. The agent's privileges would apply to the options from there on.
 	firstNetfilterOption = 64
 )
@@ -52,6 +54,8 @@ func (e *Endpoint) executeOptionCall(call socketCall) error {
 	switch {
 	case isSet && isUDPSocket(call.descriptor) && !isSavedOnUDPSocket(key):
 		return unix.ENOPROTOOPT
+	case !isSet && key.level == unix.SOL_SOCKET && slices.Contains(peerOptionNames, key.name):
+		return call.getPeerOption()
 	case key.affectsOnlyItsSocket():
 		return errRunNatively
 	case key.level != unix.SOL_SOCKET && !isIPQuery || !call.isInGuestNamespace():
@@ -143,16 +147,16 @@ func (n *notification) impersonateCaller(needsWorkingDirectory bool) error {
 	if err := unix.Chdir(n.getProcPath(directory)); err != nil {
 		return err
 	}
-	const unchanged, effectiveIndex = ^uintptr(0), 1
+	const unchanged = ^uintptr(0)
 	for _, mask := range parseStatusNumbers(status, "Umask", 8) { // A thread that is exiting has none.
 		unix.Umask(mask)
 	}
 	_ = unix.Setgroups(parseStatusNumbers(status, "Groups", 10)) // If it is denied, the guest has the agent's groups.
 	err = errors.Join(unix.Chroot(n.getProcPath("root")), n.checkValid())
-	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESGID, unchanged, uintptr(parseStatusNumbers(status, "Gid", 10)[effectiveIndex]), unchanged); errno != 0 {
+	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESGID, unchanged, uintptr(parseStatusNumbers(status, "Gid", 10)[effectiveIDIndex]), unchanged); errno != 0 {
 		err = errors.Join(err, errno)
 	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, unchanged, uintptr(parseStatusNumbers(status, "Uid", 10)[effectiveIndex]), unchanged); errno != 0 {
+	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, unchanged, uintptr(parseStatusNumbers(status, "Uid", 10)[effectiveIDIndex]), unchanged); errno != 0 {
 		err = errors.Join(err, errno)
 	}
 	var noCapabilities [2]unix.CapUserData

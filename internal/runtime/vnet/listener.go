@@ -23,7 +23,7 @@ const (
 )
 
 // listener is a guest's listening socket. The guest holds one end of a socket pair, which has one
-// unread byte exactly while accept would not block, so that poll and epoll work natively.
+// unread byte for each waiting connection, so that poll and edge-triggered epoll work natively.
 type listener struct {
 	fileID          uint64
 	address         netip.AddrPort
@@ -31,10 +31,10 @@ type listener struct {
 	agentDescriptor int // Valid while the listener is in Endpoint.listeners.
 
 	// The remaining fields are guarded by Endpoint.mu.
-	options    optionSet
-	backlog    []*stream
-	isShutDown bool
-	isReadable bool
+	options         optionSet
+	backlog         []*stream
+	isShutDown      bool
+	unreadByteCount int
 }
 
 func (e *Endpoint) startListener(call socketCall) error {
@@ -43,7 +43,7 @@ func (e *Endpoint) startListener(call socketCall) error {
 		return err
 	}
 	defer closeDescriptors(guestEnd.descriptor)
-	return call.replaceSocket(guestEnd.descriptor)
+	return e.replaceSocket(call, guestEnd.descriptor)
 }
 
 func (e *Endpoint) createListener(native int) (*socket, error) {
@@ -123,9 +123,12 @@ func (e *Endpoint) findListenerLocked(address netip.AddrPort) *listener {
 
 // signalListenerLocked makes the guest's end readable if accept would not block.
 func (e *Endpoint) signalListenerLocked(l *listener) {
-	if e.listeners[l.fileID] == l && !l.isReadable && (len(l.backlog) > 0 || l.isShutDown) {
-		_, _ = sendAvailable(l.agentDescriptor, []byte{0}, 0) // It fails only if the guest closed its end.
-		l.isReadable = true
+	for e.listeners[l.fileID] == l && (l.unreadByteCount < len(l.backlog) || l.isShutDown && l.unreadByteCount == 0) {
+		// Some hundred bytes fill the buffer. The write fails if the guest has closed its end.
+		if rest, err := sendAvailable(l.agentDescriptor, []byte{0}, 0); err != nil || len(rest) > 0 {
+			break
+		}
+		l.unreadByteCount++
 	}
 	e.broadcastChangeLocked()
 }
@@ -257,9 +260,9 @@ func (e *Endpoint) popBacklogLocked(call socketCall, l *listener) (*stream, int,
 		return nil, -1, err
 	}
 	s.isInBacklog, e.injecting[s.end], l.backlog = false, true, l.backlog[1:]
-	if len(l.backlog) == 0 {
+	if l.unreadByteCount > len(l.backlog) {
 		_, _, _ = unix.Recvfrom(call.descriptor, []byte{0}, unix.MSG_DONTWAIT)
-		l.isReadable = false
+		l.unreadByteCount--
 	}
 	return s, descriptor, nil
 }

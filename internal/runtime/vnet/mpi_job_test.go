@@ -107,6 +107,7 @@ func (j *mpiJob) launchRank(ctx context.Context, rank int, environment, argument
 		return err
 	}
 	j.t.Cleanup(r.vm.Kill)
+	r.endpoint.SetFileReplacer(r.vm)
 	r.session, r.pmiFileID, j.ranks[rank] = session, must(getFileID(int(pmiSocket.Fd()))), r
 	return nil
 }

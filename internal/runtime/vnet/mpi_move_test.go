@@ -44,6 +44,7 @@ func (j *mpiJob) tryMigrate(rank, hostIndex int) (isRunning bool) {
 				files[fileID] = file
 			}
 			moved.vm, moved.frozen, err = restoration.Finish(ctx, files)
+			moved.endpoint.SetFileReplacer(moved.vm)
 			return err
 		})
 		return errors.Join(err, moved.resume())

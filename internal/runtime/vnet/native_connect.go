@@ -9,6 +9,9 @@ import (
 	"path"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/proctree"
+	"github.com/gang-cluster/gang/internal/runtime/vm/peercred"
 )
 
 // privateDirectories are the guest's own file systems. Only sockets there can be connected to.
@@ -59,12 +62,15 @@ func (e *Endpoint) connectUnix(call socketCall, address []byte) error {
 		defer closeDescriptors(target)
 		address = fmt.Appendf(address[:2], "/proc/self/fd/%d", target)
 	}
+	connect := func() error {
+		return peercred.RunForProcess(proctree.ReadInnermostPID(int(call.threadID)), func() error { return connectRaw(call.descriptor, address) })
+	}
 	if isNonblocking(call.descriptor) {
-		return connectRaw(call.descriptor, address)
+		return connect()
 	}
 	for {
 		_ = unix.SetNonblock(call.descriptor, true)
-		err := connectRaw(call.descriptor, address)
+		err := connect()
 		_ = unix.SetNonblock(call.descriptor, false)
 		if !errors.Is(err, unix.EAGAIN) {
 			return err

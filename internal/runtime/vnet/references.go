@@ -76,9 +76,9 @@ func (n *notification) findReferences(target int) (socketReferences, error) {
 	return references, nil
 }
 
-// replaceSocket makes the call's socket, its duplicates and its epoll registrations in the calling
+// replaceInCaller makes the call's socket, its duplicates and its epoll registrations in the calling
 // process refer to source.
-func (c socketCall) replaceSocket(source int) error {
+func (c socketCall) replaceInCaller(source int) error {
 	references, err := c.findReferences(c.getIntArgument(0))
 	if err != nil {
 		return err

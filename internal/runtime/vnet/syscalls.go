@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
 
 // NotifiedSyscalls are the system calls that the sandbox's filter must send to Endpoint.Serve. The
@@ -80,7 +82,7 @@ func (e *Endpoint) dispatchNotification(n *notification, handlers *sync.WaitGrou
 		return
 	}
 	switch n.number {
-	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_BIND, unix.SYS_SHUTDOWN:
+	case unix.SYS_CONNECT, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_SHUTDOWN:
 		handlers.Go(func() { e.answerNotification(n) })
 	default:
 		e.answerNotification(n)
@@ -112,6 +114,10 @@ func (e *Endpoint) CountOtherSyscalls() uint64 { return e.otherSyscallCount.Load
 func (e *Endpoint) RecordOtherSyscall() { e.otherSyscallCount.Add(1) }
 
 func (e *Endpoint) executeSyscall(n *notification) (int, error) {
+	if n.number == unix.SYS_RECVMSG { // It is notified only with MSG_WAITALL.
+		ptrace.RecordControlCapacity(n.arguments[1], n.readMemory, n.writeMemory)
+		return 0, errRunNatively
+	}
 	isSend := slices.Contains(sendSyscalls, int(n.number))
 	if !isSend && n.number != unix.SYS_IOCTL && !slices.Contains(NotifiedSyscalls, int(n.number)) {
 		e.otherSyscallCount.Add(1)

@@ -49,7 +49,25 @@ var tileCode = []byte{
 // batchEndAddress is where a thread stops after a batch: at the last instruction of batchCode.
 var batchEndAddress = WorkAreaStart + uint64(len(batchCode)) - 2
 
-var trampolineCode = slices.Concat(wideEntryCode, narrowEntryCode)
+var trampolineCode = slices.Concat(messageEntryCode, wideEntryCode, narrowEntryCode)
+
+// trampolineEntry is the offset of a system call instruction in trampolineCode.
+type trampolineEntry uint64
+
+var messageEntry, wideEntry, narrowEntry = trampolineEntry(0), trampolineEntry(len(messageEntryCode)), trampolineEntry(len(messageEntryCode) + len(wideEntryCode))
+
+// messageEntryCode is the entry for a recvmsg with a control buffer. It copies the results in its struct msghdr to r8.
+var messageEntryCode = []byte{
+	0x0f, 0x05, // syscall
+	0x85, 0xc0, // test eax, eax
+	0x7e, 0x0a, // jle done
+	0x48, 0x83, 0xc6, controlLengthOffset, // add rsi, controlLengthOffset
+	0x4c, 0x89, 0xc7, // mov rdi, r8
+	0x48, 0xa5, // movsq
+	0xa5, // movsd
+	// done:
+	0xeb, 0x02, // jmp over the system call of wideEntryCode
+}
 
 // wideEntryCode is the entry for a call whose fifth or sixth argument is modified.
 var wideEntryCode = []byte{

@@ -48,7 +48,7 @@ type trampolineFrame struct {
 	Deadline           time.Duration
 	Timeout            unix.Timespec
 	Message            messageHeader
-	R8, R9             uint64 // restored only by wideEntryCode
+	R8, R9             uint64 // not restored by narrowEntryCode
 }
 
 const frameSize = uint64(unsafe.Sizeof(trampolineFrame{}))
@@ -147,11 +147,11 @@ func (t *Thread) isInRestartedCall() bool {
 // the deadline of that call.
 func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
 	registers := &t.registers
-	isWide := registers.Rip < vdso.getTrampolineEntry(false)
-	isBeforeCall := registers.Rip == vdso.getTrampolineEntry(isWide)
-	if !isBeforeCall && registers.Rip != vdso.getTrampolineEntry(isWide)+uint64(len(syscallInstruction)) {
+	entry, isInCall := vdso.findTrampolineEntry(registers.Rip)
+	if !isInCall {
 		return 0, nil
 	}
+	isBeforeCall := registers.Rip == vdso.getTrampolineEntry(entry)
 	var frame trampolineFrame
 	if err := t.readValue(registers.Rsp, &frame); err != nil {
 		return 0, err
@@ -162,11 +162,16 @@ func (t *Thread) leaveTrampoline(vdso VDSO) (time.Duration, error) {
 	if registers.Orig_rax == noSyscall {
 		return 0, nil // The call has completed, and a signal handler may have run since.
 	}
+	if entry == messageEntry && int64(registers.Rax) > 0 {
+		if err := t.writeValues(frame.Rsi+controlLengthOffset, frame.Message.ControlLength, frame.Message.Flags); err != nil {
+			return 0, err
+		}
+	}
 	if frame.TransferredBytes != 0 {
 		registers.Rax = frame.TransferredBytes + uint64(max(int64(registers.Rax), 0))
 	}
 	registers.Rdi, registers.Rsi, registers.Rdx, registers.R10 = frame.Rdi, frame.Rsi, frame.Rdx, frame.R10
-	if isWide {
+	if entry != narrowEntry {
 		registers.R8, registers.R9 = frame.R8, frame.R9
 	}
 	registers.Orig_rax, registers.Rip, registers.Rsp = frame.Number, frame.ReturnAddress, frame.StackPointer
@@ -226,16 +231,23 @@ func (t *Thread) prepareContinuation(vdso VDSO) unix.PtraceRegs {
 		ReturnAddress: registers.Rip, StackPointer: registers.Rsp, Number: registers.Orig_rax, Deadline: t.wait.deadline,
 	}
 	registers.Rsp -= redZoneSize + frameSize + uint64(binary.Size(rest))
+	hasControl := false
 	if isWait {
 		t.wait.reduceTimeout(&registers, &frame)
 	} else {
 		advanceTransfer(&registers, &frame, rest)
+		hasControl = t.passControlBuffer(&registers, &frame)
 	}
 	if t.InstallTrampoline(vdso) != nil || t.writeValues(registers.Rsp, frame, rest) != nil {
 		return t.registers // The stack is full. A full timeout or a short count is still valid.
 	}
-	isWide := registers.R8 != frame.R8 || registers.R9 != frame.R9
-	registers.Rip, registers.Rax = vdso.getTrampolineEntry(isWide)+uint64(len(syscallInstruction)), resultRestartNoHandler
+	entry := narrowEntry
+	if hasControl {
+		entry = messageEntry
+	} else if registers.R8 != frame.R8 || registers.R9 != frame.R9 {
+		entry = wideEntry
+	}
+	registers.Rip, registers.Rax = vdso.getTrampolineEntry(entry)+uint64(len(syscallInstruction)), resultRestartNoHandler
 	return registers
 }
 

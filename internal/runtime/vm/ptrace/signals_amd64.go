@@ -81,7 +81,7 @@ func (t *Thread) isNotifiedCallReady() bool {
 		return t.buildNonblockingLockCall() == nil
 	case unix.SYS_CONNECT:
 		return t.isNonblocking(first)
-	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_RECVMSG:
 		return t.isDescriptorReady(first, unix.POLLIN)
 	case unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_PWRITEV2:
 		return t.isDescriptorReady(first, unix.POLLOUT)

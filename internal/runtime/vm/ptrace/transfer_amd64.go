@@ -23,7 +23,13 @@ const (
 type vector struct{ Address, Length uint64 }
 
 // messageHeader is struct msghdr, with addresses in the tracee.
-type messageHeader struct{ Name, NameLength, Vectors, VectorCount, Control, ControlLength, Flags uint64 }
+type messageHeader struct {
+	Name uint64
+	// Linux ignores InvertedCapacity and Capacity, which are padding. See RecordControlCapacity.
+	NameLength, InvertedCapacity                 uint32
+	Vectors, VectorCount, Control, ControlLength uint64
+	Flags, Capacity                              uint32
+}
 
 // bufferKind says what the second argument of a transfer refers to.
 type bufferKind int
@@ -122,7 +128,7 @@ func (t *Thread) readBuffer(call transferCall) []vector {
 	case messageBuffer:
 		// A send has passed on its control data with the first byte, but a receive may yet get some.
 		var header messageHeader
-		if t.readValue(address, &header) != nil || call.isReceive && header.Control != 0 {
+		if t.readValue(address, &header) != nil || call.isReceive && !t.canContinueReceive(header) {
 			return nil
 		}
 		address, count = header.Vectors, header.VectorCount
@@ -152,7 +158,7 @@ func (t *Thread) isBlockingUntilComplete(call transferCall) bool {
 		flags = uint64(uint32(*listArguments(&t.registers)[call.flagsIndex]))
 	}
 	// Only streams obey MSG_WAITALL. The short count of another socket is a complete datagram.
-	if flags&unix.MSG_DONTWAIT != 0 || call.isReceive && (flags&^unix.MSG_NOSIGNAL != unix.MSG_WAITALL || !t.isStream(descriptor)) {
+	if flags&unix.MSG_DONTWAIT != 0 || call.isReceive && (flags&^(unix.MSG_NOSIGNAL|unix.MSG_CMSG_CLOEXEC) != unix.MSG_WAITALL || !t.isStream(descriptor)) {
 		return false
 	}
 	// sendfile and splice never send more than a pipe has room for, and the caller may be that pipe's reader.

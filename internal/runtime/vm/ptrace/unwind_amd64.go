@@ -123,7 +123,7 @@ func encodeTrampolineRules(gapBytes int) []byte {
 	}
 	// Each pop brings the frame's fields 8 bytes nearer. The last row ends after the load of rsp.
 	const firstPopOffset, rcx = 19, 2 // in narrowEntryCode; in DWARF
-	for popCount, rowBytes := range []int{len(wideEntryCode) + firstPopOffset + 1, 1, 1, 2, 10} {
+	for popCount, rowBytes := range []int{int(narrowEntry) + firstPopOffset + 1, 1, 1, 2, 10} {
 		rules = append(rules,
 			cfaDefineExpression, 3, operationFromStackPointer, byte(int(unsafe.Offsetof(trampolineFrame{}.StackPointer))-8*popCount), operationDereference,
 			cfaExpression, returnAddressRegister, 2, operationFromStackPointer, byte(int(unsafe.Offsetof(trampolineFrame{}.ReturnAddress))-8*popCount),

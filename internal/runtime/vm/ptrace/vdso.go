@@ -87,12 +87,18 @@ var getHostTrampolineOffset = sync.OnceValue(func() int {
 	return findTrampolineOffset(image)
 })
 
-// getTrampolineEntry returns the address of the system call in wideEntryCode or in narrowEntryCode.
-func (v VDSO) getTrampolineEntry(isWide bool) uint64 {
-	if isWide {
-		return v.getTrampolineAddress()
+func (v VDSO) getTrampolineEntry(entry trampolineEntry) uint64 {
+	return v.getTrampolineAddress() + uint64(entry)
+}
+
+// findTrampolineEntry returns the entry whose system call begins or ends at address.
+func (v VDSO) findTrampolineEntry(address uint64) (trampolineEntry, bool) {
+	for _, entry := range []trampolineEntry{messageEntry, wideEntry, narrowEntry} {
+		if start := v.getTrampolineEntry(entry); address == start || address == start+uint64(len(syscallInstruction)) {
+			return entry, true
+		}
 	}
-	return v.getTrampolineAddress() + uint64(len(wideEntryCode))
+	return 0, false
 }
 
 func (v VDSO) containsFunction(address uint64) bool {

@@ -21,12 +21,14 @@ const (
 const firstWirelessRequest, lastWirelessRequest, lastSocketRequest = 0x8b00, 0x8bff, 0x89ff
 
 // injectedSocketRules apply if connect is notified, because the guest then holds sockets of other network namespaces.
-// The kernel runs the filter for each send, in place of its cached result, so those rules come first.
+// The kernel runs the filter for each of these calls, in place of its cached result, so those rules come first.
 var injectedSocketRules = []rule{
 	// Linux does not show an urgent byte that is still in a send queue.
 	notify(unix.SYS_SENDTO, condition{3, bpf.JumpBitsSet, unix.MSG_OOB}),
 	notify(unix.SYS_SENDMSG, condition{2, bpf.JumpBitsSet, unix.MSG_OOB}),
 	notify(unix.SYS_SENDMMSG, condition{3, bpf.JumpBitsSet, unix.MSG_OOB}),
+	// A freeze can shorten this call, and Linux then overwrites the size of its control buffer.
+	notify(unix.SYS_RECVMSG, condition{2, bpf.JumpBitsSet, unix.MSG_WAITALL}),
 	// These requests concern the interfaces and routes of a socket's namespace.
 	notify(unix.SYS_IOCTL, condition{1, bpf.JumpGreaterOrEqual, unix.SIOCADDRT}, condition{1, bpf.JumpLessOrEqual, lastSocketRequest},
 		condition{1, bpf.JumpNotEqual, unix.SIOCOUTQNSD}),

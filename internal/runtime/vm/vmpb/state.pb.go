@@ -2480,7 +2480,9 @@ type EpollEntry struct {
 	Events      uint32                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
 	Data        uint64                 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The registration is edge-triggered and has reported its last edge.
-	HasNoEdge     bool `protobuf:"varint,4,opt,name=has_no_edge,json=hasNoEdge,proto3" json:"has_no_edge,omitempty"`
+	HasNoEdge bool `protobuf:"varint,4,opt,name=has_no_edge,json=hasNoEdge,proto3" json:"has_no_edge,omitempty"`
+	// Set with has_no_edge for an external stream socket: its state as of that edge.
+	Readiness     *StreamReadiness `protobuf:"bytes,5,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2543,6 +2545,67 @@ func (x *EpollEntry) GetHasNoEdge() bool {
 	return false
 }
 
+func (x *EpollEntry) GetReadiness() *StreamReadiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+// StreamReadiness is what a registration sees of a stream socket.
+type StreamReadiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The result of poll.
+	Events        uint32 `protobuf:"varint,1,opt,name=events,proto3" json:"events,omitempty"`
+	UnreadBytes   uint64 `protobuf:"varint,2,opt,name=unread_bytes,json=unreadBytes,proto3" json:"unread_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamReadiness) Reset() {
+	*x = StreamReadiness{}
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamReadiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamReadiness) ProtoMessage() {}
+
+func (x *StreamReadiness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamReadiness.ProtoReflect.Descriptor instead.
+func (*StreamReadiness) Descriptor() ([]byte, []int) {
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StreamReadiness) GetEvents() uint32 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *StreamReadiness) GetUnreadBytes() uint64 {
+	if x != nil {
+		return x.UnreadBytes
+	}
+	return 0
+}
+
 // Description is an open file description.
 type Description struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2570,7 +2633,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2645,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[24]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2658,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Description) GetFlags() uint32 {
@@ -2788,13 +2851,15 @@ type UnixSocket struct {
 	IsUnlinked bool    `protobuf:"varint,13,opt,name=is_unlinked,json=isUnlinked,proto3" json:"is_unlinked,omitempty"`
 	// The peer was closed with unread data, so a read reports ECONNRESET.
 	IsResetPending bool `protobuf:"varint,14,opt,name=is_reset_pending,json=isResetPending,proto3" json:"is_reset_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The guest PID that SO_PEERCRED reports, or 0.
+	PeerPid       uint32 `protobuf:"varint,15,opt,name=peer_pid,json=peerPid,proto3" json:"peer_pid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2871,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[25]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2884,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2920,6 +2985,13 @@ func (x *UnixSocket) GetIsResetPending() bool {
 	return false
 }
 
+func (x *UnixSocket) GetPeerPid() uint32 {
+	if x != nil {
+		return x.PeerPid
+	}
+	return 0
+}
+
 // NetlinkSocket has no unread messages.
 type NetlinkSocket struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2937,7 +3009,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3021,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[26]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3034,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -3015,7 +3087,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3099,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[27]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3112,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
 }
 
 type EventCounter struct {
@@ -3053,7 +3125,7 @@ type EventCounter struct {
 
 func (x *EventCounter) Reset() {
 	*x = EventCounter{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3137,7 @@ func (x *EventCounter) String() string {
 func (*EventCounter) ProtoMessage() {}
 
 func (x *EventCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[28]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3150,7 @@ func (x *EventCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounter.ProtoReflect.Descriptor instead.
 func (*EventCounter) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EventCounter) GetCount() uint64 {
@@ -3106,7 +3178,7 @@ type TimerFile struct {
 
 func (x *TimerFile) Reset() {
 	*x = TimerFile{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3190,7 @@ func (x *TimerFile) String() string {
 func (*TimerFile) ProtoMessage() {}
 
 func (x *TimerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[29]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3203,7 @@ func (x *TimerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerFile.ProtoReflect.Descriptor instead.
 func (*TimerFile) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TimerFile) GetClockId() int32 {
@@ -3164,7 +3236,7 @@ type SignalFile struct {
 
 func (x *SignalFile) Reset() {
 	*x = SignalFile{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3248,7 @@ func (x *SignalFile) String() string {
 func (*SignalFile) ProtoMessage() {}
 
 func (x *SignalFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[30]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3261,7 @@ func (x *SignalFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalFile.ProtoReflect.Descriptor instead.
 func (*SignalFile) Descriptor() ([]byte, []int) {
-	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignalFile) GetMask() uint64 {
@@ -3212,7 +3284,7 @@ type DirectoryListing_Entry struct {
 
 func (x *DirectoryListing_Entry) Reset() {
 	*x = DirectoryListing_Entry{}
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[34]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3296,7 @@ func (x *DirectoryListing_Entry) String() string {
 func (*DirectoryListing_Entry) ProtoMessage() {}
 
 func (x *DirectoryListing_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[34]
+	mi := &file_internal_runtime_vm_vmpb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3598,7 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"KIND_POSIX\x10\x01\x12\x12\n" +
 	"\x0eKIND_OPEN_FILE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_FLOCK\x10\x03\"x\n" +
+	"KIND_FLOCK\x10\x03\"\xb3\x01\n" +
 	"\n" +
 	"EpollEntry\x12\x1e\n" +
 	"\n" +
@@ -3534,7 +3606,11 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"descriptor\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\rR\x06events\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\x04R\x04data\x12\x1e\n" +
-	"\vhas_no_edge\x18\x04 \x01(\bR\thasNoEdge\"\x82\x05\n" +
+	"\vhas_no_edge\x18\x04 \x01(\bR\thasNoEdge\x129\n" +
+	"\treadiness\x18\x05 \x01(\v2\x1b.gang.vm.v1.StreamReadinessR\treadiness\"L\n" +
+	"\x0fStreamReadiness\x12\x16\n" +
+	"\x06events\x18\x01 \x01(\rR\x06events\x12!\n" +
+	"\funread_bytes\x18\x02 \x01(\x04R\vunreadBytes\"\x82\x05\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x124\n" +
@@ -3554,7 +3630,7 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"signalFile\x12B\n" +
 	"\x0enetlink_socket\x18\n" +
 	" \x01(\v2\x19.gang.vm.v1.NetlinkSocketH\x00R\rnetlinkSocketB\b\n" +
-	"\x06object\"\xb3\x04\n" +
+	"\x06object\"\xce\x04\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12!\n" +
@@ -3572,7 +3648,8 @@ const file_internal_runtime_vm_vmpb_state_proto_rawDesc = "" +
 	"\x05inode\x18\f \x01(\rH\x01R\x05inode\x88\x01\x01\x12\x1f\n" +
 	"\vis_unlinked\x18\r \x01(\bR\n" +
 	"isUnlinked\x12(\n" +
-	"\x10is_reset_pending\x18\x0e \x01(\bR\x0eisResetPending\x1a:\n" +
+	"\x10is_reset_pending\x18\x0e \x01(\bR\x0eisResetPending\x12\x19\n" +
+	"\bpeer_pid\x18\x0f \x01(\rR\apeerPid\x1a:\n" +
 	"\fOptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\a\n" +
@@ -3616,7 +3693,7 @@ func file_internal_runtime_vm_vmpb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_runtime_vm_vmpb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_runtime_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_runtime_vm_vmpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_runtime_vm_vmpb_state_proto_goTypes = []any{
 	(File_Kind)(0),                 // 0: gang.vm.v1.File.Kind
 	(HostPath_Kind)(0),             // 1: gang.vm.v1.HostPath.Kind
@@ -3645,31 +3722,32 @@ var file_internal_runtime_vm_vmpb_state_proto_goTypes = []any{
 	(*Descriptor)(nil),             // 24: gang.vm.v1.Descriptor
 	(*Lock)(nil),                   // 25: gang.vm.v1.Lock
 	(*EpollEntry)(nil),             // 26: gang.vm.v1.EpollEntry
-	(*Description)(nil),            // 27: gang.vm.v1.Description
-	(*UnixSocket)(nil),             // 28: gang.vm.v1.UnixSocket
-	(*NetlinkSocket)(nil),          // 29: gang.vm.v1.NetlinkSocket
-	(*Epoll)(nil),                  // 30: gang.vm.v1.Epoll
-	(*EventCounter)(nil),           // 31: gang.vm.v1.EventCounter
-	(*TimerFile)(nil),              // 32: gang.vm.v1.TimerFile
-	(*SignalFile)(nil),             // 33: gang.vm.v1.SignalFile
-	nil,                            // 34: gang.vm.v1.State.NamespaceIdentitiesEntry
-	nil,                            // 35: gang.vm.v1.Process.SettingsEntry
-	nil,                            // 36: gang.vm.v1.ThreadAttributes.ValuesEntry
-	(*DirectoryListing_Entry)(nil), // 37: gang.vm.v1.DirectoryListing.Entry
-	nil,                            // 38: gang.vm.v1.UnixSocket.OptionsEntry
-	nil,                            // 39: gang.vm.v1.NetlinkSocket.OptionsEntry
-	nil,                            // 40: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	(*StreamReadiness)(nil),        // 27: gang.vm.v1.StreamReadiness
+	(*Description)(nil),            // 28: gang.vm.v1.Description
+	(*UnixSocket)(nil),             // 29: gang.vm.v1.UnixSocket
+	(*NetlinkSocket)(nil),          // 30: gang.vm.v1.NetlinkSocket
+	(*Epoll)(nil),                  // 31: gang.vm.v1.Epoll
+	(*EventCounter)(nil),           // 32: gang.vm.v1.EventCounter
+	(*TimerFile)(nil),              // 33: gang.vm.v1.TimerFile
+	(*SignalFile)(nil),             // 34: gang.vm.v1.SignalFile
+	nil,                            // 35: gang.vm.v1.State.NamespaceIdentitiesEntry
+	nil,                            // 36: gang.vm.v1.Process.SettingsEntry
+	nil,                            // 37: gang.vm.v1.ThreadAttributes.ValuesEntry
+	(*DirectoryListing_Entry)(nil), // 38: gang.vm.v1.DirectoryListing.Entry
+	nil,                            // 39: gang.vm.v1.UnixSocket.OptionsEntry
+	nil,                            // 40: gang.vm.v1.NetlinkSocket.OptionsEntry
+	nil,                            // 41: gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
 }
 var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
 	20, // 0: gang.vm.v1.State.job_pipes:type_name -> gang.vm.v1.JobPipe
 	4,  // 1: gang.vm.v1.State.processes:type_name -> gang.vm.v1.Process
-	27, // 2: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
+	28, // 2: gang.vm.v1.State.descriptions:type_name -> gang.vm.v1.Description
 	19, // 3: gang.vm.v1.State.inodes:type_name -> gang.vm.v1.Inode
 	23, // 4: gang.vm.v1.State.links:type_name -> gang.vm.v1.Link
 	15, // 5: gang.vm.v1.State.host_files:type_name -> gang.vm.v1.HostFile
 	22, // 6: gang.vm.v1.State.host_paths:type_name -> gang.vm.v1.HostPath
 	17, // 7: gang.vm.v1.State.path_identities:type_name -> gang.vm.v1.PathIdentity
-	34, // 8: gang.vm.v1.State.namespace_identities:type_name -> gang.vm.v1.State.NamespaceIdentitiesEntry
+	35, // 8: gang.vm.v1.State.namespace_identities:type_name -> gang.vm.v1.State.NamespaceIdentitiesEntry
 	12, // 9: gang.vm.v1.Process.mappings:type_name -> gang.vm.v1.Mapping
 	10, // 10: gang.vm.v1.Process.private_pages:type_name -> gang.vm.v1.Extent
 	10, // 11: gang.vm.v1.Process.omitted_pages:type_name -> gang.vm.v1.Extent
@@ -3683,10 +3761,10 @@ var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
 	8,  // 19: gang.vm.v1.Process.posix_timers:type_name -> gang.vm.v1.PosixTimer
 	7,  // 20: gang.vm.v1.Process.cpu_time:type_name -> gang.vm.v1.CPUTime
 	7,  // 21: gang.vm.v1.Process.children_cpu_time:type_name -> gang.vm.v1.CPUTime
-	35, // 22: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
+	36, // 22: gang.vm.v1.Process.settings:type_name -> gang.vm.v1.Process.SettingsEntry
 	7,  // 23: gang.vm.v1.Thread.cpu_time:type_name -> gang.vm.v1.CPUTime
 	6,  // 24: gang.vm.v1.Thread.attributes:type_name -> gang.vm.v1.ThreadAttributes
-	36, // 25: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
+	37, // 25: gang.vm.v1.ThreadAttributes.values:type_name -> gang.vm.v1.ThreadAttributes.ValuesEntry
 	9,  // 26: gang.vm.v1.PosixTimer.setting:type_name -> gang.vm.v1.TimerSetting
 	10, // 27: gang.vm.v1.BorrowedPages.extents:type_name -> gang.vm.v1.Extent
 	13, // 28: gang.vm.v1.Mapping.file:type_name -> gang.vm.v1.File
@@ -3695,7 +3773,7 @@ var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
 	16, // 31: gang.vm.v1.Fingerprint.source:type_name -> gang.vm.v1.FileIdentity
 	16, // 32: gang.vm.v1.HostFile.identity:type_name -> gang.vm.v1.FileIdentity
 	16, // 33: gang.vm.v1.PathIdentity.identity:type_name -> gang.vm.v1.FileIdentity
-	37, // 34: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
+	38, // 34: gang.vm.v1.DirectoryListing.entries:type_name -> gang.vm.v1.DirectoryListing.Entry
 	16, // 35: gang.vm.v1.Inode.identity:type_name -> gang.vm.v1.FileIdentity
 	21, // 36: gang.vm.v1.Inode.extended_attributes:type_name -> gang.vm.v1.ExtendedAttribute
 	13, // 37: gang.vm.v1.JobPipe.file:type_name -> gang.vm.v1.File
@@ -3704,25 +3782,26 @@ var file_internal_runtime_vm_vmpb_state_proto_depIdxs = []int32{
 	25, // 40: gang.vm.v1.Descriptor.locks:type_name -> gang.vm.v1.Lock
 	26, // 41: gang.vm.v1.Descriptor.epoll_entries:type_name -> gang.vm.v1.EpollEntry
 	2,  // 42: gang.vm.v1.Lock.kind:type_name -> gang.vm.v1.Lock.Kind
-	16, // 43: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
-	18, // 44: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
-	13, // 45: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
-	28, // 46: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
-	30, // 47: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
-	31, // 48: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
-	32, // 49: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
-	33, // 50: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
-	29, // 51: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
-	38, // 52: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
-	39, // 53: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
-	40, // 54: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
-	9,  // 55: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
-	16, // 56: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	27, // 43: gang.vm.v1.EpollEntry.readiness:type_name -> gang.vm.v1.StreamReadiness
+	16, // 44: gang.vm.v1.Description.identity:type_name -> gang.vm.v1.FileIdentity
+	18, // 45: gang.vm.v1.Description.listing:type_name -> gang.vm.v1.DirectoryListing
+	13, // 46: gang.vm.v1.Description.file:type_name -> gang.vm.v1.File
+	29, // 47: gang.vm.v1.Description.unix_socket:type_name -> gang.vm.v1.UnixSocket
+	31, // 48: gang.vm.v1.Description.epoll:type_name -> gang.vm.v1.Epoll
+	32, // 49: gang.vm.v1.Description.event_counter:type_name -> gang.vm.v1.EventCounter
+	33, // 50: gang.vm.v1.Description.timer_file:type_name -> gang.vm.v1.TimerFile
+	34, // 51: gang.vm.v1.Description.signal_file:type_name -> gang.vm.v1.SignalFile
+	30, // 52: gang.vm.v1.Description.netlink_socket:type_name -> gang.vm.v1.NetlinkSocket
+	39, // 53: gang.vm.v1.UnixSocket.options:type_name -> gang.vm.v1.UnixSocket.OptionsEntry
+	40, // 54: gang.vm.v1.NetlinkSocket.options:type_name -> gang.vm.v1.NetlinkSocket.OptionsEntry
+	41, // 55: gang.vm.v1.NetlinkSocket.netlink_options:type_name -> gang.vm.v1.NetlinkSocket.NetlinkOptionsEntry
+	9,  // 56: gang.vm.v1.TimerFile.setting:type_name -> gang.vm.v1.TimerSetting
+	16, // 57: gang.vm.v1.State.NamespaceIdentitiesEntry.value:type_name -> gang.vm.v1.FileIdentity
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_runtime_vm_vmpb_state_proto_init() }
@@ -3733,7 +3812,7 @@ func file_internal_runtime_vm_vmpb_state_proto_init() {
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_runtime_vm_vmpb_state_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_runtime_vm_vmpb_state_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_runtime_vm_vmpb_state_proto_msgTypes[25].OneofWrappers = []any{
 		(*Description_File)(nil),
 		(*Description_ExternalId)(nil),
 		(*Description_UnixSocket)(nil),
@@ -3743,14 +3822,14 @@ func file_internal_runtime_vm_vmpb_state_proto_init() {
 		(*Description_SignalFile)(nil),
 		(*Description_NetlinkSocket)(nil),
 	}
-	file_internal_runtime_vm_vmpb_state_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_runtime_vm_vmpb_state_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_runtime_vm_vmpb_state_proto_rawDesc), len(file_internal_runtime_vm_vmpb_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
