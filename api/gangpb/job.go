@@ -126,3 +126,13 @@ func (x *Job) IsDeliveryExpected() bool {
 func (x *Job) IsDelivered() bool {
 	return x.GetOutputDelivery().GetState() == DeliveryState_DELIVERY_STATE_WRITTEN
 }
+
+// FindHomeDirectory returns the path of the ranks' home directory, or "".
+func (x *JobSpec) FindHomeDirectory() string {
+	for _, entry := range x.GetEnvironment() {
+		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && x.GetHomeDirectory() == "" {
+			return home
+		}
+	}
+	return x.GetHomeDirectory()
+}

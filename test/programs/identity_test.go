@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -36,8 +37,16 @@ func TestFilesKeepIdentitiesOffsetsAndLocks(t *testing.T) {
 		},
 		beforeOperation: func(root tree) {
 			version++
-			MustSucceed(t, os.Rename(root.getPath("data"), root.getPath(fmt.Sprint("data-", version))))
-			createHostDirectory(root)
+			versionRoot := tree{t, root.getPath(fmt.Sprint("version-", version))}
+			createHostDirectory(versionRoot)
+			// A mount in an agent's own namespace reaches only the VMs that start later.
+			for _, host := range Must(cluster.ListHosts(ctx))(t) {
+				arguments := []string{"--target", strconv.Itoa(Must(cluster.GetNodePID(host.Name))(t)), "--mount"}
+				if os.Geteuid() != 0 {
+					arguments = append(arguments, "--user", "--preserve-credentials")
+				}
+				MustSucceed(t, exec.Command("nsenter", append(arguments, "mount", "--bind", versionRoot.getPath("data"), root.getPath("data"))...).Run())
+			}
 		},
 	}
 	s.createFiles(root)

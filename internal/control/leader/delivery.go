@@ -81,6 +81,8 @@ func (c *Core) deliverOutput(j *job) {
 			j.task.failedHosts = nil
 		} else if c.hasTaskCapacity(target, &j.task) {
 			request := &gangpb.DeliverOutputRequest{Job: c.buildTaskView(j), UnwrittenAncestors: c.listUnwrittenAncestors(j)}
+			// The VMs of a job that has ended at a checkpoint have files in their home directories.
+			request.Job.Checkpoint.Ranks, request.Job.Spec.HomeDirectory = j.GetCheckpoint().GetRanks(), j.GetSpec().FindHomeDirectory()
 			c.startTask(&j.task, target, request, func(result CallResult) { c.completeDelivery(j, target, result) })
 		}
 	}

@@ -2,7 +2,6 @@
 package guestenv
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,7 +30,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
 		WorkingDirectory: job.Spec.WorkingDirectory,
 		HiddenPaths:      hiddenPaths,
-		HomeDirectory:    GetHomeDirectory(job.Spec),
+		HomeDirectory:    job.Spec.FindHomeDirectory(),
 		UserEntry:        findNameEntry("passwd", job.Owner.GetUid()), GroupEntry: findNameEntry("group", job.Owner.GetGid()),
 		SupplementaryGIDs: listSupplementaryGroups(job.Owner.GetUid()),
 		NamedPaths:        slices.Concat(job.Spec.UsedPaths, job.Spec.NamedPaths),
@@ -58,11 +57,6 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		config.MountedPaths, config.NamedPaths = append(config.MountedPaths, resolved), append(config.NamedPaths, filepath.Clean(path))
 	}
 	return config, nil
-}
-
-// GetHomeDirectory returns the guest path of the job's home directory.
-func GetHomeDirectory(spec *gangpb.JobSpec) string {
-	return cmp.Or(spec.HomeDirectory, getVariable(spec.Environment, "HOME"))
 }
 
 // MergeEnvironment returns the user's NAME=VALUE entries and the defaults that they do not replace.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
@@ -20,7 +19,7 @@ func ListHomeFiles(ctx context.Context, image sparse.Reader, spec *gangpb.JobSpe
 	if err := sparse.ReadMessage(ctx, image, stateRegion, formatVersion, state); err != nil || state.Exit != nil {
 		return nil, err
 	}
-	homeFiles, err := vm.ListHomeFiles(ctx, image, filepath.Clean(guestenv.GetHomeDirectory(spec)))
+	homeFiles, err := vm.ListHomeFiles(ctx, image, filepath.Clean(spec.FindHomeDirectory()))
 	directory := sandbox.GetSavedHomeDirectory(vnet.GetRankHostname(int(spec.ListVMRanks(uint32(vmIndex))[0])))
 	for _, file := range homeFiles {
 		files = append(files, jobfs.AddedFile{

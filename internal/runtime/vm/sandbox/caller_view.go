@@ -20,7 +20,7 @@ const (
 	minRefreshInterval = 20 * time.Millisecond
 	// refreshSpacing bounds the rate of the refreshes of all sandboxes together.
 	refreshSpacing = 500 * time.Microsecond
-	// rescanInterval is how often a refresh lists the hidden paths, and distrusts the times of directories.
+	// rescanInterval is how often a refresh lists the hidden paths.
 	rescanInterval = time.Second
 )
 
@@ -75,7 +75,7 @@ func (s *Sandbox) refreshUntilExit() {
 	}
 	refreshedSandboxCount.Add(1)
 	defer refreshedSandboxCount.Add(-1)
-	hiddenPaths, parentTimes := slices.Clone(v.config.HiddenPaths), map[string]time.Time{}
+	hiddenPaths, directories := slices.Clone(v.config.HiddenPaths), directoryWatcher{}
 	for rescanTime := time.Now(); ; {
 		// Common deadlines let one wake-up of the process serve all sandboxes.
 		interval := max(minRefreshInterval, time.Duration(refreshedSandboxCount.Load())*refreshSpacing)
@@ -89,9 +89,8 @@ func (s *Sandbox) refreshUntilExit() {
 		}
 		if time.Since(rescanTime) > rescanInterval {
 			hiddenPaths, rescanTime = s.hideNewPaths(hiddenPaths), time.Now()
-			clear(parentTimes)
 		}
-		s.replaceStaleMounts(parentTimes)
+		s.replaceStaleFiles(directories)
 	}
 }
 
@@ -107,56 +106,6 @@ func (s *Sandbox) hideNewPaths(hiddenPaths []string) []string {
 		}
 	}
 	return listed
-}
-
-// replaceStaleMounts examines the mounts whose parent has another modification time than parentTimes has.
-func (s *Sandbox) replaceStaleMounts(parentTimes map[string]time.Time) {
-	isChanged := map[string]bool{}
-	for _, mount := range s.listHostMounts() {
-		if mount.HasSubmounts {
-			continue
-		}
-		parent := filepath.Dir(mount.Path)
-		if _, isExamined := isChanged[parent]; !isExamined {
-			info, err := os.Stat(parent)
-			if isChanged[parent] = err == nil && !info.ModTime().Equal(parentTimes[parent]); isChanged[parent] {
-				parentTimes[parent] = info.ModTime()
-			}
-		}
-		if isChanged[parent] {
-			s.replaceIfStale(mount)
-		}
-	}
-}
-
-func (s *Sandbox) replaceIfStale(mount hostMount) {
-	// A link could lead the caller where the guest may not go.
-	source, err := unix.Openat2(unix.AT_FDCWD, mount.Path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
-	if err != nil {
-		return
-	}
-	defer unix.Close(source)
-	var status unix.Statx_t
-	if unix.Statx(source, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &status) != nil {
-		return
-	}
-	device, fileType := unix.Mkdev(status.Dev_major, status.Dev_minor), status.Mode&unix.S_IFMT
-	if device == mount.Device && status.Ino == mount.Inode || fileType != unix.S_IFDIR && fileType != unix.S_IFREG {
-		return
-	}
-	descriptor, err := unix.OpenTree(source, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
-	if err != nil {
-		return
-	}
-	clone := os.NewFile(uintptr(descriptor), mount.Path)
-	defer clone.Close()
-	s.view.mu.Lock()
-	defer s.view.mu.Unlock()
-	if index := slices.Index(s.view.hostMounts, mount); index >= 0 {
-		// It fails if the type of the file has changed, and would fail again.
-		_, _ = s.call(context.Background(), request{View: &viewRequest{ReplacedPath: mount.Path}}, []*os.File{clone})
-		s.view.hostMounts[index].Device, s.view.hostMounts[index].Inode = device, status.Ino
-	}
 }
 
 func (s *Sandbox) listHostMounts() []hostMount {

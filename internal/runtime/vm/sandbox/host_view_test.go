@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -223,6 +224,62 @@ func TestHomeShowsTheHostsFilesAndKeepsWritesPrivate(t *testing.T) {
 		guest.Wait()
 		runOnHost(t, host+"/home", `[ "$(cat log .cache/a/font; ls .config/tool)" = "$(printf 'old\nold')" ]`)
 		runOnHost(t, job, `[ "$(find . -type f -exec cat {} +)" = "$(printf 'old\nprivate')" ]; [ -f gang-home/rank-7/log ]`)
+	})
+}
+
+func TestReplacedEntriesOfHomeAndTemporaryDirectoriesAreSeen(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "mount -t tmpfs tmpfs /var/tmp; mkdir -p home/renamed home/removed; echo old | tee home/open home/renamed/a home/removed/a /var/tmp/a")
+		config := newConfig(0)
+		config.HomeDirectory, config.NamedPaths = host+"/home", []string{"/var/tmp/a"}
+		guest := startShell(t, config)
+		_, err := fmt.Fprintln(guest.input, "exec 7<~/open")
+		check(t, err)
+		const script = "cd; cat open renamed/a removed/a /var/tmp/a"
+		guest.expectOutput(script, "old old old old")
+		for _, version := range []string{"second", "third"} {
+			runOnHost(t, host+"/home", fmt.Sprintf(`mv renamed %s; rm -r removed; mkdir renamed removed
+				for name in open renamed/a removed/a /var/tmp/a; do echo %[1]s >$name.new; mv $name.new $name; done`, version))
+			guest.waitForOutput(script, strings.TrimSpace(strings.Repeat(version+" ", 4)))
+		}
+		guest.expectOutput("cat <&7", "old")
+	})
+}
+
+func TestHiddenPathsStayHiddenWhenTheHostChangesThem(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "echo key >client.yaml; mkdir node; echo key >node/key")
+		config, isNodeListed := newConfig(0), atomic.Bool{}
+		config.HiddenPaths = []string{host + "/client.yaml"}
+		config.ListHiddenPaths = func() []string {
+			if isNodeListed.Load() {
+				return []string{host + "/node"}
+			}
+			return nil
+		}
+		guest := startShell(t, config)
+		guest.expectOutput("grep -rl key /mnt", "/mnt/node/key")
+		runOnHost(t, host, "echo key >next; mv next client.yaml")
+		isNodeListed.Store(true)
+		guest.waitForOutput("grep -rl key /mnt", "")
+	})
+}
+
+func TestLostMountIsReported(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		for _, script := range []string{"rmdir parent/run", "mv parent/run parent/other", "mv parent other"} {
+			runOnHost(t, host, "mkdir -p parent/run")
+			config := newConfig(0)
+			config.Mounts = []Mount{{Source: createFiles(t), Target: host + "/parent/run", Writable: true}}
+			guest := startShell(t, config)
+			before := guest.FindLostMount()
+			runOnHost(t, host, script)
+			after := guest.FindLostMount()
+			check(t, guest.input.Close())
+			if atExit := guest.GetLeftovers().LostMount; before != "" || after != host+"/parent/run" || atExit != after {
+				t.Errorf("the lost mount is %q before %q, %q after it and %q at the exit; expected none and then the job's", before, script, after, atExit)
+			}
+		}
 	})
 }
 

@@ -66,14 +66,13 @@ func (v *view) isHostFile(path string) bool {
 	if isWithinAny(path, v.config.listWritableTargets()) {
 		return false
 	}
-	descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	descriptor, status, err := openWithoutSymlinks(unix.AT_FDCWD, path, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(descriptor)
-	var status unix.Statx_t
 	var fileSystem unix.Statfs_t
-	return errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, 0, &status), unix.Fstatfs(descriptor, &fileSystem)) == nil &&
+	return unix.Fstatfs(descriptor, &fileSystem) == nil &&
 		(status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 || slices.Contains(listHostPaths(v.hostMounts), path)) &&
 		(fileSystem.Flags&unix.ST_RDONLY != 0 || fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC)
 }
@@ -119,13 +118,17 @@ func (v *view) handleRequest(request *viewRequest, files []*os.File) error {
 	return <-result
 }
 
-// attachReplacement leaves the old mount below the new one, so that open files keep their paths.
+// attachReplacement leaves the old mount below the new one if it can, so that open files keep their paths.
 func attachReplacement(descriptor int, path string) error {
 	attributes := unix.MountAttr{Attr_set: readOnlyAttributes, Propagation: unix.MS_PRIVATE}
 	if err := unix.MountSetattr(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attributes); err != nil {
 		return fmt.Errorf("make the new mount of %s read-only: %w", path, err)
 	}
-	return moveTree(tree{descriptor: descriptor, target: path})
+	// The kernel mounts nothing on a mount of a deleted file.
+	if err := moveTree(tree{descriptor: descriptor, target: path}); !errors.Is(err, unix.ENOENT) {
+		return err
+	}
+	return errors.Join(removeMounts(path), moveTree(tree{descriptor: descriptor, target: path}))
 }
 
 // removeMounts detaches every mount at path.
