@@ -74,6 +74,7 @@ func (j *Job) serveSession(s *session) error {
 
 // serveSetUp has sent the response if, and only if, it returns STATUS_OK.
 func (j *Job) serveSetUp(s *session, request *vnetpb.Request) (vnetpb.Status, error) {
+	j.recordRequest(request.Host, true)
 	endpoint := j.findEndpoint(int(request.Rank))
 	if endpoint == nil {
 		return vnetpb.Status_STATUS_NOT_READY, nil

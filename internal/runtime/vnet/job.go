@@ -50,7 +50,9 @@ type Job struct {
 	clock       liveness.Clock
 	silentSince map[string]time.Duration // Uptimes by host name, for hosts whose latest probe failed.
 	dialedHosts map[string]bool          // The hosts to which this host has tried to open a stream.
-	streamError error
+	// lastProbeTimes holds the hosts that have dialed this one, and so probe it, with the time of their latest request.
+	lastProbeTimes map[string]time.Time
+	streamError    error
 }
 
 // OpenJob starts to serve an incarnation.
@@ -68,18 +70,20 @@ func (h *Host) OpenJob(config JobConfig) (*Job, error) {
 		return nil, fmt.Errorf("open the network of job %s: incarnation %d is already open", config.ID, config.Incarnation)
 	}
 	j := &Job{
-		host:        h,
-		config:      config,
-		pool:        newSessionPool(),
-		placement:   slices.Clone(config.Placement),
-		endpoints:   map[int]*Endpoint{},
-		silentSince: map[string]time.Duration{},
-		clock:       liveness.NewClock(time.Now()),
-		dialedHosts: map[string]bool{},
+		host:           h,
+		config:         config,
+		pool:           newSessionPool(),
+		placement:      slices.Clone(config.Placement),
+		endpoints:      map[int]*Endpoint{},
+		silentSince:    map[string]time.Duration{},
+		clock:          liveness.NewClock(time.Now()),
+		dialedHosts:    map[string]bool{},
+		lastProbeTimes: map[string]time.Time{},
 	}
 	j.ctx, j.cancel = context.WithCancel(h.ctx)
 	h.jobs[key] = j
 	j.prober.Go(j.probePeriodically)
+	j.prober.Go(j.limitRetransmitTimeoutsPeriodically)
 	return j, nil
 }
 

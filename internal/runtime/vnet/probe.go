@@ -179,6 +179,7 @@ func (j *Job) probeHost(ctx context.Context, location Location, ends []*vnetpb.E
 }
 
 func (j *Job) answerProbe(host string, probe *vnetpb.ProbeRequest) *vnetpb.Response {
+	j.recordRequest(host, false)
 	response := &vnetpb.Response{Status: vnetpb.Status_STATUS_OK, FailedEnds: j.listTruncated(probe.UndeliveredEnds)}
 	deadline := time.Now().Add(reportTimeout)
 	for _, query := range probe.Ends {

@@ -18,8 +18,6 @@ const (
 	drainTimeout = 2 * time.Second
 	// The values of TCP_REPAIR_QUEUE.
 	repairNoQueue, repairSendQueue = 0, 2
-	// optionMaxRetransmitTimeout is TCP_RTO_MAX_MS, of Linux 6.15.
-	optionMaxRetransmitTimeout = 44
 )
 
 // tcpCounters is a consistent reading of one TCP socket. A FIN counts as one byte.

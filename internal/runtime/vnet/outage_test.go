@@ -1,0 +1,46 @@
+package vnet
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func (e *end) getMaxRetransmitTimeout() (milliseconds int) {
+	e.getGuest().useSocket(e.descriptor, func(descriptor int) {
+		var err error
+		if milliseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, optionMaxRetransmitTimeout); err != nil {
+			e.cluster.t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+		}
+	})
+	return milliseconds
+}
+
+func TestRetransmitTimeoutIsLimitedOnlyDuringOutage(t *testing.T) {
+	t.Parallel()
+	for name, isSenderDialer := range map[string]bool{"dialer": true, "acceptor": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 2, 0, 1)
+			sender, reader := c.connectRanks(0, 1)
+			idle, _ := c.connectRanks(0, 1)
+			if !isSenderDialer {
+				sender, reader = reader, sender
+			}
+			original := sender.getMaxRetransmitTimeout()
+			reader.getGuest().useSocket(reader.descriptor, func(descriptor int) {
+				dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+				checkNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+				c.jobs[reader.rank].cancel() // Its host neither sends nor answers probes.
+				sender.write(100)
+				waitUntil(t, "the timeout is limited", func() bool { return sender.getMaxRetransmitTimeout() == outageTimeoutMilliseconds })
+				checkNoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+			})
+			if actual := idle.getMaxRetransmitTimeout(); actual != original {
+				t.Errorf("an idle socket has a limit of %d ms, expected %d", actual, original)
+			}
+			reader.readUpTo(100)
+			waitUntil(t, "the limit is removed", func() bool { return sender.getMaxRetransmitTimeout() == original })
+		})
+	}
+}
