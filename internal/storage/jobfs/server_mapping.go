@@ -54,7 +54,7 @@ func (s *Server) registerMapping(c *call, mapping *jobfspb.Mapping) error {
 	}
 	open.isMapped, open.isMappedWritable = open.isMapped || mapping.IsMapped, open.isMappedWritable || mapping.IsWritable
 	open.hasCachedPages = open.hasCachedPages || mapping.CachesPages
-	c.response.Inode = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED)
+	c.response.Inode, c.response.HasOtherWriter = s.grantLease(c, c.node, jobfspb.Lease_LEASE_SHARED), c.hasOtherWriter
 	return nil
 }
 
@@ -103,7 +103,7 @@ func collectMappedChanges(c *call) error {
 	c.hasCollectedChanges = true
 	for mount, open := range c.node.getSharing().opens {
 		if open.isMappedWritable && open.hasCachedPages && mount != c.mount && !mount.isRestoring {
-			c.response.HasOtherWriter = true
+			c.hasOtherWriter = true
 			sendCommand(c, mount, c.node, &jobfspb.MountCommand{Action: &jobfspb.MountCommand_WriteBack{WriteBack: true}})
 		}
 	}

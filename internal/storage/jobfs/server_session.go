@@ -52,8 +52,8 @@ type call struct {
 	payload *wire.Buffer
 	// hasProbed is set once the call has sent probes.
 	hasProbed bool
-	// hasCollectedChanges is set once the call has asked writable mappings for their changes.
-	hasCollectedChanges bool
+	// hasCollectedChanges is set once the call has asked writable mappings for their changes, and hasOtherWriter if there were any.
+	hasCollectedChanges, hasOtherWriter bool
 	// commandCount is the number of mount commands that the call waits for.
 	commandCount int
 	// isApplied is set once the call has its result. It is not executed again.

@@ -1,0 +1,1 @@
+#include "../static-append-offset-is-stale/model.c"
