@@ -37,7 +37,7 @@ Checked in a private network namespace with both guests killed 20 ms after the f
 The data path gains one wait-queue callback that returns at a mask test. One-way times are in virtual-network.md; the
 difference from `mpirun` is below the noise there.
 
-## Limits
+## Limits of that version
 
 - After one guest's `shutdown`, a reset of that stream is found only by the next cut.
 - The kernel discards a closed socket's unsent bytes after some minutes with a zero window. A cut pulls them to the receiver;
@@ -47,3 +47,29 @@ difference from `mpirun` is below the noise there.
   above `tcp_retries2` should also keep such a socket, but it would change every socket of the host, so it was not tried.
 - Each context of 512 requests counts against `fs.aio-max-nr` (65536). When none is left the agent logs a warning, and further
   streams are checked only at cuts.
+
+## Half-closed connections
+
+A FIN completes the AIO request as a reset does, so after a `shutdown` neither end was watched. Counters cannot close that gap: a reader that dies of `EPIPE` with bytes unread leaves the same
+report as one that closes with bytes unread. Arming again after the FIN loses the race with a guest that exits at once. Restarting in doubt would restart some correct programs for ever.
+
+So `shutdown(SHUT_WR)` first tells the other host, and both agents keep a duplicate of their socket until its guest has closed it. While they do, no guest can cause a reset. They learn of the close by
+polling one link in /proc, after an eighth of the time since the shutdown and at least every 50 ms. The delay looks like network latency. Doing this for every stream would delay every close.
+MPI libraries shut down both directions, which needs neither. For them, and for any end that counts as closed, the probe's answer now carries the counters of a socket that is still open.
+
+## Lost reports
+
+Every TCP socket of the host fills the sock_diag subscription, and `ENOBUFS` was ignored. Failing the streams at each overflow was rejected: without root the buffer holds a few hundred reports, so a job's
+own end could restart it again and again. A second subscription has a socket filter for the few reports with unacknowledged bytes. If that overflows too, each socket that is gone counts as undelivered,
+and a reader whose connection ended first restarts the job (`TestLostReportDoesNotHideTruncation`). A FIN that never arrived now counts as a lost byte too.
+
+## Closed sockets with unsent bytes
+
+The reader's agent drained these during a freeze, and another loop those within a host, so a running reader on another host still restarted the job after 340 s. Now the writer's host lists its closing sockets
+every 2 s and asks the readers' hosts to open their windows. That replaces both.
+
+## Outages
+
+After an outage of 4, 7 and 14 s, a ping-pong between two hosts had stalled for 6.8, 13.5 and 27.4 s, because TCP doubles its timeout. With `TCP_RTO_MAX_MS` of 1 s it stalls for 4.2, 7.4 and 14.5 s (one run each,
+packets dropped by nftables). The limit is not permanent. From the kernel's timers: it would abort a closed socket after 2 s of a full window, which `TestClosedLocalSocketKeepsUnsentBytes` relies on, and an open one
+after 15 unanswered window probes, or 15 s. So it is set only on retransmitting sockets to a silent host, and removed when they recover. A socket that probes a full window still backs off.
