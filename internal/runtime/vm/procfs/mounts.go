@@ -41,7 +41,7 @@ func ParseMounts(text string) (mounts []Mount) {
 // FindMount returns the mount that provides the canonical path, or the zero value.
 func FindMount(mounts []Mount, path string) (provider Mount) {
 	for _, mount := range mounts {
-		if pathname.IsWithin(path, mount.Path) && len(mount.Path) >= len(provider.Path) {
+		if len(mount.Path) >= len(provider.Path) && strings.HasPrefix(path, mount.Path) && pathname.IsWithin(path, mount.Path) {
 			provider = mount
 		}
 	}

@@ -63,3 +63,16 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseMounts(f *testing.F) {
+	const table = "1 0 8:1 / / rw,relatime shared:1 - ext4 /dev/sda1 rw\n2 1 0:40 /a /data\\040set ro - nfs4 server:/a rw\ninvalid\n"
+	if mount := FindMount(ParseMounts(table), "/data set/grid"); mount.Device != "0:40" || mount.Root != "/a" || mount.FileSystemType != "nfs4" || mount.Options[0] != "ro" {
+		f.Errorf("the mount of a path is %+v, expected the second one", mount)
+	}
+	f.Add(table)
+	f.Fuzz(func(t *testing.T, table string) {
+		if mounts := ParseMounts(table); len(mounts) > strings.Count(table, " - ") {
+			t.Errorf("the mounts are %+v, expected at most one for each separator", mounts)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +15,9 @@ import (
 )
 
 // The init maintains the mounts of a running guest on other threads than the main one, which may not change them.
+
+// minRepairInterval merges the changes of a job's end, which detaches a mount for each of its VMs.
+const minRepairInterval = 20 * time.Millisecond
 
 // startWatching makes each mount that the host adds read-only, because propagation copies the host's flags.
 // It also restores each cover that the host detaches by replacing the file below it.
@@ -28,6 +32,7 @@ func (v *view) startWatching() error {
 			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); count > 0 {
 				v.repairMounts()
 				runtime.GC() // The init has no automatic collection.
+				time.Sleep(minRepairInterval)
 			}
 		}
 	}()
