@@ -182,6 +182,6 @@ func (a *application) hideFromJobs(path string) {
 		return
 	}
 	if err := nodepaths.RegisterSecretFile(path); err != nil {
-		a.printMessage("warning: a job with user ID 0 that mounts its directory can read %s: %v", path, err)
+		a.printMessage("warning: a job with user ID 0 can read %s: %v", path, err)
 	}
 }

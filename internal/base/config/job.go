@@ -90,7 +90,7 @@ func (j *Job) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&j.OutputOnly, "output-only", nil, "`path` in the input of a directory, or a link to one, that the job sees empty (repeatable)")
 	flags.StringArrayVar(&j.WrittenPaths, "write", nil, "upload this `path` too, and write the job's changes back to it (repeatable)")
 	flags.StringSliceVar(&j.After, "after", nil, "start once this `job` or ensemble has succeeded, with its output laid over the input (repeatable)")
-	flags.StringArrayVar(&j.Mounts, "mount", nil, "make a host `path` visible, read-only (repeatable)")
+	flags.StringArrayVar(&j.Mounts, "mount", nil, "host `path` that every host must have, visible even in /tmp or ~/.ssh (repeatable)")
 	flags.VarP(&j.TimeLimit, "time-limit", "t", "end the job after this much running time")
 	flags.Var(NewDecimalValue(&j.Priority), "priority", "jobs with higher values start first, and preempt your MPI jobs with lower ones; other users' only if an administrator allows it")
 }
