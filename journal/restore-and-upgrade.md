@@ -13,7 +13,7 @@ Reading the leader's code showed three ways in which restoring an etcd snapshot 
 | Restore with a new cluster ID | Agents refuse it, which is safe but recovers nothing |
 | Remember which unknown jobs each host had at the restore, and spare those | Does not cover 2, and needs a record per host |
 | Send no retention at all until the operator says so; suspend unfinished jobs; raise incarnations to the Unix time | Chosen. One flag, and a mistaken restore can be undone. A fixed jump was rejected because restoring one backup twice would repeat numbers |
-| Hosts keep a copy of each job's commit record, and a restored leader rolls forward | Would save running jobs, and is the next step. Not built: a record of 256 ranks would travel to hosts at each commit, and the leader would have to trust agents for a job's owner |
+| Hosts keep a copy of each job's commit record, and a restored leader rolls forward | Would save running jobs, and [was built later](record-copies.md). Not at first: a record of 256 ranks would travel to hosts at each commit, and the leader would have to trust agents for a job's owner |
 
 A job never runs from a mix, because the record names each image by its hash, and a restore verifies every block.
 
