@@ -148,7 +148,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 func hideSecrets(view *gangpb.Job) {
 	view.NetworkSecret = nil
 	view.Spec = copyShallow(view.GetSpec())
-	view.Spec.Environment = nil
+	view.Spec.Environment, view.Spec.NamedPaths = nil, nil
 }
 
 // copyShallow returns a message that shares the values of message's fields.

@@ -129,6 +129,9 @@ func (vm *VM) verifyHostPaths(state *vmpb.State) error {
 	if missing := vm.config.MissingMounts; len(missing) > 0 {
 		return fmt.Errorf("mount %s: %w: %w", missing[0], os.ErrNotExist, ErrIncompatibleHost)
 	}
+	if len(state.HostPaths) == 0 {
+		vm.resolveMountedLinks(state)
+	}
 	for _, saved := range state.HostPaths {
 		if saved.Kind != vmpb.HostPath_KIND_MOUNT_POINT {
 			vm.trackHostPaths(saved.Kind, string(saved.Path))
@@ -146,6 +149,29 @@ func (vm *VM) verifyHostPaths(state *vmpb.State) error {
 		return fmt.Errorf("%s, which the rank's previous host had, is missing or not mounted: %w: %w", lacking, os.ErrNotExist, ErrIncompatibleHost)
 	}
 	return nil
+}
+
+// resolveMountedLinks handles an image of the first three releases, whose VMs had a mount in place of a
+// symbolic link of the host. A restore opens files only by their canonical paths.
+func (vm *VM) resolveMountedLinks(state *vmpb.State) {
+	var paths []*[]byte
+	for _, use := range listFileUses(state, vmpb.File_KIND_HOST) {
+		paths = append(paths, &use.file.Path)
+	}
+	for _, file := range state.HostFiles {
+		paths = append(paths, &file.Path)
+	}
+	for _, identity := range state.PathIdentities {
+		paths = append(paths, &identity.Path)
+	}
+	for _, mount := range append(slices.Clone(vm.config.Sandbox.NamedPaths), "/opt") {
+		target, err := filepath.EvalSymlinks(mount)
+		for _, path := range paths {
+			if class, _ := vm.paths.classify(string(*path)); err == nil && class != classJob && pathname.IsWithin(string(*path), mount) {
+				*path = append([]byte(target), (*path)[len(mount):]...)
+			}
+		}
+	}
 }
 
 func isLacking(saved *vmpb.HostPath, mounts []procfs.Mount) bool {

@@ -20,7 +20,7 @@ const (
 	minRefreshInterval = 20 * time.Millisecond
 	// refreshSpacing bounds the rate of the refreshes of all sandboxes together.
 	refreshSpacing = 500 * time.Microsecond
-	// rescanInterval is how often a refresh lists the hidden paths.
+	// rescanInterval is how often a refresh lists the hidden paths and looks for lost mounts.
 	rescanInterval = time.Second
 )
 
@@ -76,6 +76,7 @@ func (s *Sandbox) refreshUntilExit() {
 	refreshedSandboxCount.Add(1)
 	defer refreshedSandboxCount.Add(-1)
 	hiddenPaths, directories := slices.Clone(v.config.HiddenPaths), directoryWatcher{}
+	hasSubpaths := slices.ContainsFunc(v.config.Mounts, func(mount Mount) bool { return mount.Subpath != "" })
 	for rescanTime := time.Now(); ; {
 		// Common deadlines let one wake-up of the process serve all sandboxes.
 		interval := max(minRefreshInterval, time.Duration(refreshedSandboxCount.Load())*refreshSpacing)
@@ -89,6 +90,9 @@ func (s *Sandbox) refreshUntilExit() {
 		}
 		if time.Since(rescanTime) > rescanInterval {
 			hiddenPaths, rescanTime = s.hideNewPaths(hiddenPaths), time.Now()
+			if hasSubpaths {
+				s.FindLostMount() // The init gets no event when the host renames a mount point.
+			}
 		}
 		s.replaceStaleFiles(directories)
 	}
@@ -133,7 +137,3 @@ func (s *Sandbox) RemoveHostPath(ctx context.Context, path string) error {
 	s.view.hostMounts = slices.DeleteFunc(s.view.hostMounts, func(mount hostMount) bool { return pathname.IsWithin(mount.Path, path) })
 	return nil
 }
-
-// FindLostMount returns the path of a writable mount that is no longer there, or "". The kernel detaches a
-// mount when the host removes the mount point, and moves it when the host renames that or an ancestor.
-func (s *Sandbox) FindLostMount() string { return findLostMount(&s.view.config, s.GetInitPID()) }

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ func (s *Sandbox) ReportFreeze(isFrozen bool) {
 type ending struct {
 	config         Config
 	hasOpenStreams bool
-	homeLayer      *os.File // See view.
+	view           *view
 	// isRestoring says that no guest code has run yet.
 	isRestoring bool
 	// terminationTimes holds when each process group last got SIGTERM from the caller.
@@ -133,12 +132,12 @@ func (e *ending) hasTerminatingProcess() bool {
 
 // buildReply returns the last message of the init.
 func (e *ending) buildReply() reply {
-	leftovers := Leftovers{Failure: readFailure(), LostMount: findLostMount(&e.config, os.Getpid())}
+	leftovers := Leftovers{Failure: readFailure(), LostMount: e.view.findLostMountAtExit()}
 	if e.hasSucceeded() {
 		leftovers.Processes = listBackgroundProcesses(e.config.MainPID)
 	}
 	if !e.isRestoring {
-		if err := leftovers.collectFiles(&e.config, e.homeLayer); err != nil && leftovers.Failure == "" && e.status.Signal != unix.SIGKILL {
+		if err := leftovers.collectFiles(&e.config, e.view.homeLayer); err != nil && leftovers.Failure == "" && e.status.Signal != unix.SIGKILL {
 			leftovers.Failure = fmt.Sprintf("left files in its home directory that could not be saved: %v", err)
 		}
 	}

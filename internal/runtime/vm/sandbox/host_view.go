@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,11 @@ type view struct {
 	hostMounts []hostMount
 	// covers is mounter.covers.
 	covers map[string]string
+	// writableMounts identifies those of Config.listWritablePaths, which the host may move to other paths.
+	writableMounts map[mountSource]bool
+	// spareMounts maps the target of each writable mount of a file to a guest path that has the same file.
+	spareMounts map[string]string
+	repairMu    sync.Mutex
 	// hideRequests has the paths of viewRequest.HiddenPaths that wait to be hidden.
 	hideRequests chan []string
 	// homeLayer is the upper layer of the home directory, or nil if that is no overlay.
@@ -131,7 +137,7 @@ func (s *sources) openNamedPaths() error {
 		}
 		isOpened[entry] = true
 		if info, err := os.Lstat(entry); err == nil {
-			if err := s.openEntry(entry, info.Mode().Type(), &s.temporary, &s.pathEntries); err != nil {
+			if err := s.openEntry(entry, info.Mode().Type(), &s.temporary, &s.temporarySymlinks); err != nil {
 				return err
 			}
 		}

@@ -283,6 +283,24 @@ func TestLostMountIsReported(t *testing.T) {
 	})
 }
 
+func TestWritableFileIsMountedAgainWhenTheHostReplacesIt(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "echo host >latest")
+		config := newConfig(unprivilegedID)
+		config.Mounts = []Mount{{Source: createFiles(t, "job"), Subpath: "job", Target: host + "/latest", Writable: true}}
+		guest, expected := startShell(t, config), "job"
+		for _, script := range []string{"echo host >next; mv next latest", "mv latest previous; echo host >latest", "rm latest; echo host >latest"} {
+			runOnHost(t, host, script)
+			if path := guest.FindLostMount(); path != "" {
+				t.Errorf("the mount %s is lost after %q, expected it to be restored", path, script)
+			}
+			expected += " line"
+			guest.expectOutput("echo line >>/mnt/latest; cat /mnt/latest", expected)
+		}
+		guest.expectOutput(formatError("ls "+spareDirectory), "Permission denied")
+	})
+}
+
 func TestHostIDIsThatOfTheAddress(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
 		config := newConfig(0)

@@ -181,7 +181,7 @@ func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.F
 	if p.view, err = buildRoot(sources); err != nil {
 		return nil, err
 	}
-	p.ending.homeLayer = p.view.homeLayer
+	p.ending.view = p.view
 	if err := errors.Join(p.view.startWatching(), forbidPrivilegeGain(), restrictWrites(config)); err != nil {
 		return nil, err
 	}

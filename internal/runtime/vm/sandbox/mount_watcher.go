@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
 // The init maintains the mounts of a running guest on other threads than the main one, which may not change them.
@@ -19,12 +16,26 @@ import (
 // minRepairInterval merges the changes of a job's end, which detaches a mount for each of its VMs.
 const minRepairInterval = 20 * time.Millisecond
 
+// mountSource is the procfs.Mount.Device and Root of a mount.
+type mountSource struct{ device, root string }
+
 // startWatching makes each mount that the host adds read-only, because propagation copies the host's flags.
 // It also restores each cover that the host detaches by replacing the file below it.
 func (v *view) startWatching() error {
 	table, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("open the mount table: %w", err)
+	}
+	mounts, err := readOwnMounts()
+	if err != nil {
+		return err
+	}
+	writablePaths := v.config.listWritablePaths()
+	v.writableMounts = map[mountSource]bool{}
+	for _, mount := range mounts {
+		if slices.Contains(writablePaths, mount.Path) {
+			v.writableMounts[mountSource{mount.Device, mount.Root}] = true
+		}
 	}
 	v.repairMounts()
 	go func() {
@@ -48,6 +59,8 @@ func (v *view) startWatching() error {
 
 // repairMounts ignores errors, which occur for paths that the guest cannot reach either.
 func (v *view) repairMounts() {
+	v.repairMu.Lock()
+	defer v.repairMu.Unlock()
 	mounts, err := readOwnMounts()
 	if err != nil {
 		return
@@ -55,13 +68,15 @@ func (v *view) repairMounts() {
 	writablePaths, isMountPoint := v.config.listWritablePaths(), map[string]bool{}
 	for _, mount := range mounts {
 		isMountPoint[mount.Path] = true
-		if isProtected := slices.Contains(mount.Options, "ro") && slices.Contains(mount.Options, "nodev"); !isProtected && !slices.Contains(writablePaths, mount.Path) {
+		isWritable := slices.Contains(writablePaths, mount.Path) || v.writableMounts[mountSource{mount.Device, mount.Root}]
+		if isProtected := slices.Contains(mount.Options, "ro") && slices.Contains(mount.Options, "nodev"); !isProtected && !isWritable {
 			_ = unix.MountSetattr(unix.AT_FDCWD, mount.Path, unix.AT_NO_AUTOMOUNT|unix.AT_SYMLINK_NOFOLLOW, &unix.MountAttr{Attr_set: readOnlyAttributes})
 		}
 	}
+	v.restoreFileMounts(isMountPoint)
 	for path, source := range v.covers {
 		if !isMountPoint[path] && v.isHostFile(path) {
-			coverPath(source, path)
+			coverPath(source, path, readOnlyAttributes)
 		}
 	}
 }
@@ -82,8 +97,8 @@ func (v *view) isHostFile(path string) bool {
 		(fileSystem.Flags&unix.ST_RDONLY != 0 || fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC)
 }
 
-func coverPath(source, path string) {
-	if cover, err := cloneTree(source, path, readOnlyAttributes); err == nil {
+func coverPath(source, path string, attributes uint64) {
+	if cover, err := cloneTree(source, path, attributes); err == nil {
 		_ = moveTree(cover) // The host may have changed path again.
 		unix.Close(cover.descriptor)
 	}
@@ -95,19 +110,24 @@ func (v *view) hideHostPaths(paths []string) {
 			continue
 		}
 		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			coverPath(emptyDirectoryPath, path)
+			coverPath(emptyDirectoryPath, path, readOnlyAttributes)
 		} else {
-			coverPath(emptyFilePath, path)
+			coverPath(emptyFilePath, path, readOnlyAttributes)
 		}
 	}
 }
 
-// handleRequest does not wait for a host's file system, which may be stalled.
+// handleRequest does not wait for HiddenPaths, which may lie on a stalled file system that the guest does not use.
 func (v *view) handleRequest(request *viewRequest, files []*os.File) error {
 	result := make(chan error)
 	switch {
 	case request.ReplacedPath != "":
 		go func() { result <- attachReplacement(int(files[0].Fd()), request.ReplacedPath) }()
+	case request.RepairsMounts:
+		go func() {
+			v.repairMounts()
+			result <- nil
+		}()
 	case request.RemovedPath != "" && containsAny(request.RemovedPath, v.config.listWritablePaths()):
 		return fmt.Errorf("unmount %s: it contains a writable mount", request.RemovedPath)
 	case request.RemovedPath != "":
@@ -145,24 +165,4 @@ func removeMounts(path string) error {
 			return fmt.Errorf("unmount %s: %w", path, err)
 		}
 	}
-}
-
-// findLostMount is Sandbox.FindLostMount for the init with that PID.
-func findLostMount(config *Config, pid int) string {
-	mounts, err := procfs.ReadMounts(pid)
-	if err != nil || len(mounts) == 0 { // The init has exited.
-		return ""
-	}
-	isMountPoint := map[string]bool{}
-	for _, mount := range mounts {
-		isMountPoint[mount.Path] = true
-	}
-	targets := config.listWritableTargets()
-	for _, path := range slices.Concat(config.ListTemporaryDirectories(), targets) {
-		// The job itself may move a mount point that lies in its own files.
-		if !isMountPoint[path] && !isWithinAny(filepath.Dir(path), targets) {
-			return path
-		}
-	}
-	return ""
 }

@@ -40,6 +40,7 @@ type request struct {
 type viewRequest struct {
 	// RemovedPath is a hostMount to detach, and ReplacedPath one to cover with the attached mount.
 	RemovedPath, ReplacedPath string
+	RepairsMounts             bool
 	HiddenPaths               []string
 }
 

@@ -41,12 +41,12 @@ type sources struct {
 	hostMounts  []procfs.Mount
 	hiddenPaths []hiddenPath
 
-	system       []tree      // The entries of the host's root directory, and the devices.
-	temporary    []tree      // The entries of the host's temporary directories that the guest sees.
-	home         *homeSource // Nil unless the guest has a private home directory and can read the host's.
-	mounts       []tree      // Parents come before their children.
-	rootSymlinks []PathEntry // The links in the host's root directory.
-	pathEntries  []PathEntry // The links in its temporary directories that the guest sees, and Config.PathEntries.
+	system            []tree      // The entries of the host's root directory, and the devices.
+	temporary         []tree      // The entries of the host's temporary directories that the guest sees.
+	home              *homeSource // Nil unless the guest has a private home directory and can read the host's.
+	mounts            []tree      // Parents come before their children.
+	rootSymlinks      []PathEntry // The links in the host's root directory.
+	temporarySymlinks []PathEntry // Those in its temporary directories that the guest sees.
 }
 
 // openSourcesAndAssumeIdentity clones all host mounts that the guest will see. In between, the init
@@ -75,7 +75,6 @@ func openSourcesAndAssumeIdentity(setup *setupRequest, homeMounts []*os.File) (s
 	if err := errors.Join(s.openNamedPaths(), s.openHome(homeMounts), s.openSystem()); err != nil {
 		return nil, err
 	}
-	s.pathEntries = append(s.pathEntries, s.config.PathEntries...)
 	s.mounts = append(s.mounts, ownMounts...) // Of two mounts with one target, the later is on top.
 	slices.SortStableFunc(s.mounts, func(a, b tree) int { return cmp.Compare(len(a.target), len(b.target)) })
 	return s, nil
