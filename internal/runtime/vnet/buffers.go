@@ -102,31 +102,35 @@ func (p bufferPolicy) getMaxAwaitedBytes() uint64 {
 
 // receiveAtLeast waits until the socket's count of received bytes is at least receivedBytes, or no more can arrive.
 // It enlarges the receive buffer by little more than necessary, because the peer's guest can fill the excess.
-func (p bufferPolicy) receiveAtLeast(ctx context.Context, descriptor int, receivedBytes uint64) error {
-	for {
-		counters, err := readTCPCounters(descriptor)
-		if err != nil || counters.Bytes_received >= receivedBytes || !counters.expectsData() {
+func (p bufferPolicy) receiveAtLeast(ctx context.Context, descriptor int, receivedBytes uint64) (err error) {
+	var previousBytes uint64
+	for isEnlarged := false; err == nil; {
+		var counters tcpCounters
+		if counters, err = readTCPCounters(descriptor); err != nil || counters.Bytes_received >= receivedBytes || !counters.expectsData() {
+			if isEnlarged && p.limitBytes > 0 {
+				err = errors.Join(err, p.limitDescriptor(descriptor))
+			}
 			return err
 		}
-		if p.limitBytes == 0 && counters.unreadBytes > 0 {
-			if err := p.makeRoom(descriptor, int(receivedBytes-counters.Bytes_received)); err != nil {
-				return fmt.Errorf("enlarge the receive buffer: %w", err)
-			}
-		}
-		if pollDescriptor(descriptor, unix.POLLIN, 0) == 0 && counters.unreadBytes == 0 {
+		if counters.unreadBytes == 0 && pollDescriptor(descriptor, unix.POLLIN, 0) == 0 {
 			pollDescriptor(descriptor, unix.POLLIN, time.Millisecond) // It ends sooner than a sleep.
 			err = ctx.Err()
-		} else {
-			err = retry.Sleep(ctx, queuePollPeriod)
+			continue
 		}
-		if err != nil {
-			return err
+		if counters.unreadBytes > 0 && (p.limitBytes == 0 || counters.Bytes_received == previousBytes) {
+			isEnlarged, err = true, p.makeRoom(descriptor, int(receivedBytes-counters.Bytes_received))
 		}
+		previousBytes, err = counters.Bytes_received, errors.Join(err, retry.Sleep(ctx, queuePollPeriod))
 	}
+	return err
 }
 
 // makeRoom opens the receive window for missingBytes, and keeps autotuning.
 func (p bufferPolicy) makeRoom(descriptor, missingBytes int) error {
+	defer sendWindowUpdate(descriptor)
+	if p.limitBytes > 0 { // The window's clamp stays, and bounds the excess.
+		return p.setSize(descriptor, unix.SO_RCVBUF, p.limitBytes)
+	}
 	usage, err := getRawOption(descriptor, optionKey{unix.SOL_SOCKET, unix.SO_MEMINFO}, 4)
 	if err != nil {
 		return err
@@ -138,7 +142,6 @@ func (p bufferPolicy) makeRoom(descriptor, missingBytes int) error {
 		locks := getIntOption(descriptor, unix.SO_BUF_LOCK)
 		err = errors.Join(p.setReceiveWindow(descriptor, size), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, locks))
 	}
-	sendWindowUpdate(descriptor)
 	return err
 }
 

@@ -36,16 +36,19 @@ func (u *sentUrgentData) describe(queue *vnetpb.SendQueue) {
 
 // receiveUrgentData returns once the socket's count of received bytes is at least receivedBytes.
 func (p bufferPolicy) receiveUrgentData(ctx context.Context, descriptor int, receivedBytes uint64) error {
+	counters, err := readTCPCounters(descriptor)
+	if err != nil || counters.Bytes_received >= receivedBytes {
+		return err
+	}
+	if count, limit := counters.unreadBytes+receivedBytes-counters.Bytes_received, p.getMaxAwaitedBytes(); count > limit {
+		return fmt.Errorf("%w: an out-of-band byte among %d unread bytes, over the limit of %d", ErrTransientState, count, limit)
+	}
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	err := p.receiveAtLeast(ctx, descriptor, receivedBytes)
-	switch {
-	case !errors.Is(err, context.DeadlineExceeded):
-		return err
-	case p.limitBytes > 0:
-		return fmt.Errorf("%w: an out-of-band byte behind a full receive buffer", ErrTransientState)
+	if err = p.receiveAtLeast(ctx, descriptor, receivedBytes); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("an out-of-band byte did not arrive within %s: %w", drainTimeout, ErrTransient)
 	}
-	return fmt.Errorf("an out-of-band byte did not arrive within %s: %w", drainTimeout, ErrTransient)
+	return err
 }
 
 func readQueueLength(descriptor int) (uint64, error) {
