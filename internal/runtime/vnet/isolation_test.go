@@ -3,12 +3,15 @@ package vnet
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/osthread"
 )
 
 func formatInterfaceRequest(name string) []byte {
@@ -126,4 +129,28 @@ func TestBindHasPermissionsOfGuest(t *testing.T) {
 	if actual := g.getAddress(unix.SYS_GETSOCKNAME, udp); actual != address {
 		t.Errorf("the UDP socket has address %s, expected %s", actual, address)
 	}
+}
+
+func TestSocketPathResolvesWhileMountsChange(t *testing.T) {
+	g := newCluster(t, 1, 0).guests[0]
+	address := formatUnixSockaddr("/tmp/socket")
+	g.mustCall(unix.SYS_BIND, g.mustCall(unix.SYS_SOCKET, unix.AF_UNIX, unix.SOCK_DGRAM), address, len(address))
+	directory, isDone := t.TempDir(), make(chan error, 1)
+	osthread.StartDisposableThread(func() {
+		err := errors.Join(unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+		if err == nil {
+			err = unix.Mount("tmpfs", directory, "tmpfs", 0, "")
+		}
+		for count := 0; count < 200 && err == nil; count++ {
+			err = errors.Join(unix.Mount(directory, directory, "", unix.MS_BIND, ""), unix.Unshare(unix.CLONE_NEWNS))
+		}
+		isDone <- err
+	})
+	n := &notification{seccompRequest: seccompRequest{threadID: uint32(g.pid)}}
+	for len(isDone) == 0 {
+		descriptor, err := n.openSocketPath("/tmp/socket")
+		checkNoError(t, err)
+		closeDescriptors(descriptor)
+	}
+	checkNoError(t, <-isDone)
 }

@@ -113,11 +113,19 @@ func (n *notification) openSocketPath(name string) (int, error) {
 // openCachedPath never sends a request to a FUSE server, which would be this process. Every entry
 // of a tmpfs is cached.
 func openCachedPath(root int, name string) (descriptor int, device uint64, err error) {
-	const resolveCached, attemptCount = 0x20, 8
+	const resolveCached, missCount, maxAttemptCount = 0x20, 32, 100_000
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | resolveCached}
-	for range attemptCount { // A concurrent rename or mount also causes EAGAIN.
+	// A change of any mount of the host also causes EAGAIN, and a starting VM makes hundreds in a row. So a miss
+	// counts only while a path that is always cached resolves.
+	for attempt, misses := 0, 0; misses < missCount && attempt < maxAttemptCount; attempt++ {
 		if descriptor, err = unix.Openat2(root, name, &how); !errors.Is(err, unix.EAGAIN) {
 			break
+		}
+		misses++
+		if control, err := unix.Openat2(root, "/dev/shm", &how); err == nil {
+			closeDescriptors(control)
+		} else {
+			misses = 0
 		}
 	}
 	if errors.Is(err, unix.EAGAIN) {
