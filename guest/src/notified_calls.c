@@ -2,14 +2,12 @@
 //
 // Until the agent has received such a call, a handler without SA_RESTART makes it fail with EINTR,
 // even if the call never blocks in Linux. It has had no effect by then.
-#include <dlfcn.h>
 #include <fcntl.h>
-#include <netinet/in.h>
+#include <net/if.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <stdarg.h>
 #include <stdio.h>
-#include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -21,9 +19,9 @@
 
 static bool is_blocking(int socket) { return !(fcntl(socket, F_GETFL) & O_NONBLOCK); }
 
-// Reports whether accept waits, in which case Linux also lets a signal interrupt it.
-static bool would_accept_block(int socket) {
-  return is_blocking(socket) && call_kernel(SYS_poll, (long)&(struct pollfd){.fd = socket, .events = POLLIN}, 1, 0, 0, 0, 0) != 1;
+// Reports whether a call waits for event, in which case Linux also lets a signal interrupt it.
+static bool would_block(int socket, short event) {
+  return is_blocking(socket) && call_kernel(SYS_poll, (long)&(struct pollfd){.fd = socket, .events = event}, 1, 0, 0, 0, 0) != 1;
 }
 
 // Completes an interrupted connect, unless it waits for room in the backlog of an AF_UNIX listener.
@@ -39,8 +37,10 @@ static int repeat_connect(int socket, const struct sockaddr *address, socklen_t 
 
 static bool must_repeat(long number, int first_argument) {
   switch (number) {
-    case SYS_accept: case SYS_accept4:
-      return !would_accept_block(first_argument);
+    case SYS_sendto: case SYS_sendmsg: case SYS_sendmmsg:
+      return !would_block(first_argument, POLLOUT);
+    case SYS_accept: case SYS_accept4: case SYS_recvmsg:
+      return !would_block(first_argument, POLLIN);
     case SYS_bind: case SYS_listen: case SYS_shutdown: case SYS_getsockname: case SYS_getpeername: case SYS_getsockopt: case SYS_setsockopt:
     case SYS_mmap: case SYS_madvise: case SYS_process_madvise: case SYS_mlock: case SYS_mlock2: case SYS_mlockall: case SYS_pkey_mprotect:
     case SYS_stat: case SYS_fstat: case SYS_lstat: case SYS_newfstatat: case SYS_statx: case SYS_getdents: case SYS_getdents64:
@@ -89,27 +89,54 @@ EXPORT int setsockopt(int socket, int level, int name, const void *value, sockle
   RETURN_REPEATED(setsockopt, socket, level, name, value, length)
 }
 
-// MPI also connects from its own threads, and in functions that are not intercepted.
-static bool is_mpi_transport(const void *caller) {
-  static const char *const prefixes[] = {"libfabric", "libmpi", "libopen-pal", "libucs", "libuct", "mca_btl"};
-  Dl_info object;
-  if (!dladdr(caller, &object)) return false;
-  for (size_t index = 0; index < sizeof prefixes / sizeof *prefixes; index++) {
-    if (strncmp(basename(object.dli_fname), prefixes[index], strlen(prefixes[index])) == 0) return true;
-  }
-  return false;
-}
-
 EXPORT_VERSION(connect, "GLIBC_2.2.5") int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
-  struct sockaddr_in marked;
-  if (address.__sockaddr__ && length >= sizeof marked && length <= sizeof(struct sockaddr_storage) && address.__sockaddr__->sa_family == AF_INET &&
-      !this_thread.is_inside_mpi && !is_mpi_transport(__builtin_return_address(0))) {
-    marked = *address.__sockaddr_in__;
-    memcpy(marked.sin_zero, "gang-tcp", sizeof marked.sin_zero);  // tcpMark in package vnet
-    address.__sockaddr_in__ = &marked, length = sizeof marked;
-  }
   int result = NEXT(connect)(socket, address, length);
   return result == -1 && errno == EINTR ? repeat_connect(socket, address.__sockaddr__, length) : result;
+}
+
+// Signal handlers may call these, and they must not be the first to look them up.
+static void *_Atomic next_sendto, *_Atomic next_sendmsg, *_Atomic next_recvmsg, *_Atomic next_send;
+
+__attribute__((constructor)) static void resolve_transfers(void) {
+  resolve_symbol(&next_send, "send"), resolve_symbol(&next_sendto, "sendto");
+  resolve_symbol(&next_sendmsg, "sendmsg"), resolve_symbol(&next_recvmsg, "recvmsg");
+}
+
+// A transfer is notified only with notified_flag.
+#define RETURN_TRANSFERRED(function, notified_flag, event, ...)                                                  \
+  for (int previous_errno = errno;; errno = previous_errno) {                                                    \
+    ssize_t result = ((__typeof__(function) *)resolve_symbol(&next_##function, #function))(socket, __VA_ARGS__); \
+    if (result != -1 || errno != EINTR || !(flags & notified_flag)) return result;                               \
+    if (!(flags & MSG_DONTWAIT) && would_block(socket, event)) return result;                                    \
+  }
+
+EXPORT_VERSION(send, "GLIBC_2.2.5") ssize_t send(int socket, const void *buffer, size_t size, int flags) {
+  RETURN_TRANSFERRED(send, MSG_OOB, POLLOUT, buffer, size, flags)
+}
+
+EXPORT_VERSION(sendto, "GLIBC_2.2.5") ssize_t sendto(int socket, const void *buffer, size_t size, int flags, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  RETURN_TRANSFERRED(sendto, MSG_OOB, POLLOUT, buffer, size, flags, address, length)
+}
+
+EXPORT_VERSION(sendmsg, "GLIBC_2.2.5") ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+  RETURN_TRANSFERRED(sendmsg, MSG_OOB, POLLOUT, message, flags)
+}
+
+EXPORT_VERSION(recvmsg, "GLIBC_2.2.5") ssize_t recvmsg(int socket, struct msghdr *message, int flags) {
+  RETURN_TRANSFERRED(recvmsg, MSG_WAITALL, POLLIN, message, flags)
+}
+
+// glibc makes the ioctls of these two without the exported function.
+EXPORT unsigned if_nametoindex(const char *name) {
+  unsigned index;
+  while ((index = NEXT(if_nametoindex)(name)) == 0 && errno == EINTR) continue;
+  return index;
+}
+
+EXPORT char *if_indextoname(unsigned index, char name[IF_NAMESIZE]) {
+  char *result;
+  while (!(result = NEXT(if_indextoname)(index, name)) && errno == EINTR) continue;
+  return result;
 }
 
 // Allocators call the next functions while they start, and dlsym may allocate, so only the

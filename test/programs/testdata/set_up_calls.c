@@ -2,10 +2,12 @@
 // them blocks, so none may fail with EINTR. A datagram stays unread from one step to the next.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -31,7 +33,10 @@ static void use_sockets(void) {
   CHECK(connect(client, &address, sizeof address) == 0 || errno == EINPROGRESS);
   while (poll(&(struct pollfd){listener, POLLIN}, 1, -1) != 1) continue;
   int server = accept(listener, NULL, NULL);
-  CHECK(server >= 0 && getpeername(server, &address, &(socklen_t){sizeof address}) == 0 && shutdown(server, SHUT_WR) == 0);
+  CHECK(server >= 0 && getpeername(server, &address, &(socklen_t){sizeof address}) == 0 && send(server, "ab", 2, MSG_OOB) == 2);
+  while (poll(&(struct pollfd){client, POLLIN}, 1, -1) != 1) continue;
+  CHECK(recvmsg(client, &(struct msghdr){.msg_iov = &(struct iovec){&value, 1}, .msg_iovlen = 1}, MSG_WAITALL) == 1 && shutdown(server, SHUT_WR) == 0);
+  CHECK(ioctl(server, SIOCGIFMTU, &(struct ifreq){.ifr_name = "lo"}) == 0 && if_nametoindex("lo") == 1);
   CHECK(syscall(SYS_getsockopt, client, SOL_SOCKET, SO_ERROR, &value, &(socklen_t){sizeof value}) == 0 && value == 0);
   close(listener), close(client), close(server);
 }
