@@ -20,8 +20,8 @@ import (
 // The home directory may be an overlay on the host's. A snapshot saves only the entries of its upper
 // layer, but reads and restores them through the overlay, like those of any temporary directory.
 
-// opaqueAttribute marks a directory of the upper layer that has replaced the host's.
-const opaqueAttribute = "user.overlay.opaque"
+// opaqueAttributes mark a directory of the upper layer that has replaced the host's.
+var opaqueAttributes = []string{"user.overlay.opaque", "trusted.overlay.opaque"}
 
 // errNotInOverlay is the result of openInHomeLayer for a path of another mount.
 var errNotInOverlay = errors.New("the path is not in the overlay of the home directory")
@@ -81,8 +81,10 @@ func (c *fileCapture) listOwnNames(directory handle, path string) ([]string, err
 	}
 	defer layer.close()
 	state := c.snapshot.state
-	if _, err := unix.Getxattr(layer.getProcPath(), opaqueAttribute, nil); err == nil {
-		state.RemovedPaths = append(state.RemovedPaths, []byte(path))
+	for _, attribute := range opaqueAttributes {
+		if _, err := unix.Getxattr(layer.getProcPath(), attribute, nil); err == nil {
+			state.RemovedPaths = append(state.RemovedPaths, []byte(path))
+		}
 	}
 	names, err := listNames(layer.getProcPath())
 	return slices.DeleteFunc(names, func(name string) bool {
@@ -141,7 +143,7 @@ func (r *Restoration) uncoverSavedFiles(ctx context.Context, state *vmpb.State) 
 }
 
 // removeHostEntries repeats the guest's removals. A directory that the guest has created again is only emptied,
-// because before Linux 6.6 the upper layer cannot mark it as opaque.
+// because before Linux 6.6 an unprivileged overlay cannot mark it as opaque.
 func (r *fileRestore) removeHostEntries() error {
 	for _, removed := range r.state.RemovedPaths {
 		paths := []string{string(removed)}

@@ -140,14 +140,15 @@ func (v *view) createHomeOverlay(m *mounter, opened *sources) (overlay tree, err
 	if err := opened.home.createLayers(); err != nil {
 		return tree{}, err
 	}
-	// The overlay keeps the credentials of its creator, and copies files with them.
-	err = runWithFileCapabilities(allFileCapabilities, func() (err error) {
-		overlay, err = createFileSystem("overlay", opened.config.getPrivateHome(), writableAttributes, map[string]string{
-			"lowerdir": maskLayer + ":" + hostLayer, "upperdir": upperLayer, "workdir": workDirectory, "userxattr": "",
-			"xino": "on", // Otherwise a directory gets another inode number whenever it leaves the cache.
+	if opened.requestTrustedOverlay != nil {
+		overlay, err = opened.requestTrustedOverlay()
+	} else {
+		err = runWithFileCapabilities(allFileCapabilities, func() (err error) {
+			overlay, err = createOverlay(false)
+			return err
 		})
-		return err
-	})
+	}
+	overlay.target = opened.config.getPrivateHome()
 	if err != nil {
 		return tree{}, err
 	}
@@ -162,6 +163,16 @@ func (v *view) createHomeOverlay(m *mounter, opened *sources) (overlay tree, err
 	}
 	v.homeLayer, v.callerFiles = layer, []*os.File{callerLayer, os.NewFile(uintptr(context), "home context")}
 	return overlay, nil
+}
+
+// createOverlay joins the layers. The overlay keeps the credentials of the calling thread, and copies files with them.
+func createOverlay(hasTrustedAttributes bool) (tree, error) {
+	// Without xino, a directory gets another inode number whenever it leaves the cache.
+	options := map[string]string{"lowerdir": maskLayer + ":" + hostLayer, "upperdir": upperLayer, "workdir": workDirectory, "xino": "on"}
+	if !hasTrustedAttributes {
+		options["userxattr"] = ""
+	}
+	return createFileSystem("overlay", "the home directory", writableAttributes, options)
 }
 
 func (h *homeSource) createLayers() error {

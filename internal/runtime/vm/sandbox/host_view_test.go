@@ -202,9 +202,17 @@ func TestTemporaryDirectoryShowsOnlyTheEntriesInUse(t *testing.T) {
 }
 
 func TestHomeShowsTheHostsFilesAndKeepsWritesPrivate(t *testing.T) {
+	checkHome(t, needsTrustedOverlay())
+}
+
+func TestCallerMayCreateTheOverlayOfHome(t *testing.T) { checkHome(t, true) }
+
+func checkHome(t *testing.T, isTrusted bool) {
 	runWithHostDirectory(t, func(host string) {
+		needsTrustedOverlay = func() bool { return isTrusted }
 		runOnHost(t, host, fmt.Sprintf(`mkdir -p home/data home/.cache/a home/.config/gang home/.config/tool home/.local/remote; cd home
-			echo old | tee .modelrc log data/forcing .cache/a/font .config/gang/client.yaml; chown -R %[1]d:%[1]d .
+			echo old | tee .modelrc log data/forcing .cache/a/font .config/gang/client.yaml; mkdir .cache/b; touch .cache/b/old; chown -R %[1]d:%[1]d .
+			echo root >.private; chmod 600 .private
 			mount -t tmpfs tmpfs .local/remote; echo mounted >.local/remote/a`, unprivilegedID))
 		config, job := newConfig(unprivilegedID), createFiles(t)
 		config.HomeDirectory, config.SecretPaths = host+"/home", []string{host + "/home/.config/gang", host + "/home/.ssh"}
@@ -213,6 +221,8 @@ func TestHomeShowsTheHostsFilesAndKeepsWritesPrivate(t *testing.T) {
 		guest.expectOutput("cd; cat .modelrc data/forcing .local/remote/a; ls .config; [ -e stop ] || echo running", "old old mounted tool running")
 		guest.expectOutput("cd; echo private | tee -a log .cache/a/font >.config/tool/settings; cat log .config/tool/settings", "old private private")
 		guest.expectOutput(formatError("true 1<>~/data/forcing"), "Read-only file system")
+		guest.expectOutput(formatError("cat ~/.private"), "Permission denied")
+		guest.expectOutput("rm -r ~/.cache/b; mkdir ~/.cache/b; ls -A ~/.cache/b", "")
 		identity := guest.execute("stat -c %d:%i ~/.local ~/.cache/a")
 
 		runOnHost(t, host+"/home", "mkdir .ssh; for name in .ssh/key .modelrc data/forcing stop; do echo new >next; mv next $name; done")

@@ -50,6 +50,7 @@ func init() {
 // seccomp filter.
 type initProcess struct {
 	control          *connection
+	requests         <-chan receivedRequest
 	workingDirectory string
 	clocks           *timeNamespaces
 	ending           ending
@@ -73,7 +74,7 @@ func runInit() error {
 	childExits := make(chan os.Signal, 1)
 	signal.Notify(childExits, unix.SIGCHLD)
 
-	process := &initProcess{control: control, isMember: map[int]bool{}}
+	process := &initProcess{control: control, requests: requests, isMember: map[int]bool{}}
 	for ending := &process.ending; ; {
 		select {
 		case received := <-requests:
@@ -177,6 +178,9 @@ func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.F
 	sources, err := openSourcesAndAssumeIdentity(setup, homeMounts)
 	if err != nil {
 		return nil, err
+	}
+	if setup.OffersTrustedOverlay {
+		sources.requestTrustedOverlay = p.requestTrustedOverlay
 	}
 	if p.view, err = buildRoot(sources); err != nil {
 		return nil, err

@@ -50,6 +50,8 @@ type setupRequest struct {
 	Config      Config
 	HostSockets []string
 	DropGroups  bool
+	// OffersTrustedOverlay lets the init reply with NeedsOverlay. The next request then has that mount, or no file.
+	OffersTrustedOverlay bool
 }
 
 type spawnRequest struct {
@@ -69,6 +71,7 @@ type reply struct {
 	// HostMounts and HasHomeOverlay describe the view after a setupRequest. The overlay adds its two files.
 	HostMounts     []hostMount
 	HasHomeOverlay bool
+	NeedsOverlay   bool
 	Failure        string
 	CannotExecute  bool
 	NotExist       bool

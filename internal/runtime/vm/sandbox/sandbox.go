@@ -124,9 +124,13 @@ func (s *Sandbox) configure(ctx context.Context, config Config) error {
 		return err
 	}
 	setup := setupRequest{Config: config, HostSockets: sockets, DropGroups: s.identity.canSetGroups && !s.hasGroups}
+	setup.OffersTrustedOverlay = needsTrustedOverlay()
 	homeMounts := cloneHomeMount(ctx, &config)
 	received, err := s.call(ctx, request{Setup: &setup}, homeMounts)
 	closeFiles(homeMounts)
+	if err == nil && received.NeedsOverlay {
+		received, err = s.supplyTrustedOverlay(ctx, &config)
+	}
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type sources struct {
 	config      *Config
 	hostMounts  []procfs.Mount
 	hiddenPaths []hiddenPath
+	// requestTrustedOverlay is set if the caller creates the overlay of the home directory.
+	requestTrustedOverlay func() (tree, error)
 
 	system            []tree      // The entries of the host's root directory, and the devices.
 	temporary         []tree      // The entries of the host's temporary directories that the guest sees.
