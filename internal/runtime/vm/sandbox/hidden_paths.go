@@ -14,6 +14,10 @@ import (
 // hostSecrets are hidden in addition to Config.HiddenPaths, because a guest with UID 0 owns them.
 var hostSecrets = []string{"/etc/shadow", "/etc/shadow-", "/etc/gshadow", "/etc/gshadow-", "/etc/ssh", "/etc/ssl/private"}
 
+// runtimeDirectory is where services create sockets, also after a guest has started. If Landlock cannot
+// refuse those, the guest sees only the paths in it that Config names.
+const runtimeDirectory = "/run"
+
 // hiddenPath is a canonical host path that a guest must not reach.
 type hiddenPath struct {
 	path     string
@@ -44,6 +48,9 @@ func (s *sources) addHiddenPaths() {
 	}
 	add(slices.Concat(s.config.HiddenPaths, hostSecrets), false)
 	add(s.config.SecretPaths, true)
+	if s.hidesRuntimeDirectory {
+		add([]string{runtimeDirectory}, true)
+	}
 }
 
 // resolveLastExisting returns the canonical form of path, whose last component may be missing, or "".

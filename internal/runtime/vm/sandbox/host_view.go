@@ -143,8 +143,9 @@ func (s *sources) openNamedPaths() error {
 		}
 	}
 	for _, path := range config.NamedPaths {
-		if config.UID == 0 && !isWithinAny(path, writableTargets) && needsCapabilityToReach(path) {
-			if cloned, err := s.openHostPath(path); err == nil {
+		isRuntimePath := s.hidesRuntimeDirectory && strings.HasPrefix(path, runtimeDirectory+"/")
+		if !isWithinAny(path, writableTargets) && (isRuntimePath || config.UID == 0 && needsCapabilityToReach(path)) {
+			if cloned, err := s.openMount(Mount{Source: path, Target: path}, func(hidden hiddenPath) bool { return hidden.isMountable && hidden.path == runtimeDirectory }); err == nil {
 				s.mounts = append(s.mounts, cloned)
 			}
 		}

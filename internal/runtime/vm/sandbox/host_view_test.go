@@ -149,19 +149,30 @@ func TestHostPipesAreNotWritable(t *testing.T) {
 	})
 }
 
+func TestLaterSocketOfAServiceIsUnreachable(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		runOnHost(t, host, "mount -t tmpfs tmpfs /run; mkdir /run/tools; echo named >/run/tools/a")
+		config := newConfig(0)
+		config.NamedPaths = []string{"/run/tools"}
+		expectLaterSocketIsUnreachable(t, config, "/run/socket").expectOutput("cat /run/tools/a", "named")
+	})
+}
+
+func expectLaterSocketIsUnreachable(t *testing.T, config Config, path string) shell {
+	executable, err := os.Executable()
+	check(t, err)
+	config.Mounts = []Mount{{Source: executable, Target: "/helper"}}
+	guest := startShell(t, config)
+	listener, err := net.Listen("unix", path)
+	check(t, err)
+	defer listener.Close()
+	guest.expectOutput("/helper "+helperArgument+" connect "+path, "false")
+	return guest
+}
+
 func TestLaterHostSocketIsUnreachable(t *testing.T) {
 	requireLandlock(t, unixSocketLandlockVersion)
-	runWithHostDirectory(t, func(host string) {
-		config := newConfig(0)
-		executable, err := os.Executable()
-		check(t, err)
-		config.Mounts = []Mount{{Source: executable, Target: "/helper"}}
-		guest := startShell(t, config)
-		listener, err := net.Listen("unix", host+"/socket")
-		check(t, err)
-		defer listener.Close()
-		guest.expectOutput("/helper "+helperArgument+" connect /mnt/socket", "false")
-	})
+	runWithHostDirectory(t, func(host string) { expectLaterSocketIsUnreachable(t, newConfig(0), host+"/socket") })
 }
 
 func TestHiddenPathsAreHiddenInEveryMount(t *testing.T) {

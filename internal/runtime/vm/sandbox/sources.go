@@ -37,9 +37,10 @@ type tree struct {
 
 // sources holds what the new root directory needs from the host's.
 type sources struct {
-	config      *Config
-	hostMounts  []procfs.Mount
-	hiddenPaths []hiddenPath
+	config                *Config
+	hostMounts            []procfs.Mount
+	hiddenPaths           []hiddenPath
+	hidesRuntimeDirectory bool
 	// requestTrustedOverlay is set if the caller creates the overlay of the home directory.
 	requestTrustedOverlay func() (tree, error)
 
@@ -57,7 +58,7 @@ func openSourcesAndAssumeIdentity(setup *setupRequest, homeMounts []*os.File) (s
 	if err := configurePropagation(); err != nil {
 		return nil, fmt.Errorf("set the propagation of mounts: %w", err)
 	}
-	s = &sources{config: &setup.Config}
+	s = &sources{config: &setup.Config, hidesRuntimeDirectory: getLandlockVersion() < unixSocketLandlockVersion}
 	if s.hostMounts, err = readOwnMounts(); err != nil {
 		return nil, err
 	}
