@@ -1,0 +1,65 @@
+# A job's view of the host's files
+
+## The problem
+
+A VM had the system directories and a list of mounts, which the client derived by parsing the job's scripts. Every wrong guess was a silent wrong answer. A wrapper that
+computed its restart file with `date` started cold. A converter in `PATH` was missing. A file that was mounted alone kept its old version. About 1,200 lines of scanner had
+grown one rule for each counterexample, and a namelist defeats any of them. So the job now sees the host, and the client parses no script.
+
+## The root directory
+
+Each entry of the host's `/` is cloned recursively and made read-only, onto a tmpfs. Using the namespace's own tree would save the clones, but stored jobs need `/.gang`, which cannot be created there.
+
+- **Later mounts.** Propagation copies the host's flags, so an automounted file system arrives writable under a read-only parent. The init polls its mount table and sets the
+  flag. That alone has a window, which Landlock closes for everything but `chmod` and `utimes`. Landlock alone would give `EACCES` instead of `EROFS`, and never cover those two.
+- **Named pipes.** A read-only mount does not protect them, and Landlock's `WRITE_FILE` does. I expected that to be exact. It is not: Landlock walks up through mount points, so the rule for the private `/tmp` or `$HOME`
+  also applies to every host tree that is mounted below it, and there are no negative rules. An idmapped mount without groups refuses all writes, but also reads by group. An overlay gives each pipe its own buffer, but is not live.
+  What remains is a search of those trees at the start, bounded to 4,096 entries. Reading a pipe cannot be refused apart from reading files.
+- **Sockets.** Version 9 of Landlock refuses them exactly. Older kernels keep the covers over the sockets that exist at the start, and hide `/run`, which was not visible before either.
+- **Mount points are the host's now.** With a scaffold as the parent, `../wind` stayed old. With the live parent, the kernel detaches the job's mount when the host removes the directory, and moves it
+  on a rename. Nothing prevents that, and a detached mount cannot be attached again, so each freeze and the exit check the mount table and restart the job. My first version did the same for
+  roots that are files. A `latest.nc` that is replaced more often than the checkpoint interval would then never let the job advance, so files are mounted again from a spare mount.
+- **Temporary directories** show the entries that hold a root or a path that the command line or environment names. Showing only those with roots would have broken `gang run /tmp/build/model`.
+
+## The home directory
+
+It must be readable and live, writable anywhere that it was, saved, and fast for Python.
+
+| Option | Why not, or what it costs |
+|---|---|
+| tmpfs with a read-only mount of each entry | `~/.cache` and `~/.config/matplotlib` are either readable or writable. It is the fallback for a host without overlayfs |
+| A union in FUSE | Exactly live, but every import and mapping would go through the agent, with a page cache for each VM. Not built, so not measured |
+| Copy on demand, by seccomp | A notification for every open for writing, in every job. Batch jobs have no listener |
+| One overlay for all of it | It copies a file when it is opened for writing, and Fortran opens its input read-write by default: every rank would copy the forcing data into its memory. `EROFS` makes it fall back to reading |
+| **An overlay, with read-only mounts of the directories without a leading dot** | Chosen. Data is exactly live. A write below such a directory now needs `--write`, and then reaches its true path |
+
+What the overlay needed:
+
+- It caches lookups, also negative ones, and a local file system cannot invalidate them. Reconfiguring the superblock drops the unused ones, so the agent does that every 20 ms. An open file pins its lookup. For files directly in
+  `$HOME` the agent then mounts the new version. Below a dot directory it does not look, which is the remaining limit.
+- Dropped directories get new inode numbers, which would break `rm -r` and `find`. `xino=on` keeps them.
+- A layer cannot have locked submounts, and `gang up` has its FUSE mounts in `~/.local`. The agent therefore passes a clone without submounts.
+- Secrets are whiteouts in a middle layer. Unlike a cover, that also hides a `~/.ssh` that is created later.
+- On Linux 6.1, `rm -r` of a host's directory failed with `EIO`, because tmpfs has no user attributes for the opaque mark. I had expected that only for creating it again. A root agent now creates the overlay itself there, with trusted attributes.
+- A checkpoint lists the upper layer, but reads and restores through the overlay, so identities, mappings and stored images use the code of `/tmp`.
+
+Importing numpy with three subpackages, 15 times in a job, alternating three times with b55ae3e on a loaded machine; medians in ms:
+
+| Environment in | b55ae3e | Now |
+|---|---|---|
+| `~/env` (a mount) | 102, 93, 92 | 97, 99, 91 |
+| `~/.local/env` (the overlay) | 121, 93, 99 | 103, 95, 125 |
+
+Starting a sandbox takes 42 ms of CPU time instead of 26 with a large home directory, where most of the added calls are the search for pipes. `gang batch true` took 132 to 153 ms instead of 118 to 135.
+
+## Hosts that lack a directory
+
+Without the scanner, nothing says which directories a job will read. Requiring every mount or directory of the previous host would refuse restarts for a snap or a deleted sibling. Requiring none is the silent
+wrong answer. And a deleted directory must not be refused, because programs may be deleted while a job runs. So an image records the file system of each path that the submission names or a
+checkpoint found in use. A missing path counts as deleted if its nearest ancestor is on that file system, and as lacking otherwise. Variables such as `NVM_DIR` name paths that a job never uses, and would pin it to the submitting host,
+so for them only another type or mount counts. Network mounts are compared by the mount table, without I/O. A directory on a local disk that only a data file names stays undetected: a lookup of a missing name is invisible without FUSE.
+
+## The home files of a suspended job
+
+The init copied them to `gang-home` at its exit, which a canceled suspended job never has. Copying at the suspension would show a resumed job files that an undisturbed one lacks. The export of a job that has ended
+at a checkpoint now reads them from the VMs' images.
