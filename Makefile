@@ -16,7 +16,7 @@ SUDO := $(if $(filter 0,$(shell id -u)),,$(shell command -v sudo))
 RACE_PACKAGES := ./api/... ./internal/...
 # It names the tests that were skipped unexpectedly. With STRICT=1, they fail the target.
 CHECK_SKIPS := go run ./scripts/checkskips $(if $(STRICT),-strict)
-QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages
+QEMU_TARGETS := test-qemu-systemd test-qemu-delegated test-qemu-unprivileged test-qemu-topology test-qemu-zones test-qemu-huge-pages test-qemu-sandbox
 
 .PHONY: $(QEMU_TARGETS) test-qemu build-qemu setup-qemu test-broken-simulation test-broken-faults
 .PHONY: test-regression test-regression-idle
@@ -66,6 +66,10 @@ test-qemu: $(QEMU_TARGETS) ## Check cgroup v2 and the package under systemd, in 
 test-qemu-zones: build-qemu
 	test/qemu/run test/qemu/check-unit-tests build/zone.test
 
+# Linux 6.1 has an older Landlock, and a tmpfs without user attributes.
+test-qemu-sandbox: build-qemu
+	test/qemu/run test/qemu/check-unit-tests build/sandbox.test -test.run 'Home|LaterMount|LaterSocketOfAService|HostPipes'
+
 # A guest that has just booted has free huge pages, which a busy machine can lack.
 test-qemu-huge-pages: build-qemu
 	TOPOLOGY=numa test/qemu/run test/qemu/check-unit-tests build/memory.test -test.run 'HugePages|Collapse'
@@ -81,6 +85,7 @@ test-qemu-systemd: build-qemu
 
 build-qemu: setup-qemu deb examples
 	go test -c -o build/zone.test ./internal/host/zone
+	go test -c -o build/sandbox.test ./internal/runtime/vm/sandbox
 	go test -c -o build/memory.test ./internal/runtime/vm/memory
 	go test -c -tags numa -o build/zone_numa.test ./internal/host/zone
 

@@ -53,22 +53,32 @@ func (c *fileCapture) classifyFile(reference fileReference) (pathClass, string) 
 
 // correctHomeKey gives a mapped file the key that its descriptors have. Before Linux 6.8, /proc shows that of its layer.
 func (c *fileCapture) correctHomeKey(reference fileReference) fileReference {
-	if home, layer := c.vm.sandbox.GetHomeLayer(); layer == nil || !pathname.IsWithin(reference.path, home) {
-		return reference
-	} else if _, mountPoint := c.vm.paths.classify(reference.path); mountPoint != home {
+	home, layer := c.vm.sandbox.GetHomeLayer()
+	if layer == nil || !pathname.IsWithin(reference.path, home) {
 		return reference
 	}
-	file, err := openHandle(reference.procPath, unix.O_PATH)
-	if err != nil { // The link needs CAP_CHECKPOINT_RESTORE on the host.
-		file, err = c.root.openBelow(reference.path, unix.O_PATH, 0)
+	if _, mountPoint := c.vm.paths.classify(reference.path); mountPoint != home {
+		return reference
 	}
-	if err == nil {
-		defer file.close()
-		if stat, err := file.stat(); err == nil {
-			reference.key = inodeKey{stat.Dev, stat.Ino}
-		}
+	// The link needs CAP_CHECKPOINT_RESTORE on the host.
+	if key, err := readKeyAndClose(openHandle(reference.procPath, unix.O_PATH)); err == nil {
+		reference.key = key
+	} else if key, err := readKeyAndClose(c.root.openBelow(reference.path, unix.O_PATH, 0)); err == nil {
+		reference.key = key
+	} else if key, err := readKeyAndClose(c.root.openBelow(home, unix.O_PATH, 0)); err == nil {
+		reference.key.device = key.device // A file that the guest has created has its layer's inode number.
 	}
 	return reference
+}
+
+// readKeyAndClose takes the results of a function that opens a file.
+func readKeyAndClose(file handle, openError error) (inodeKey, error) {
+	if openError != nil {
+		return inodeKey{}, openError
+	}
+	defer file.close()
+	stat, err := file.stat()
+	return inodeKey{stat.Dev, stat.Ino}, err
 }
 
 // listOwnNames returns the entries of the temporary directory at path that are not the host's, and records the removed ones.
