@@ -16,24 +16,26 @@ func TestSetUpCallsAreNotInterrupted(t *testing.T) {
 // A static helper runs beside each rank, and answers at each step whether its CPU clocks have gone back.
 func TestStaticProgramKeepsCPUTime(t *testing.T) {
 	t.Parallel()
-	compareStaticHelperWithMpirun(t, "static_clocks.c")
+	compareHelperWithMpirun(t, "static_clocks.c", "-static")
 }
 
-func TestSignalsInterruptOnlyWaitingCallsOfStaticProgram(t *testing.T) {
+func TestSignalsInterruptOnlyCallsThatWait(t *testing.T) {
 	t.Parallel()
-	compareStaticHelperWithMpirun(t, "static_signals.c")
+	for name, flags := range map[string][]string{"static": {"-static", "-DSTATIC"}, "dynamic": nil} {
+		t.Run(name, func(t *testing.T) { compareHelperWithMpirun(t, "interrupted_calls.c", flags...) })
+	}
 }
 
-func compileStatically(t *testing.T, source string, flags ...string) string {
+func compileHelper(t *testing.T, source string, flags ...string) string {
 	program := filepath.Join(t.TempDir(), "helper")
-	if output, err := exec.Command("cc", append(flags, "-static", "-pthread", "-o", program, "testdata/"+source)...).CombinedOutput(); err != nil {
+	if output, err := exec.Command("cc", append(flags, "-pthread", "-o", program, "testdata/"+source)...).CombinedOutput(); err != nil {
 		t.Fatalf("compile %s: %v\n%s", source, err, output)
 	}
 	return program
 }
 
-func compareStaticHelperWithMpirun(t *testing.T, source string) {
-	mpi, helper := mpitest.FindMPICH(t), compileStatically(t, source)
+func compareHelperWithMpirun(t *testing.T, source string, flags ...string) {
+	mpi, helper := mpitest.FindMPICH(t), compileHelper(t, source, flags...)
 	s := newScenario(t, mpi, "helper_client.c")
 	prepare := s.prepare
 	s.prepare = func(root tree) {

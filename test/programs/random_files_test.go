@@ -15,7 +15,7 @@ var fileSeedCount = flag.Int("file-seeds", 2, "the number of seeds of TestRandom
 func TestRandomFileOperationsMatchTheModel(t *testing.T) {
 	t.Parallel()
 	mpi := mpitest.FindMPICH(t)
-	program, helper := mpi.Compile(t, "testdata/random_files.c", "-D_GNU_SOURCE", "-pthread"), compileStatically(t, "file_helper.c", "-D_GNU_SOURCE")
+	program, helper := mpi.Compile(t, "testdata/random_files.c", "-D_GNU_SOURCE", "-pthread"), compileHelper(t, "file_helper.c", "-static", "-D_GNU_SOURCE")
 	for seed := range *fileSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			prepare := func(root tree) {

@@ -3,7 +3,6 @@ package vm
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -13,22 +12,14 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
 )
 
-const (
-	guestLibraryName = "libgang.so"
-	// errRestartSyscall is the kernel's ERESTARTSYS. Only a thread that is about to stop may get it.
-	errRestartSyscall = unix.Errno(512)
-)
+// errRestartSyscall is the kernel's ERESTARTSYS. Only a thread that is about to stop may get it.
+const errRestartSyscall = unix.Errno(512)
 
-// ProgramStartSyscall is the call for ServeProgramStart. Each program sets its thread pointer with it once its
-// libraries are loaded, and before it can have a signal handler. With it in Sandbox.NotifySyscalls, the VM
-// supervises the processes that lack the guest library, which repeats the notified calls that a signal interrupts.
-const ProgramStartSyscall = unix.SYS_ARCH_PRCTL
-
-// intercept is Tracer.Intercept. It waits until the watchdog has handed the thread over, and repeats any
-// other failure once, because that tracer may have detached before its ID was read.
-func (vm *VM) intercept(threadID int, release func(), correct func(*ptrace.Thread)) error {
+// attach calls request, which attaches the tracer to a thread. It waits until the watchdog has handed the thread
+// over, and repeats any other failure once, because that tracer may have detached before its ID was read.
+func (vm *VM) attach(threadID int, request func() error) error {
 	for failureCount := 0; ; {
-		err := vm.tracer.Intercept(threadID, release, correct)
+		err := request()
 		if !errors.Is(err, unix.EPERM) {
 			return err
 		}
@@ -38,6 +29,10 @@ func (vm *VM) intercept(threadID int, release func(), correct func(*ptrace.Threa
 			return err
 		}
 	}
+}
+
+func (vm *VM) intercept(threadID int, release func(), correct func(*ptrace.Thread)) error {
+	return vm.attach(threadID, func() error { return vm.tracer.Intercept(threadID, release, correct) })
 }
 
 // runAndCorrect lets the thread make call itself, so that paths, permissions and errors are exactly its own,
@@ -90,38 +85,4 @@ func (vm *VM) HasMapping(device, inode uint64) bool {
 		mappings, _ := procfs.ReadMappings(pid) // A process that has exited has none.
 		return slices.ContainsFunc(mappings, func(mapping procfs.Mapping) bool { return mapping.Device == device && mapping.Inode == inode })
 	})
-}
-
-// lacksGuestLibrary returns false if the thread has exited.
-func lacksGuestLibrary(threadID int) bool {
-	mappings, err := procfs.ReadFile(threadID, "maps")
-	return err == nil && !strings.Contains(mappings, guestLibraryName)
-}
-
-// ServeProgramStart answers a call of ProgramStartSyscall.
-func (vm *VM) ServeProgramStart(call fileview.Call) {
-	if threadID, _, _ := call.GetRequest(); lacksGuestLibrary(threadID) {
-		vm.runAndCorrect(call, (*ptrace.Thread).Supervise)
-	} else {
-		call.RunNatively()
-	}
-}
-
-// superviseRestoredProcesses does what ServeProgramStart did before the processes were saved.
-func (f *Frozen) superviseRestoredProcesses() error {
-	if !slices.Contains(f.vm.config.Sandbox.NotifySyscalls, ProgramStartSyscall) {
-		return nil
-	}
-	return f.superviseProcesses()
-}
-
-func (f *Frozen) superviseProcesses() error {
-	for _, p := range f.listLiveProcesses() {
-		if lacksGuestLibrary(p.pid) {
-			for _, thread := range p.threads {
-				thread.Supervise()
-			}
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,24 +11,18 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/watchdog"
 )
 
-// supervise reports whether the guest was still running.
-func (r *rank) supervise() bool {
+// superviseAndFreeze reports whether the guest was still running.
+func (r *rank) superviseAndFreeze() bool {
 	r.t.Helper()
-	frozen, err := r.vm.Freeze(r.ctx)
-	if err == nil {
-		err = errors.Join(frozen.tracer.Do(frozen.superviseProcesses), frozen.Resume())
-	}
-	if !errors.Is(err, ErrExited) {
-		check(r.t, err)
-	}
-	return err == nil
+	_ = r.vm.superviseProcess(r.vm.pid) // It fails for a process that exits or calls execve.
+	return r.freezeAndResume()
 }
 
 // The guest fails if one of its waits ends early or with EINTR.
 func TestIgnoredSignalsDoNotInterruptSupervisedGuest(t *testing.T) {
 	t.Parallel()
 	r := launchRank(t, newConfig(t), compileGuest(t, "waits.c"))
-	for round := 0; round%4 != 0 || r.supervise(); round++ {
+	for round := 0; round%4 != 0 || r.superviseAndFreeze(); round++ {
 		for _, tid := range proctree.ListThreads(r.vm.pid) {
 			_ = unix.Tgkill(r.vm.pid, tid, unix.SIGWINCH) // The thread may have exited.
 		}
@@ -41,7 +34,7 @@ func TestIgnoredSignalsDoNotInterruptSupervisedGuest(t *testing.T) {
 func TestSupervisionDuringExecveWithThreads(t *testing.T) {
 	t.Parallel()
 	r := launchRank(t, newConfig(t), compileGuest(t, "execution.c"), "threads", "300")
-	for r.supervise() {
+	for r.superviseAndFreeze() {
 		time.Sleep(100 * time.Microsecond)
 	}
 	r.expectDone()
@@ -57,7 +50,7 @@ func TestWatchdogStopsSupervisedGuest(t *testing.T) {
 	t.Cleanup(config.Watchdog.Close)
 	r := launchRank(t, config, "/bin/sh", "-c", "echo waiting; read line; echo done")
 	r.waitForStep()
-	r.supervise()
+	r.superviseAndFreeze()
 	r.waitUntilState(r.vm.pid, 'S')
 	check(t, r.vm.tracer.Do(func() error {
 		config.Watchdog.SetDeadline(time.Now())

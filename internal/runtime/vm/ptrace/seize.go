@@ -34,17 +34,25 @@ func (t *Tracer) interruptThread(pid, tid int) (*Thread, error) {
 	if thread := t.threads[tid]; thread != nil && !thread.isHeld && !thread.hasExited && (thread.hasEvent || unix.PtraceInterrupt(tid) == nil) {
 		return thread, nil
 	}
-	stopReaping := t.startReaping(pid)
-	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(tid), 0, unix.PTRACE_O_TRACEEXEC, 0, 0)
-	if stopReaping(); errno != 0 {
-		return nil, fmt.Errorf("attach to thread %d: %w", tid, errno)
+	thread, err := t.attachThread(pid, tid, unix.PTRACE_O_TRACEEXEC)
+	if err != nil {
+		return nil, err
 	}
-	thread := &Thread{TID: tid, tracer: t}
-	t.threads[tid] = thread
 	if unix.PtraceInterrupt(tid) != nil {
 		_ = unix.PtraceInterrupt(pid) // The thread has become the leader, or has exited, which WaitForStops detects.
 	}
 	return thread, nil
+}
+
+// attachThread leaves the thread running.
+func (t *Tracer) attachThread(pid, tid int, options uintptr) (*Thread, error) {
+	stopReaping := t.startReaping(pid)
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(tid), 0, options, 0, 0)
+	if stopReaping(); errno != 0 {
+		return nil, fmt.Errorf("attach to thread %d: %w", tid, errno)
+	}
+	t.threads[tid] = &Thread{TID: tid, tracer: t}
+	return t.threads[tid], nil
 }
 
 // startReaping reaps the killed threads of pid from another thread of this process, while the tracer's is blocked.

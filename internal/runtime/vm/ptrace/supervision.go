@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
 // A tracer also has tracees that run (journal/shared-tracer.md): those that Intercept has asked to stop, those whose
@@ -34,6 +36,31 @@ func (t *Tracer) Intercept(tid int, release func(), correct func(*Thread)) error
 // Supervise keeps the thread attached when it resumes, and with it all threads and processes that it creates, each
 // until its execve. Signals then cannot interrupt their calls because of a seccomp notification (signals_amd64.go).
 func (t *Thread) Supervise() { t.isSupervised = true }
+
+// SuperviseProcess is Supervise for all threads of the process of thread tid, which keep running. It is called like Intercept.
+func (t *Tracer) SuperviseProcess(tid int) error {
+	return t.run(&t.queue.urgent, func() error {
+		// Until a thread is attached, those that it creates are not.
+		for hasAttached := true; hasAttached; {
+			tids, err := procfs.ListThreads(tid)
+			if err != nil {
+				return err
+			}
+			hasAttached = false
+			for _, otherTID := range tids {
+				// Another thread may have exited, or have been attached by the kernel.
+				if thread, err := t.attachThread(tid, otherTID, supervisionOptions); err == nil {
+					thread.isSupervised, hasAttached = true, true
+				} else if thread := t.threads[otherTID]; thread != nil {
+					thread.isSupervised = true
+				} else if otherTID == tid {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
 
 // holdAndCorrect handles the stop that was requested.
 func (t *Thread) holdAndCorrect() error {

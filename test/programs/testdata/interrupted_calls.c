@@ -1,6 +1,7 @@
 // Two threads and a child process make calls that the agent answers, under a timer whose handler lacks SA_RESTART.
 // For each byte of input, the main thread checks that calls which wait still get EINTR, and writes a zero byte.
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -34,6 +35,9 @@ static void *make_calls(void *unused) {
     REQUIRE(getsockopt(stream, SOL_SOCKET, SO_SNDBUF, &value, &(socklen_t){sizeof value}) == 0);
     REQUIRE(fstat(file, &status) == 0 && getrusage(RUSAGE_SELF, &usage) == 0 && ioctl(file, FIONREAD, &value) == 0);
     REQUIRE((mapping = mmap(NULL, 4, PROT_READ, MAP_SHARED, file, 0)) != MAP_FAILED && munmap(mapping, 4) == 0);
+#ifndef STATIC
+    REQUIRE((mapping = dlopen("libm.so.6", RTLD_NOW)) && dlclose(mapping) == 0);
+#endif
     REQUIRE(flock(file, LOCK_EX) == 0 && flock(file, LOCK_UN) == 0);
     REQUIRE(fcntl(file, F_OFD_SETLKW, &(struct flock){.l_type = F_WRLCK}) == 0 && fcntl(file, F_OFD_SETLK, &(struct flock){.l_type = F_UNLCK}) == 0);
   }

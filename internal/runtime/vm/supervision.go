@@ -1,0 +1,87 @@
+package vm
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
+	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+)
+
+// A signal handler without SA_RESTART can make a notified call fail with EINTR. The guest library repeats the calls
+// that pass through it. The tracer supervises a process that lacks the library, or that has such a handler for a
+// recurring signal, which would sooner or later interrupt a call of the loader or an inline one.
+
+const (
+	// ProgramStartSyscall is the call for ServeProgramStart, and enables supervision if it is in Sandbox.NotifySyscalls.
+	// Each program sets its thread pointer with it once its libraries are loaded, and before it can have a signal handler.
+	ProgramStartSyscall = unix.SYS_ARCH_PRCTL
+
+	guestLibraryName = "libgang.so"
+	// guest/src/signal_handlers.c mirrors these two. With the mark as its third argument, ProgramStartSyscall announces such a handler.
+	supervisionMark  = 0x67616e67736967
+	recurringSignals = 1<<(unix.SIGALRM-1) | 1<<(unix.SIGVTALRM-1) | 1<<(unix.SIGPROF-1) | 1<<(unix.SIGUSR1-1) | 1<<(unix.SIGUSR2-1) |
+		1<<(unix.SIGIO-1) | 1<<(unix.SIGURG-1) | (1<<64 - 1<<33) // The last are the real-time signals that glibc does not use.
+)
+
+// lacksGuestLibrary returns false if the thread has exited.
+func lacksGuestLibrary(threadID int) bool {
+	mappings, err := procfs.ReadFile(threadID, "maps")
+	return err == nil && !strings.Contains(mappings, guestLibraryName)
+}
+
+// ServeProgramStart answers a call of ProgramStartSyscall.
+func (vm *VM) ServeProgramStart(call fileview.Call) {
+	if threadID, _, arguments := call.GetRequest(); arguments[2] == supervisionMark || lacksGuestLibrary(threadID) {
+		_ = vm.superviseProcess(threadID) // The thread was killed, or a debugger traces it.
+	}
+	call.RunNatively()
+}
+
+func (vm *VM) superviseProcess(threadID int) error {
+	return vm.attach(threadID, func() error { return vm.tracer.SuperviseProcess(threadID) })
+}
+
+// superviseRestoredProcesses does what ServeProgramStart did before the processes were saved.
+func (f *Frozen) superviseRestoredProcesses() error {
+	if !slices.Contains(f.vm.config.Sandbox.NotifySyscalls, ProgramStartSyscall) {
+		return nil
+	}
+	for _, p := range f.listLiveProcesses() {
+		hasHandler, err := p.hasInterruptingHandler()
+		if err != nil {
+			return err
+		}
+		if hasHandler || lacksGuestLibrary(p.pid) {
+			for _, thread := range p.threads {
+				thread.Supervise()
+			}
+		}
+	}
+	return nil
+}
+
+// hasInterruptingHandler reports whether the process has a handler without SA_RESTART for one of recurringSignals.
+func (p *process) hasInterruptingHandler() (bool, error) {
+	const flagsOffset, restartFlag = 8, 0x10000000
+	status, err := procfs.ReadStatus(p.pid)
+	if err != nil || status.CaughtSignals&recurringSignals == 0 {
+		return false, err
+	}
+	var batch ptrace.Batch
+	var actions []ptrace.Buffer
+	for signals := status.CaughtSignals & recurringSignals; signals != 0; signals &= signals - 1 {
+		action := batch.Allocate(signalActionSize)
+		batch.Add("get a signal action", unix.SYS_RT_SIGACTION, uint64(1+bits.TrailingZeros64(signals)), 0, action.Address, signalSetSize)
+		actions = append(actions, action)
+	}
+	err = p.run(&batch)
+	return slices.ContainsFunc(actions, func(action ptrace.Buffer) bool {
+		return binary.NativeEndian.Uint64(action.GetBytes()[flagsOffset:])&restartFlag == 0
+	}), err
+}
