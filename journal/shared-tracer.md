@@ -1,0 +1,58 @@
+# One tracer for freezes, corrections and signals
+
+## Problem
+
+Four bugs showed that results depended on the guest library. A static program got `EINTR` from `getsockopt`, a wrong offset after an append, `SIGBUS` in a private
+mapping, and stale results of `FIONREAD` and of locks from the end. Each fix needs either a seccomp notification or a stop at the end of a call. But a notification
+is interruptible until the agent has received it, so each new one widened the `EINTR` bug. And a thread has one tracer, while three parts already competed for it:
+the freeze, the translation of `stat`, and the watchdog.
+
+## EINTR
+
+| Option | Result |
+|---|---|
+| Force `SA_RESTART`, and let a stub in the guest produce `EINTR` for calls that wait | The stub cannot tell a restarted call from one that has not begun: both have the instruction pointer at `syscall`. Not built |
+| A stub that repeats a call after `EINTR` | The signal frame no longer has the call's number. Not built |
+| `SECCOMP_RET_TRAP` | A blocked `SIGSYS` kills the process. Not built |
+| Trace every process | Exact, but no debugger could attach to any rank, and LeakSanitizer traces its own process |
+| Trace from the watchdog, which hands threads over for a freeze | They run untraced during each handover, just when the signals of the pause arrive |
+| **Trace in the agent, only the processes that need it** | Chosen |
+
+A process is supervised if it lacks the library, or installs a handler without `SA_RESTART` for a signal that recurs. The agent learns of a new program at its
+`arch_prctl(ARCH_SET_FS)`: the libraries are mapped by then, and no handler exists that could interrupt this notification. `execve` has neither property. Handlers for
+`SIGINT`, `SIGHUP` or `SIGCHLD` do not count, because Python, UCX and dash install them, so nearly every rank would be traced.
+
+At a signal, the tracer changes `ERESTARTSYS` to `ERESTARTNOINTR` if the call would not wait. For descriptors it polls. For `flock` and `F_SETLKW` nothing shows whether the
+call had reached the kernel, so it injects the nonblocking form. A blocking `connect` keeps its `EINTR`, which Linux can also return.
+
+What went wrong on the way, or would have:
+
+- Linux queues even ignored signals for a traced thread, which interrupts `epoll_wait` and shortens writes. Such stops now continue the call as a freeze does. They must not
+  touch the signal mask: ptrace cannot set that of `ppoll`, and the signal would be queued again without end.
+- `PTRACE_DETACH` makes the kernel restart a call, but `PTRACE_CONT` from a system call stop does not. A supervised thread resumes through one more interrupt.
+- `PTRACE_SEIZE` deadlocked with `execve` in the first test. The kernel had attached threads that the tracer did not know yet, so nothing reaped them.
+- `sendfile` between two memory files fails with `EINTR` under plain Linux too. The test had assumed otherwise, and failed in its reference run.
+- The watchdog cannot attach to a supervised thread. It sends a signal that the thread ignores, at which it stops for as long as the agent is paused. `SIGSTOP` would reach
+  threads that block all signals, but one that outlived its tracer would stop the job for good.
+
+The tracer's thread waits in `wait4`, and a real-time signal wakes it for a request. With `SIGCHLD`, every event would wake the tracers of all VMs. The thread exits when it has no tracee.
+As a stress test, a build that supervised every process passed the reproducers about signals, timers, stops, `vfork` and `execve`.
+
+## The library's patches of write and lseek
+
+The patch of `lseek` is gone. `SEEK_END` sends a `GETATTR` with a handle, and the agent repeats the call only if the kernel's size differs from the answer.
+
+The patch of `write` was removed in 2e246d0 and put back in the next commit, as a fast path only. Two ranks on two hosts of a busy machine, µs for each call, in the two
+quieter of three alternating runs:
+
+| Build | Both append 100 B | They take turns, with a barrier |
+|---|---|---|
+| b55ae3e | 158, 164 | 435, 614 |
+| Patch, tracer for the rest | 195, 148 | 573, 451 |
+| Tracer only | 228, 239 | 704, 746 |
+
+## Variables with the names of functions
+
+A preloaded `times` hid a library's variable `times`, and the program crashed. The library now exports such short names only under glibc's symbol version, which a reference to a
+program's own symbol lacks. It does not do that for all names, because `dlsym` then misses them, and another preloaded library would bypass the CPU clocks. In the other direction,
+a program's variable `access` captured the library's own calls, so its first constructor rebinds those.
