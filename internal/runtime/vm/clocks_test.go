@@ -15,7 +15,7 @@ func TestMonotonicClockDoesNotGoBackInInterruptedReading(t *testing.T) {
 			r.waitForStep()
 			r.restart()
 			for range 4 {
-				r.supervise()
+				r.superviseAndFreeze()
 				r.releaseStep()
 				r.waitForStep()
 				r.restart()

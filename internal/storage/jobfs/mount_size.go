@@ -37,13 +37,38 @@ func (m *Mount) getAttributes(request fusedev.Request, message []byte) {
 	}
 	m.fetchAttributes(request, request.NodeId, func(attributes *jobfspb.Attributes) {
 		reply := func() { fusedev.Reply(request, &fuse.AttrOut{Attr: m.convertAttributes(attributes)}) }
-		call := request.ReadSystemCall()
-		if call.Number != unix.SYS_LSEEK || uint32(call.Arguments[2]) != unix.SEEK_END || call.HasCachedSize(attributes.GetSize()) {
+		if m.isSizeVerified(attributes) {
 			reply()
 			return
 		}
-		go m.config.Guest.CorrectSeek(int(request.Pid), call.GetDescriptor(), int64(attributes.GetSize()+call.Arguments[1]), reply)
+		switch call := request.ReadSystemCall(); {
+		case call.Number == unix.SYS_LSEEK && call.HasCachedSize(attributes.GetSize()):
+			m.markSizeVerified(attributes)
+			reply()
+		case call.Number == unix.SYS_LSEEK && uint32(call.Arguments[2]) == unix.SEEK_END:
+			go m.config.Guest.CorrectSeek(int(request.Pid), call.GetDescriptor(), int64(attributes.GetSize()+call.Arguments[1]), reply)
+		default:
+			reply()
+		}
 	})
+}
+
+// sizeVersion changes whenever a file's size does.
+type sizeVersion struct{ size, version uint64 }
+
+func (m *Mount) isSizeVerified(attributes *jobfspb.Attributes) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	file := m.openFiles[attributes.GetInode()]
+	return file != nil && file.verifiedSize != nil && *file.verifiedSize == sizeVersion{attributes.Size, attributes.Version}
+}
+
+func (m *Mount) markSizeVerified(attributes *jobfspb.Attributes) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if file := m.openFiles[attributes.GetInode()]; file != nil {
+		file.verifiedSize = &sizeVersion{attributes.Size, attributes.Version}
+	}
 }
 
 // seekDataOrHole answers LSEEK, for a file that has no holes.
