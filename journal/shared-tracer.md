@@ -32,6 +32,8 @@ What went wrong on the way, or would have:
 - `PTRACE_DETACH` makes the kernel restart a call, but `PTRACE_CONT` from a system call stop does not. A supervised thread resumes through one more interrupt.
 - `PTRACE_SEIZE` deadlocked with `execve` in the first test. The kernel had attached threads that the tracer did not know yet, so nothing reaped them.
 - `sendfile` between two memory files fails with `EINTR` under plain Linux too. The test had assumed otherwise, and failed in its reference run.
+- Each stop sends the agent a `SIGCHLD`, and one run in about forty then restarted with "not pollable". The seccomp listener's `poll` takes its lock interruptibly and reports
+  `POLLERR` if that fails, which Go's poller treats as an error of the descriptor. Any signal could have caused that before. The poller now watches an epoll instance around the listener.
 - The watchdog cannot attach to a supervised thread. It sends a signal that the thread ignores, at which it stops for as long as the agent is paused. `SIGSTOP` would reach
   threads that block all signals, but one that outlived its tracer would stop the job for good.
 

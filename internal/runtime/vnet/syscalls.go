@@ -50,9 +50,17 @@ func (e *Endpoint) Serve(listener *os.File) {
 }
 
 // serveNotifications closes listener.
+//
+// A listener reports POLLERR whenever the polling thread has a pending signal and another holds its lock. The runtime's
+// poller would take that for a failure, so it watches an epoll instance with the listener, which only reports POLLIN.
 func serveNotifications(ctx context.Context, listener int, dispatch func(*notification, *sync.WaitGroup)) error {
-	err := unix.SetNonblock(listener, true)
-	file := os.NewFile(uintptr(listener), "seccomp-listener")
+	defer closeDescriptors(listener)
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("create an epoll instance: %w", err)
+	}
+	err = errors.Join(unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, listener, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	file := os.NewFile(uintptr(epoll), "epoll of the seccomp listener")
 	defer file.Close()
 	raw, rawError := file.SyscallConn()
 	if err := errors.Join(err, rawError); err != nil {
@@ -64,7 +72,9 @@ func serveNotifications(ctx context.Context, listener int, dispatch func(*notifi
 	return raw.Read(func(uintptr) bool {
 		for ctx.Err() == nil {
 			// The receiving ioctl ignores O_NONBLOCK.
-			if events := pollDescriptor(listener, unix.POLLIN, 0); events&unix.POLLIN == 0 {
+			if events := pollDescriptor(listener, unix.POLLIN, 0); events == unix.POLLERR {
+				continue
+			} else if events&unix.POLLIN == 0 {
 				return events&unix.POLLHUP != 0
 			}
 			if n, err := receiveNotification(listener); err == nil {

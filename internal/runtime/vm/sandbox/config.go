@@ -82,8 +82,8 @@ type Config struct {
 	NotifiesFlagChanges bool
 	// NotifiesExclusiveLocks also sends it the calls of flock with LOCK_EX that bypass the guest library.
 	NotifiesExclusiveLocks bool
-	// NotifiesCachedFileCalls also sends it shared file mappings, pwritev2 with a flag for appends, and the
-	// calls of sendfile, splice and copy_file_range that the guest library has not marked.
+	// NotifiesCachedFileCalls also sends it file mappings and, unless the guest library has marked them, pwritev2 with a
+	// flag for appends, sendfile, splice, copy_file_range, FIONREAD and the lock commands of fcntl.
 	NotifiesCachedFileCalls bool
 	// AwaitsStreams lets other processes outlive a successful main process until ReportStreamsClosed,
 	// as under mpirun. OrphanTimeout, unless it is 0, bounds that wait if the main process is gone.
