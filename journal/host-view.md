@@ -20,6 +20,7 @@ Each entry of the host's `/` is cloned recursively and made read-only, onto a tm
   on a rename. Nothing prevents that, and a detached mount cannot be attached again, so each freeze and the exit check the mount table and restart the job. My first version did the same for
   roots that are files. A `latest.nc` that is replaced more often than the checkpoint interval would then never let the job advance, so files are mounted again from a spare mount.
 - **Temporary directories** show the entries that hold a root or a path that the command line or environment names. Showing only those with roots would have broken `gang run /tmp/build/model`.
+  At first every variable counted. That made an existing `SCRATCH=/tmp/ada` read-only, so now only search paths do.
 
 ## The home directory
 
@@ -32,6 +33,10 @@ It must be readable and live, writable anywhere that it was, saved, and fast for
 | Copy on demand, by seccomp | A notification for every open for writing, in every job. Batch jobs have no listener |
 | One overlay for all of it | It copies a file when it is opened for writing, and Fortran opens its input read-write by default: every rank would copy the forcing data into its memory. `EROFS` makes it fall back to reading |
 | **An overlay, with read-only mounts of the directories without a leading dot** | Chosen. Data is exactly live. A write below such a directory now needs `--write`, and then reaches its true path |
+
+That last point breaks `mkdir -p ~/logs; echo >~/logs/today` on a host that has `~/logs`, which used to land in `gang-home`. Leaving small directories in the overlay would repair it, but would turn a loud failure into
+silent stale reads of data, by the copy at a read-write open and by pinned lookups. I looked for a way to refuse only the copy of a file: Landlock on the overlay's creator does not work, because the kernel judges the work directory by the
+upper layer's mount (reasoned, not run). The cure is a file system that copies at the first write.
 
 What the overlay needed:
 

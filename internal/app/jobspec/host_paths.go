@@ -19,17 +19,22 @@ const maxPathCount = 256
 // providedPaths matches what every host has, and what no job sees of the host.
 var providedPaths = regexp.MustCompile(`^/((usr|lib[^/]*|bin|sbin|etc|proc|sys|dev)(/|$)|(tmp|var/tmp)?$)`)
 
+// temporaryEntry matches the entry of a temporary directory at the start of a path.
+var temporaryEntry = regexp.MustCompile(`^(/var)?/tmp/[^/]+`)
+
 // hostPaths collects the existing paths that a submission names. A job sees the host's files without them. They
 // select the parts of the temporary directories that it sees too, and what a host must have to continue it.
 type hostPaths struct {
 	inputDirectory string
 	used, named    map[string]bool
+	// values are the paths in variables other than search paths. Such a variable may name a scratch directory.
+	values map[string]bool
 	// entries holds the targets of the links, and "" for the directories, that a host may lack on the way to a path.
 	entries map[string]string
 }
 
 func newHostPaths(inputDirectory string) *hostPaths {
-	return &hostPaths{inputDirectory: inputDirectory, used: map[string]bool{}, named: map[string]bool{}, entries: map[string]string{}}
+	return &hostPaths{inputDirectory: inputDirectory, used: map[string]bool{}, named: map[string]bool{}, values: map[string]bool{}, entries: map[string]string{}}
 }
 
 // resolve returns the absolute path without the links outside the input directory, and what it passes on the way.
@@ -55,7 +60,7 @@ func (h *hostPaths) isHostPath(path string) bool {
 	return path != "" && !providedPaths.MatchString(path) && !pathname.IsWithin(path, h.inputDirectory)
 }
 
-// add puts the absolute path into set, which is used or named.
+// add puts the absolute path into set, which is used, named or values.
 func (h *hostPaths) add(set map[string]bool, path string) {
 	resolved, entries := h.resolve(path)
 	if pathname.IsWithin(resolved, h.inputDirectory) {
@@ -83,12 +88,14 @@ func (h *hostPaths) addReachable(path string) string {
 // addEnvironment adds the absolute paths in the values of variables.
 func (h *hostPaths) addEnvironment(variables environment) {
 	for name, value := range variables {
-		set := h.named
-		switch name {
-		case "LD_PRELOAD":
+		set := h.values
+		switch {
+		case name == "LD_PRELOAD":
 			set, value = h.used, strings.ReplaceAll(value, " ", ":")
-		case "LD_LIBRARY_PATH", "PYTHONPATH":
+		case name == "LD_LIBRARY_PATH" || name == "PYTHONPATH":
 			set = h.used
+		case strings.HasSuffix(name, "PATH"):
+			set = h.named
 		}
 		for _, path := range filepath.SplitList(value) {
 			if filepath.IsAbs(path) {
@@ -135,6 +142,18 @@ func (h *hostPaths) addMounts(spec *gangpb.JobSpec, directory string, names []st
 
 // completeSpec sets the fields of spec that hold the collected paths.
 func (h *hostPaths) completeSpec(spec *gangpb.JobSpec) {
+	// A value does not make an entry of a temporary directory visible, which would take it from the job's own files.
+	isVisible := map[string]bool{"": true, temporaryEntry.FindString(h.inputDirectory): true, temporaryEntry.FindString(spec.HomeDirectory): true}
+	for _, set := range []map[string]bool{h.used, h.named} {
+		for path := range set {
+			isVisible[temporaryEntry.FindString(path)] = true
+		}
+	}
+	for path := range h.values {
+		if isVisible[temporaryEntry.FindString(path)] {
+			h.named[path] = true
+		}
+	}
 	maps.DeleteFunc(h.named, func(path string, _ bool) bool { return h.used[path] })
 	spec.UsedPaths, spec.NamedPaths = shortenPathList(h.used), shortenPathList(h.named)
 	for _, path := range slices.Sorted(maps.Keys(h.entries)) {

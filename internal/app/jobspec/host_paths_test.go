@@ -1,8 +1,10 @@
 package jobspec
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +26,22 @@ func formatHostPaths(spec *gangpb.JobSpec) string {
 		words = append(words, entry.Path+"->"+entry.SymlinkTarget)
 	}
 	return strings.Join(words, " ")
+}
+
+func TestOnlyASearchPathShowsAnEntryOfATemporaryDirectory(t *testing.T) {
+	directory, err := os.MkdirTemp("/tmp", "scratch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.Remove(directory)
+	for name, expected := range map[string][]string{"SCRATCH": nil, "MODULEPATH": {directory}} {
+		job := config.NewJob()
+		job.Programs = []config.Program{{Command: []string{"/bin/sh"}}}
+		spec, err := Submitter{WorkingDirectory: t.TempDir(), Environment: []string{name + "=" + directory}}.BuildMPISpec(job)
+		if err != nil || !slices.Equal(spec.NamedPaths, expected) {
+			t.Errorf("with %s, the named paths are %q and the error is %v, expected %q", name, spec.GetNamedPaths(), err, expected)
+		}
+	}
 }
 
 func TestSpecListsThePathsThatTheSubmissionNames(t *testing.T) {
