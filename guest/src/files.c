@@ -150,6 +150,7 @@ static const struct replacement {
     {"__xstat", "GLIBC_2.2.5", replace_xstat},   {"__lxstat", "GLIBC_2.2.5", replace_lxstat},
     {"__fxstat", "GLIBC_2.2.5", replace_fxstat}, {"__fxstatat", "GLIBC_2.4", replace_fxstatat},
     {"write", "GLIBC_2.2.5", replace_write},     {"writev", "GLIBC_2.2.5", replace_writev},
+    {"clone", "GLIBC_2.2.5", replace_clone},
 };
 
 // Functions are aligned to 16 bytes, so the jump fits into any of them, and into one page.

@@ -126,6 +126,9 @@ long call_with_current_size(long number, const long arguments[6], bool is_cancel
 void record_file_mapping(void *address);
 
 // Returns a number that changes at each restore.
+// Replaces the code of glibc's clone, which posix_spawn, system and popen call.
+int replace_clone(int (*function)(void *), void *stack, int flags, void *argument, void *parent_tid, void *tls, void *child_tid);
+
 uint64_t get_restore_generation(void);
 // Takes the result of get_restore_generation, the kernel's numbers of a file, and the arguments of fstatat that found it.
 void record_examined_file(uint64_t generation, uint64_t device, uint64_t inode, int directory, const char *path, int flags);

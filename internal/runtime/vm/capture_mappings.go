@@ -71,6 +71,9 @@ func listAnonymousExtents(mappings []procfs.Mapping) (extents []sparse.Extent) {
 }
 
 func (p *capturedProcess) readAddressSpace(stat proctree.Stat) error {
+	if p.saved.SharesMemory {
+		return nil
+	}
 	read := procfs.ReadMappings
 	if len(p.threads) == 0 {
 		read = procfs.ReadMappingsWithFlags // A running process waits for nothing, and its layout changes.

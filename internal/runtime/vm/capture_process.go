@@ -23,17 +23,20 @@ const (
 	aioRingPath                = "/[aio] (deleted)"
 )
 
-// checkResourceSharing verifies that a process is what fork and pthread_create make.
+// checkResourceSharing verifies that a process is what fork, vfork and pthread_create make.
 func (c *capture) checkResourceSharing(p *capturedProcess) error {
 	for _, other := range c.processes {
 		if other == p {
 			break
 		}
 		for _, resource := range []int{resourceAddressSpace, resourceDescriptorTable, resourceFileSystem} {
+			if resource == resourceAddressSpace && p.memoryOwner == other.getMemoryOwner() {
+				continue
+			}
 			if order, err := compareResources(resource, p.pid, other.pid, 0, 0); err != nil {
 				return err
 			} else if order == 0 {
-				return newTransientError("processes %d and %d, which share memory, descriptors or a working directory, as after vfork", other.saved.Pid, p.saved.Pid)
+				return newTransientError("processes %d and %d, which share memory, descriptors or a working directory", other.saved.Pid, p.saved.Pid)
 			}
 		}
 	}
@@ -107,7 +110,9 @@ func (c *capture) captureAttributes(p *capturedProcess) error {
 	}
 	saved := p.saved
 	saved.SignalActions, saved.ResourceLimits = actions.GetBytes(), splitRecords(limits.GetBytes(), resourceLimitSize)
-	saved.MemoryLayout[heapEndIndex] = heapEnd.Result
+	if !saved.SharesMemory {
+		saved.MemoryLayout[heapEndIndex] = heapEnd.Result
+	}
 	saved.IsSubreaper, saved.IsDumpable = subreaper.GetWord(0) != 0, dumpable.Result == 1
 	saved.HugePageMode, saved.PermittedRegisterFeatures = hugePageMode.Result, features.GetWord(0)
 	saved.CpuTime, saved.ChildrenCpuTime = c.computeCPUTime(saved.Pid, usage), c.computeCPUTime(saved.Pid, childrenUsage)

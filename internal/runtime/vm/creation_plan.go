@@ -101,5 +101,5 @@ func validateProcessTree(processes []*vmpb.Process) error {
 			return newTransientError("process %d, whose parent %d has adopted it from the unrelated session %d", saved.Pid, saved.ParentPid, saved.SessionId)
 		}
 	}
-	return nil
+	return plan.validateSharedMemory()
 }

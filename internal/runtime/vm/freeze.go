@@ -70,6 +70,7 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 	if f.vforkPID != 0 {
 		return &Frozen{vm: vm, tracer: tracer, incomplete: f}, nil
 	}
+	findMemoryOwners(f.processes)
 	frozen := &Frozen{vm: vm, tracer: tracer, processes: f.processes}
 	if !vm.replacements.isEmpty() {
 		if err := frozen.explainFailure("freeze", tracer.Do(frozen.installQueuedReplacements)); err != nil {
@@ -134,10 +135,7 @@ func (f *freezer) newVforkError() error {
 func isInVfork(tid int) bool {
 	stat, _ := proctree.ReadStat(tid)
 	children, _ := procfs.ReadFile(tid, fmt.Sprintf("task/%d/children", tid))
-	return stat.State == 'D' && slices.ContainsFunc(proctree.ParseIDs(children), func(child int) bool {
-		order, err := compareResources(resourceAddressSpace, tid, child, 0, 0)
-		return err == nil && order == 0
-	})
+	return stat.State == 'D' && slices.ContainsFunc(proctree.ParseIDs(children), func(child int) bool { return isSameAddressSpace(tid, child) })
 }
 
 // hasMainProcessExited reads the status twice, because one reading can show a leader that execve replaces.

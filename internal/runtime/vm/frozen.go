@@ -35,6 +35,8 @@ type process struct {
 	threads     []*ptrace.Thread // the leader is first; empty for a zombie
 	vdso        ptrace.VDSO
 	hasWorkArea bool
+	// memoryOwner is the ancestor in whose address space the process runs, or nil.
+	memoryOwner *process
 	descriptors []descriptor
 	// hasPendingContinue says that SIGCONT was pending. The SIGSTOP that ends an injection discards it.
 	hasPendingContinue bool
@@ -45,7 +47,7 @@ func (p *process) getGuestPID() int32 { return int32(p.status.GuestTID) }
 func (p *process) isZombie() bool { return len(p.threads) == 0 }
 
 func (p *process) mapWorkArea() error {
-	if p.hasWorkArea {
+	if p = p.getMemoryOwner(); p.hasWorkArea {
 		return nil
 	}
 	err := p.threads[0].MapWorkArea(p.vdso)
@@ -150,7 +152,7 @@ func (f *Frozen) resumeLocked() error {
 			}
 		}
 		for _, p := range processes {
-			if p.hasPendingContinue && p.hasWorkArea && p.threads[0].IsStopped() {
+			if p.hasPendingContinue && p.getMemoryOwner().hasWorkArea && p.threads[0].IsStopped() {
 				_ = unix.Kill(p.pid, unix.SIGCONT) // It fails only if the process was killed.
 			}
 			for _, thread := range p.threads {

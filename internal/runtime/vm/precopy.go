@@ -149,7 +149,9 @@ func (c *capture) addRunningProcess(ctx context.Context, pid int, parentPID, par
 	}
 	children, _ := procfs.ListChildren(pid)
 	for _, child := range children {
-		_ = c.addRunningProcess(ctx, child, p.saved.Pid, sessionID)
+		if !isSameAddressSpace(pid, child) {
+			_ = c.addRunningProcess(ctx, child, p.saved.Pid, sessionID)
+		}
 	}
 	return nil
 }

@@ -66,6 +66,8 @@ type restorer struct {
 	restorerDescriptors
 	// memberIndex is the member whose CPUs and memory limit the restorer has. The init has those of member 0.
 	memberIndex int
+	// hasClocksAndThreads says that restoreClocksAndThreads has run since the start of the last Load.
+	hasClocksAndThreads bool
 }
 
 // PrepareRestore starts a sandbox with a restorer for the main process. ctx bounds only this call.
@@ -228,7 +230,7 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 	if err := r.updateProcessTree(ctx, image, changed); err != nil {
 		return err
 	}
-	for _, p := range r.listLiveRestorers() {
+	for _, p := range r.listMemoryOwners() {
 		if err := r.loadAddressSpace(ctx, p, image, changed); err != nil {
 			return fmt.Errorf("restore the memory of process %d: %w", p.saved.Pid, err)
 		}
@@ -236,7 +238,10 @@ func (r *Restoration) loadProcesses(ctx context.Context, image sparse.Reader, ch
 	if r.state.IsPrecopy {
 		return nil
 	}
-	for _, p := range r.listLiveRestorers() {
+	for _, p := range r.restorers {
+		p.vdso = p.getMemoryOwner().vdso
+	}
+	for _, p := range r.listMemoryOwners() {
 		if err := r.startTracking(p); err != nil {
 			return fmt.Errorf("track the memory of process %d: %w", p.saved.Pid, err)
 		}

@@ -66,13 +66,15 @@ func (r *Restoration) finishProcesses(files map[FileID]*os.File) error {
 	return r.files.armTimers()
 }
 
-// restoreClocksAndThreads does nothing for a process whose threads Load has needed.
+// restoreClocksAndThreads does nothing if Load has needed it. A process that shares its parent's memory inherits the clocks.
 func (r *Restoration) restoreClocksAndThreads(p *restorer) error {
-	if len(p.threads) > 1 {
+	if p.hasClocksAndThreads {
 		return nil
 	}
-	if err := r.restoreClocks(p); err != nil {
-		return fmt.Errorf("restore the clocks: %w", err)
+	if p.hasClocksAndThreads = true; !p.saved.SharesMemory {
+		if err := r.restoreClocks(p); err != nil {
+			return fmt.Errorf("restore the clocks: %w", err)
+		}
 	}
 	return r.createThreads(p)
 }

@@ -32,7 +32,10 @@ func addClone(batch *ptrace.Batch, tid int32, flags uint64) {
 // fork creates a restorer for saved as a child of creator or, with CLONE_PARENT in flags, as its sibling.
 func (r *Restoration) fork(creator *restorer, saved *vmpb.Process, flags uint64) (*restorer, error) {
 	threadIndex := max(slices.IndexFunc(creator.saved.Threads, func(thread *vmpb.Thread) bool { return thread.Tid == saved.ParentTid }), 0)
-	if threadIndex > 0 {
+	if saved.SharesMemory {
+		flags |= unix.CLONE_VM
+	}
+	if threadIndex > 0 || saved.SharesMemory { // A process whose memory another one uses cannot change its time namespace.
 		if err := r.restoreClocksAndThreads(creator); err != nil {
 			return nil, err
 		}
@@ -53,7 +56,9 @@ func (r *Restoration) fork(creator *restorer, saved *vmpb.Process, flags uint64)
 		},
 		saved: saved, kernelMappings: maps.Clone(creator.kernelMappings), restorerDescriptors: creator.restorerDescriptors,
 	}
-	if creator.templates != nil {
+	if saved.SharesMemory {
+		child.memoryOwner, child.hasWorkArea = creator.process, false
+	} else if creator.templates != nil {
 		child.templates, child.held = creator.templates, creator.held
 	}
 	child.memberIndex = creator.memberIndex
@@ -168,7 +173,7 @@ func (b *treeBuilder) createRestorer(ctx context.Context, creator *restorer, sav
 	if err = b.attachRestorer(p); err == nil && saved.SessionId == saved.Pid && !b.creation.hasLeftSession(saved) {
 		err = p.startSession()
 	}
-	if b.byPID[saved.Pid] = p; err != nil || b.plan != nil || b.restorers[0].loaded == nil {
+	if b.byPID[saved.Pid] = p; err != nil || b.plan != nil || b.restorers[0].loaded == nil || saved.SharesMemory {
 		return err
 	}
 	// The copy of an earlier load would keep each page that the creator replaces.
@@ -243,7 +248,7 @@ func (r *Restoration) updateReusableRestorers(creation *creationPlan) map[int32]
 		saved := pending[0]
 		p := previous[saved.Pid]
 		if len(kept) == 0 || p != nil && p.saved.ParentPid == saved.ParentPid && p.saved.SessionId == saved.SessionId &&
-			p.saved.GetMemberIndex() == saved.GetMemberIndex() && saved.ParentTid == 0 && !creation.hasLeftSession(saved) &&
+			p.saved.GetMemberIndex() == saved.GetMemberIndex() && saved.ParentTid == 0 && !p.saved.SharesMemory && !saved.SharesMemory && !creation.hasLeftSession(saved) &&
 			(saved.ParentPid == guestInitPID || kept[saved.ParentPid] != nil) {
 			p.saved, kept[saved.Pid] = saved, p
 			pending = append(pending, creation.tree[saved.Pid]...)
@@ -263,7 +268,7 @@ func (r *Restoration) removeThreads() error {
 				return fmt.Errorf("end thread %d: %w", thread.TID, err)
 			}
 		}
-		p.threads = p.threads[:1]
+		p.threads, p.hasClocksAndThreads = p.threads[:1], false
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 const stepCount = 6
 
 // steppedGuests change their state at each step, and print what they observe of it.
-var steppedGuests = []string{"memory.c", "threads.c", "descriptors.c", "sockets.c", "files.c", "signals.c", "processes.c", "mapping_state.c", "attributes.c", "resizing.c"}
+var steppedGuests = []string{"memory.c", "threads.c", "descriptors.c", "sockets.c", "files.c", "signals.c", "processes.c", "mapping_state.c", "attributes.c", "resizing.c", "shared_address_space.c"}
 
 // runSteps returns the output of a guest to which disturb is applied at each step. disturb may
 // call advance once, to let the guest run to its next step.

@@ -204,17 +204,18 @@ func (f *Frozen) captureSnapshot(ctx context.Context, options memory.Options) (*
 	// The three parts are independent, and each can be the longest.
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.capturePages(ctx, options) })
-	flagged := make([][]procfs.Mapping, len(c.processes))
+	owners := c.listMemoryOwners()
+	flagged := make([][]procfs.Mapping, len(owners))
 	group.Go(func() (err error) {
 		for index := 0; index < len(flagged) && err == nil; index++ {
-			flagged[index], err = f.vm.readMappingFlags(c.processes[index])
+			flagged[index], err = f.vm.readMappingFlags(owners[index])
 		}
 		return err
 	})
 	group.Go(func() error { return f.tracer.Do(func() error { return c.captureKernelState(ctx, f) }) })
 	err = group.Wait()
 	for index := 0; index < len(flagged) && err == nil; index++ {
-		err = c.processes[index].addMappingFlags(flagged[index])
+		err = owners[index].addMappingFlags(flagged[index])
 	}
 	if err == nil {
 		err = validateState(c.snapshot.state)
@@ -244,6 +245,8 @@ func (c *capture) addFrozenProcesses(f *Frozen) error {
 		if err := c.checkResourceSharing(p); err != nil {
 			return err
 		}
+	}
+	for _, p := range c.listMemoryOwners() {
 		if err := p.mapWorkArea(); err != nil {
 			return err
 		}
@@ -264,7 +267,7 @@ func (c *capture) addProcess(p *process) error {
 	}
 	saved := &vmpb.Process{
 		Pid: p.getGuestPID(), ParentPid: p.parentPID, SessionId: int32(p.status.GuestSessionID), GroupId: int32(p.status.GuestGroupID),
-		IsZombie: p.status.IsZombie, Umask: p.status.Umask,
+		IsZombie: p.status.IsZombie, Umask: p.status.Umask, SharesMemory: p.memoryOwner != nil,
 	}
 	if saved.IsZombie {
 		saved.WaitStatus = int32(stat.WaitStatus)
@@ -289,7 +292,7 @@ func (c *capture) capturePages(ctx context.Context, options memory.Options) erro
 	if err := c.findSharing(ctx); err != nil {
 		return err
 	}
-	for _, p := range c.processes {
+	for _, p := range c.listMemoryOwners() {
 		options.Sharing = p.sharing
 		pages, err := p.tracker.Capture(ctx, listTrackedMappings(p.mappings), options)
 		if err != nil {
@@ -320,10 +323,12 @@ func (c *capture) captureKernelState(ctx context.Context, f *Frozen) error {
 	if err := captureDescriptors(ctx, c, f.unixSockets); err != nil {
 		return err
 	}
-	for _, p := range c.processes {
+	for _, p := range c.listMemoryOwners() {
 		if err := c.captureAddressSpace(ctx, p); err != nil {
 			return err
 		}
+	}
+	for _, p := range c.processes {
 		if err := c.captureProcess(ctx, p); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func validateState(state *vmpb.State) error {
 		if isListed[p.Pid] = true; p.IsZombie {
 			continue
 		}
-		check(p.Region >= firstProcessRegion && p.Region < firstFileRegion, "region %d is out of range", int64(p.Region))
+		check(p.SharesMemory && p.ParentPid != guestInitPID || p.Region >= firstProcessRegion && p.Region < firstFileRegion, "region %d is out of range", int64(p.Region))
 		check(state.IsPrecopy || isProcessComplete(p), "process %d is incomplete", int64(p.Pid))
 		for _, borrowed := range p.BorrowedPages {
 			check(borrowed.Region >= firstProcessRegion && borrowed.Region < firstFileRegion && borrowed.Region != p.Region,
@@ -71,7 +71,7 @@ func isProcessComplete(p *vmpb.Process) bool {
 			return false
 		}
 	}
-	return len(p.Threads) > 0 && p.Executable != nil && p.WorkingDirectory != nil &&
+	return len(p.Threads) > 0 && (p.Executable != nil || p.SharesMemory) && p.WorkingDirectory != nil &&
 		len(p.SignalActions) == signalCount*signalActionSize && haveSize(p.PendingSignals, ptrace.SignalInfoSize) &&
 		haveSize(p.IntervalTimers, timerSettingSize) && haveSize(p.ResourceLimits, resourceLimitSize)
 }

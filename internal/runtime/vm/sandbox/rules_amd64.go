@@ -111,6 +111,9 @@ var restorableRules = []rule{
 	// Intel's OpenMP runtime expects EFAULT for a null mask.
 	ignore(unix.SYS_SCHED_SETAFFINITY, condition{2, bpf.JumpNotEqual, 0}),
 
+	// glibc then falls back to clone, where the guest library can remove CLONE_VFORK. The init and restorers
+	// pass an earlier version of struct clone_args.
+	deny(unix.SYS_CLONE3, unix.ENOSYS, condition{1, bpf.JumpEqual, unix.CLONE_ARGS_SIZE_VER2}),
 	deny(unix.SYS_MQ_OPEN, unix.ENOSYS),
 	deny(unix.SYS_LANDLOCK_CREATE_RULESET, unix.ENOSYS),
 	deny(unix.SYS_PKEY_ALLOC, unix.ENOSPC),

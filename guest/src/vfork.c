@@ -1,0 +1,75 @@
+// Replaces the kernel's CLONE_VFORK, in which a parent cannot be stopped, and so cannot be saved.
+//
+// The child gets CLONE_CHILD_CLEARTID instead. The kernel then clears a futex when the child calls execve or
+// exits, which is when it would have released the parent. As in vfork, no handler runs in the parent until then.
+#include <linux/futex.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/syscall.h>
+
+#include "kernel_amd64.h"
+#include "library.h"
+#include "vfork.h"
+
+enum { SIGNAL_COUNT = 64 };
+
+__thread _Alignas(16) char vfork_area[VFORK_AREA_BYTES];
+
+// clone, which returns a negated errno. It is in vfork_amd64.S.
+long start_child(int (*function)(void *), void *stack, long flags, void *argument, void *parent_tid, void *tls, void *child_tid);
+
+static uint64_t set_signal_mask(uint64_t mask) {
+  uint64_t previous = 0;
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, (long)&mask, (long)&previous, sizeof mask, 0, 0);
+  return previous;
+}
+
+static uint64_t list_caught_signals(void) {
+  uint64_t caught = 0;
+  for (int number = 1; number <= SIGNAL_COUNT; number++) {
+    struct { void (*handler)(int); long rest[3]; } action = {0};
+    call_kernel(SYS_rt_sigaction, number, 0, (long)&action, sizeof caught, 0, 0);
+    if (action.handler != SIG_DFL && action.handler != SIG_IGN) caught |= 1ul << (number - 1);
+  }
+  return caught;
+}
+
+// Begins and ends with all signals blocked. If the child is slow, the signals that would kill the parent are unblocked.
+// It leaves errno alone, which the child shares.
+void wait_for_release(const volatile uint32_t *is_running, uint64_t previous_mask) {
+  if (*is_running) call_kernel(SYS_futex, (long)is_running, FUTEX_WAIT, 1, (long)&(struct timespec){.tv_nsec = 100000000}, 0, 0);
+  if (!*is_running) return;
+  set_signal_mask(previous_mask | list_caught_signals());
+  while (*is_running) call_kernel(SYS_futex, (long)is_running, FUTEX_WAIT, 1, 0, 0, 0);
+  set_signal_mask(~0ul);
+}
+
+// The end of vfork, in the parent and in the child.
+int finish_vfork(long result, uint64_t previous_mask) {
+  set_signal_mask(previous_mask);
+  return convert_to_errno(result);
+}
+
+struct child_start {
+  int (*function)(void *);
+  void *argument;
+  uint64_t signal_mask;
+};
+
+static int run_child(void *argument) {
+  const struct child_start *start = argument;
+  set_signal_mask(start->signal_mask);
+  return start->function(start->argument);
+}
+
+int replace_clone(int (*function)(void *), void *stack, int flags, void *argument, void *parent_tid, void *tls, void *child_tid) {
+  if (!function || !stack) return convert_to_errno(-EINVAL);
+  if ((flags & (CLONE_VM | CLONE_VFORK | CLONE_THREAD | CLONE_CHILD_CLEARTID | CLONE_CHILD_SETTID)) != (CLONE_VM | CLONE_VFORK)) {
+    return convert_to_errno(start_child(function, stack, (unsigned)flags, argument, parent_tid, tls, child_tid));
+  }
+  volatile uint32_t is_running = 1;
+  struct child_start start = {function, argument, set_signal_mask(~0ul)};
+  long result = start_child(run_child, stack, ((unsigned)flags & ~CLONE_VFORK) | CLONE_CHILD_CLEARTID, &start, parent_tid, tls, (void *)&is_running);
+  if (result > 0) wait_for_release(&is_running, start.signal_mask);
+  return finish_vfork(result, start.signal_mask);
+}
