@@ -37,6 +37,7 @@ type tree struct {
 
 // sources holds what the new root directory needs from the host's.
 type sources struct {
+	opener                sourceOpener
 	config                *Config
 	hostMounts            []procfs.Mount
 	hiddenPaths           []hiddenPath
@@ -99,6 +100,7 @@ func readOwnMounts() ([]procfs.Mount, error) {
 
 // openOwnMounts opens Config.Mounts.
 func (s *sources) openOwnMounts() (trees []tree, err error) {
+	defer s.opener.close()
 	for _, mount := range s.config.Mounts {
 		isOwn := isWithinAny(mount.Source, s.config.HiddenPaths)
 		cloned, err := s.openMount(mount, func(hidden hiddenPath) bool { return isOwn || hidden.isMountable })
@@ -118,7 +120,7 @@ func (s *sources) openHostPath(path string) (tree, error) {
 // openMount clones mount.Source, which must lie outside the hidden paths that isAllowed rejects.
 func (s *sources) openMount(mount Mount, isAllowed func(hiddenPath) bool) (tree, error) {
 	// The checks apply to an open descriptor, so that replacing a symlink cannot bypass them.
-	descriptor, err := openMountSource(mount)
+	descriptor, err := s.opener.openSource(mount)
 	if err != nil {
 		return tree{}, fmt.Errorf("open mount source %s: %w", filepath.Join(mount.Source, mount.Subpath), err)
 	}
@@ -148,15 +150,6 @@ func (s *sources) openMount(mount Mount, isAllowed func(hiddenPath) bool) (tree,
 	}
 	cloned.hiddenPaths = hiddenPaths
 	return cloned, nil
-}
-
-func openMountSource(mount Mount) (descriptor int, err error) {
-	source, err := unix.Open(mount.Source, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil || mount.Subpath == "" {
-		return source, err
-	}
-	defer unix.Close(source)
-	return unix.Openat2(source, mount.Subpath, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
 }
 
 func formatDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
