@@ -64,6 +64,12 @@ On NFS the transfer checked a file and then renamed onto it, which destroyed a f
 
 A transfer that cannot create its lease cannot be fenced. There the first option applies, except for a succeeded job's own input and output, of which no newer transfer exists.
 
+### Permissions
+
+The job's user owns every inode. With roots, that let a job overwrite another user's file of mode 644 through a link, which an independent test (model-labelled) found. Taking the
+owner's write bit away would make every `cp` of such a file read-only. The mode therefore has two bits above those that a guest sees. The second stands for what the submitter cannot read, such as
+an archive's `lost+found`, which used to fail the submission.
+
 ### Groups
 
 An inode has an optional group, so stored images mean the owner's. The sandbox maps every group of its host, because the kernel refuses `chgrp` to one that is not mapped. A mount must

@@ -53,6 +53,9 @@ func parseReopenPath(name string) (inode uint64, ok bool) {
 // isPermitted reports whether the job's user, who owns every inode, has the R_OK, W_OK and X_OK
 // bits of requiredAccess.
 func isPermitted(mode, requiredAccess uint32, isSuperuser bool) bool {
+	if mode&dirformat.ModeUnreadable != 0 && requiredAccess != 0 || mode&dirformat.ModeUnwritable != 0 && requiredAccess&unix.W_OK != 0 {
+		return false
+	}
 	if isSuperuser {
 		return requiredAccess&unix.X_OK == 0 || dirformat.IsDirectory(mode) || mode&0o111 != 0
 	}

@@ -94,12 +94,23 @@ func (s succession) isFollowerOfLink(entry *link) bool {
 	return s.predecessor.tree.isCurrentFollower(entry) && dirformat.IsSymlink(s.upload.inputs[path.Join(entry.parent.getJobPath(), entry.name)].GetMode())
 }
 
+// leadsThroughInput reports whether jobPath is an input, or is below one that is a symbolic link.
+func (l *layer) leadsThroughInput(jobPath string) bool {
+	for name := path.Dir(jobPath); name != "."; name = path.Dir(name) {
+		if dirformat.IsSymlink(l.inputs[name].GetMode()) {
+			return true
+		}
+	}
+	return l.inputs[jobPath] != nil
+}
+
 // relocateEntry returns what the transfer of an output leaves for entry, at the successor's path. movedModes has the predecessor's
 // job paths that appear below subdirectory.
 func (s succession) relocateEntry(entry *jobfspb.Entry, subdirectory string, movedModes map[string]uint32) *jobfspb.Entry {
 	target := transfer.Relocation{
 		From: s.overlay.WorkingDirectory, To: dirformat.GetTruePath(s.workingDirectory, path.Join(s.destination, subdirectory)),
 		GetMovedMode: func(jobPath string) uint32 { return movedModes[jobPath] },
+		IsLeftBehind: func(jobPath string) bool { return subdirectory != "" && s.predecessor.leadsThroughInput(jobPath) },
 	}.RelocateLink(string(entry.Path), entry.SymlinkTarget)
 	return &jobfspb.Entry{
 		Path: []byte(s.relocatePath(string(entry.Path), subdirectory)), Mode: entry.Mode, GroupId: entry.GroupId, Size: entry.Size, ModificationTime: entry.ModificationTime,

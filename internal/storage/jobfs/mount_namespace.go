@@ -24,7 +24,7 @@ const (
 
 func (m *Mount) convertAttributes(attributes *jobfspb.Attributes) fuse.Attr {
 	converted := fuse.Attr{
-		Ino: attributes.GetInode(), Mode: attributes.GetMode(), Nlink: attributes.GetLinkCount(),
+		Ino: attributes.GetInode(), Mode: attributes.GetMode() &^ dirformat.ModeRestrictions, Nlink: attributes.GetLinkCount(),
 		Size: attributes.GetSize(), Blocks: (attributes.GetSize() + 511) / 512, Blksize: preferredTransferSize,
 		Owner: fuse.Owner{Uid: m.config.UID, Gid: m.getGroupID(attributes)},
 	}

@@ -91,7 +91,11 @@ func findChanges(current *tree, manifest *jobfspb.InputManifest, options changeO
 		entry.LinkedInput = f.linkedInputs[node]
 	}
 	for _, input := range slices.Backward(manifest.Entries) {
-		if f.removedInputs[string(input.Path)] != nil {
+		switch {
+		case f.removedInputs[string(input.Path)] == nil:
+		case input.Mode&dirformat.ModeUnreadable != 0:
+			f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("kept %q, which the job removed or renamed, because the user may not read it", dirformat.GetTruePath("", string(input.Path))))
+		default:
 			f.changes.Removals = append(f.changes.Removals, input)
 		}
 	}
@@ -114,6 +118,8 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 	}
 	switch {
 	case input == nil && strings.HasPrefix(name, dirformat.PartialPutPrefix):
+	case node.mode&dirformat.ModeUnreadable != 0 && (!isInput || entry.IsRestoredInput):
+		// It has none of the contents.
 	case len(name) > dirformat.MaxPathLength:
 		f.changes.Warnings = append(f.changes.Warnings, fmt.Sprintf("skipped %.100q: the path is longer than %d bytes", name, dirformat.MaxPathLength))
 	case node.children != nil:

@@ -79,8 +79,10 @@ func TestMembersShareTheOtherRootsAndKeepTheirLinks(t *testing.T) {
 	top := t.TempDir()
 	directory := createRoots(top)
 	member, _ := runAfter(t, directory, `printf member | tee level >data/result; rm data/restart
-		ln -s $PWD/level latest; ln -s $PWD/namelist settings; ln -s ../data/result result; ln -s ../run/level data/level`)
-	const script = `test "$(cat storm-0/latest storm-0/settings storm-0/result data/level)" = memberinputmembermember; test ! -e data/restart`
+		ln -s $PWD/level latest; ln -s $PWD/namelist settings; ln -s ../data/result result; ln -s ../run/level data/level
+		ln -s data/result through; ln -s namelist plain`)
+	const script = `test "$(cat storm-0/latest storm-0/settings storm-0/result data/level storm-0/through storm-0/plain)" = memberinputmembermembermemberinput
+		test ! -e data/restart`
 	runAfter(t, directory, script, member.getOverlay("storm-0"))
 
 	output := filepath.Join(directory, "storm-0")

@@ -190,7 +190,7 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	if !isPermitted(node.mode, change.RequiredAccess, c.mount.isSuperuser) {
 		return guestError(unix.EACCES)
 	}
-	if change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
+	if node.mode&dirformat.ModeRestrictions != 0 || change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
 		return guestError(unix.EPERM)
 	}
 	if !c.request.OneWay { // Otherwise the client has an exclusive lease, and has updated its own cache.

@@ -16,6 +16,17 @@ const (
 	MaxRootCount = 512
 )
 
+// A job's user owns every inode. These bits of a mode, which no guest sees, keep what the submitter may not do
+// outside the working directory. Either also forbids changes of the inode's attributes.
+const (
+	// ModeUnwritable marks another user's file or directory, or one on a read-only mount.
+	ModeUnwritable = 1 << 16
+	// ModeUnreadable marks an empty substitute for a file or directory that could not be uploaded. It allows no access.
+	ModeUnreadable = 1 << 17
+	// ModeRestrictions has both bits.
+	ModeRestrictions = ModeUnwritable | ModeUnreadable
+)
+
 // GetJobPath returns the job path of a clean, absolute path.
 func GetJobPath(workingDirectory, truePath string) string {
 	if relative, isWithin := strings.CutPrefix(truePath, workingDirectory); isWithin && pathname.IsWithin(truePath, workingDirectory) {

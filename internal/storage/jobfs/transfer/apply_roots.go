@@ -3,6 +3,7 @@ package transfer
 import (
 	"fmt"
 	"maps"
+	"os"
 	"path"
 	"slices"
 
@@ -31,11 +32,26 @@ func (a *applier) relocateLinks() {
 	}
 	modes := IndexModes(a.changes.Entries)
 	relocation := Relocation{From: a.options.WorkingDirectory, To: directory, GetMovedMode: func(jobPath string) uint32 { return modes[jobPath] }}
+	relocation.IsLeftBehind = func(jobPath string) bool {
+		_, oldErr := os.Lstat(path.Join(relocation.From, jobPath))
+		_, newErr := os.Lstat(path.Join(relocation.To, jobPath))
+		// What the job wrote below a link of its input is not there yet.
+		return newErr != nil && (oldErr == nil || hasLinkAbove(relocation.From, jobPath))
+	}
 	for _, entry := range a.changes.Entries {
 		if !entry.IsRestoredInput {
 			entry.SymlinkTarget = relocation.RelocateLink(string(entry.Path), entry.SymlinkTarget)
 		}
 	}
+}
+
+func hasLinkAbove(directory, jobPath string) bool {
+	for name := path.Dir(jobPath); name != "."; name = path.Dir(name) {
+		if _, err := os.Readlink(path.Join(directory, name)); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // IndexModes maps the path of each entry to its mode.

@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 	"fmt"
+
+	"golang.org/x/sys/unix"
 )
 
 // CheckInput returns the error of PackInput for a directory that exceeds a limit or has an unreadable file.
@@ -11,5 +13,10 @@ func CheckInput(ctx context.Context, directory string, options PackOptions) erro
 	if err != nil {
 		return fmt.Errorf("read input directory %s: %w", directory, err)
 	}
-	return scanner.checkAccess()
+	for _, sourcePath := range scanner.sourcePaths {
+		if err := unix.Access(sourcePath, unix.R_OK); err != nil {
+			return fmt.Errorf("read input file %s: %w", sourcePath, err)
+		}
+	}
+	return nil
 }

@@ -68,6 +68,9 @@ func PackInput(ctx context.Context, directory string, w io.Writer, options PackO
 		if entry == contents.Stdin {
 			return readSparseFile(options.Stdin, entry.Size, buffer, sendData)
 		}
+		if entry.Mode&dirformat.ModeUnreadable != 0 {
+			return nil
+		}
 		return scanner.readCurrentVersion(entry, buffer, sendData)
 	})
 	if err != nil {

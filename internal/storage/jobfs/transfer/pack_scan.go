@@ -153,6 +153,11 @@ func (s *inputScanner) addAncestor(jobPath string) error {
 func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo) error {
 	status := info.Sys().(*syscall.Stat_t)
 	entry := &jobfspb.Entry{Path: []byte(jobPath), Mode: status.Mode, GroupId: new(status.Gid), ModificationTime: *dirformat.EncodeTime(info.ModTime())}
+	if dirformat.IsOutside(jobPath) && (info.IsDir() || info.Mode().IsRegular()) {
+		if entry.Mode |= s.findRestrictions(sourcePath, info); entry.Mode&dirformat.ModeUnreadable != 0 {
+			return s.addEntry(entry)
+		}
+	}
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		// In a root that contains the input directory, that is only a mount point.
@@ -171,16 +176,34 @@ func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo) er
 	case 0:
 		entry.Size = uint64(info.Size())
 		identity := fileIdentity{status.Dev, status.Ino}
-		if firstPath, isListed := s.firstPaths[identity]; isListed {
+		// A copy in the working directory is writable, and must not lift a restriction.
+		if firstPath, isListed := s.firstPaths[identity]; isListed && (entry.Mode&dirformat.ModeUnwritable == 0 || dirformat.IsOutside(firstPath)) {
 			entry.HardLinkTarget, s.hasHardLink[firstPath] = []byte(firstPath), true
 		} else {
-			s.firstPaths[identity], s.sourcePaths[entry] = jobPath, sourcePath
+			s.firstPaths[identity], s.sourcePaths[entry] = cmp.Or(firstPath, jobPath), sourcePath
 			s.totalBytes += entry.Size
 		}
 	default:
 		return nil
 	}
 	return s.addEntry(entry)
+}
+
+// findRestrictions returns the bits of dirformat.ModeRestrictions for a regular file or a directory.
+func (s *inputScanner) findRestrictions(sourcePath string, info fs.FileInfo) uint32 {
+	readAccess := uint32(unix.R_OK)
+	if info.IsDir() {
+		readAccess |= unix.X_OK
+	}
+	if errors.Is(unix.Access(sourcePath, readAccess), fs.ErrPermission) && !slices.Contains(s.outputOnlyPaths, sourcePath) {
+		return dirformat.ModeUnreadable
+	}
+	err := unix.Access(sourcePath, unix.W_OK)
+	// An owner can change the mode. ETXTBSY ends with the program that runs the file.
+	if errors.Is(err, unix.EROFS) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return dirformat.ModeUnwritable
+	}
+	return 0
 }
 
 func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
@@ -217,14 +240,4 @@ func (s *inputScanner) markResolvedPaths() {
 			entry.ResolvedPath = []byte(dirformat.GetJobPath(s.root, resolved))
 		}
 	}
-}
-
-// checkAccess returns an error for the first listed file that cannot be read.
-func (s *inputScanner) checkAccess() error {
-	for _, entry := range (&Listing{Entries: s.entries}).ListFiles() {
-		if err := unix.Access(s.sourcePaths[entry], unix.R_OK); err != nil {
-			return fmt.Errorf("read input file %s: %w", s.sourcePaths[entry], err)
-		}
-	}
-	return nil
 }

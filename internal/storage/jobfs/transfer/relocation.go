@@ -14,13 +14,15 @@ type Relocation struct {
 	From, To string
 	// GetMovedMode returns the mode of what moves from jobPath, or 0. If it is nil, everything moves.
 	GetMovedMode func(jobPath string) uint32
+	// IsLeftBehind, if set, reports whether From has jobPath and To does not.
+	IsLeftBehind func(jobPath string) bool
 }
 
 // RelocatePath returns the true path that jobPath has afterwards.
 func (r Relocation) RelocatePath(jobPath string) string { return dirformat.GetTruePath(r.To, jobPath) }
 
 // RelocateLink returns the text with which the symbolic link at jobPath still leads to the same file.
-// A relative link within the working directory keeps its text.
+// A relative link within the working directory keeps its text, unless its target is left behind.
 func (r Relocation) RelocateLink(jobPath string, target []byte) []byte {
 	if r.From == r.To || len(target) == 0 {
 		return target
@@ -37,10 +39,13 @@ func (r Relocation) RelocateLink(jobPath string, target []byte) []byte {
 		}
 		oldBase, newBase, rest = path.Join(oldBase, name), path.Join(newBase, name), remainder
 	}
+	expected := joinUncleaned(oldBase, rest)
 	if !dirformat.IsOutside(jobPath) && pathname.IsWithin(oldBase, r.From) {
+		if name := dirformat.GetJobPath(r.From, path.Clean(expected)); r.IsLeftBehind != nil && !dirformat.IsOutside(name) && !r.isMoved(name) && r.IsLeftBehind(name) {
+			return []byte(expected)
+		}
 		return target
 	}
-	expected := joinUncleaned(oldBase, rest)
 	if suffix, isInside := strings.CutPrefix(expected+"/", r.From+"/"); isInside && r.isMoved(path.Clean("./"+suffix)) {
 		expected = r.To + expected[len(r.From):]
 	}

@@ -148,7 +148,7 @@ func (f *rootFinder) addWrittenPath(name string) error {
 	case f.input.isExcluded(target):
 		return errors.New("it holds the cluster's keys and is hidden from jobs")
 	default:
-		return cmp.Or(pathname.CheckMountable(target), f.addRoot(Root{Path: target, IsFile: !info.IsDir()}, false))
+		return cmp.Or(pathname.CheckMountable(target), f.addRoot(Root{Path: target, IsFile: !info.IsDir()}))
 	}
 }
 
@@ -173,7 +173,7 @@ func (f *rootFinder) followLinks() error {
 				directories = append(directories, path.Dir(target))
 			}
 		case err == nil && (info.IsDir() || info.Mode().IsRegular()):
-			if err := f.addRoot(Root{Path: target, IsFile: !info.IsDir()}, false); err != nil {
+			if err := f.addRoot(Root{Path: target, IsFile: !info.IsDir()}); err != nil {
 				return fmt.Errorf("follow the symbolic link %s to %s: %w", link, target, err)
 			}
 		}
@@ -181,14 +181,14 @@ func (f *rootFinder) followLinks() error {
 	return nil
 }
 
-// addOptionalDirectory leaves a directory that cannot be uploaded read-only.
+// addOptionalDirectory leaves a directory that does not fit read-only.
 func (f *rootFinder) addOptionalDirectory(directory string) {
-	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}, true) != nil {
+	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}) != nil {
 		f.isRejected[directory] = true
 	}
 }
 
-func (f *rootFinder) addRoot(root Root, checksAccess bool) error {
+func (f *rootFinder) addRoot(root Root) error {
 	if f.isCovered(root.Path) {
 		return nil
 	}
@@ -209,11 +209,7 @@ func (f *rootFinder) addRoot(root Root, checksAccess bool) error {
 		}
 	}
 	earlierCount, earlierBytes := scanner.entryCount, scanner.totalBytes
-	err := scanner.scanRoot(root)
-	if err == nil && checksAccess {
-		err = scanner.checkAccess()
-	}
-	if err != nil {
+	if err := scanner.scanRoot(root); err != nil {
 		return err
 	}
 	for _, other := range nested {
