@@ -16,13 +16,15 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 )
 
+const defaultRoundFaultCount = 18
+
 var (
-	seedFlag              = flag.Uint64("seed", 1, "seed of the campaign's first round; each further round adds 1")
+	seedFlag              = flag.Uint64("seed", 1, "seed of the campaign's first round, from 1; each further round adds 1")
 	roundCountFlag        = flag.Int("rounds", 1, "rounds of the campaign, each on a new cluster; -parallel limits how many run at once")
 	limitedRoundCountFlag = flag.Int("limited-rounds", 0, "further rounds, in which the hosts' links have -link-rate")
 	fileRoundCountFlag    = flag.Int("file-rounds", 1, "further rounds, whose jobs write large and shared files")
 	linkRateFlag          = flag.Int("link-rate", 200, "rate of a limited link, in `Mbit/s`")
-	roundFaultsFlag       = flag.Int("faults", 8, "faults in each round")
+	roundFaultsFlag       = flag.Int("faults", defaultRoundFaultCount, "faults in each round")
 	reportFlag            = flag.String("report", "", "`file` that receives the campaign's report as JSON")
 	lightFlag             = flag.Bool("light", false, "run two jobs and no random operations, so that recovery times include nothing else; -kind defaults to the faults of one host or link")
 	keepFlag              = flag.Bool("keep", false, "keep the history and logs of a test that passes")
@@ -32,9 +34,18 @@ var (
 // recoveryKindPattern matches the kinds of faults for which the recovery time has a target.
 const recoveryKindPattern = `^(agent (crash|pause)|host (pause.*|power loss)|(full|one-way) partition|partition .*)$`
 
+// repetitionTimeout bounds the attempts at one fault or operation. Each job of a round ends many times within it.
+const repetitionTimeout = 2 * waitTimeout
+
+// roundOperations follow the faults of a round in turn.
+var roundOperations = []string{OperationCheckpoint, OperationMigrate, OperationRestart}
+
 // TestCampaign injects seeded faults into loaded clusters. A seed fixes the sequence of faults, but
 // not their timing.
 func TestCampaign(t *testing.T) {
+	if *seedFlag == 0 {
+		t.Fatal("-seed is 0, expected at least 1")
+	}
 	gangPath := getGangPath(t)
 	t.Parallel()
 	var mu sync.Mutex
@@ -63,19 +74,39 @@ func TestCampaign(t *testing.T) {
 	}
 }
 
-// listRoundKinds returns a shuffled cycle of the fault kinds.
-func listRoundKinds(random *rand.Rand) (kinds []faultKind) {
-	pattern := *kindFlag
-	if pattern == "" && *lightFlag {
-		pattern = recoveryKindPattern
-	}
+// getFaultKind returns an element of an endless sequence of shuffled cycles. A cycle has each kind that matches pattern
+// once, and then the repetitions that the weights demand.
+func getFaultKind(pattern string, position int) faultKind {
+	var kinds, repetitions []faultKind
 	for _, kind := range faultKinds {
 		if regexp.MustCompile(pattern).MatchString(kind.name) {
-			kinds = append(kinds, slices.Repeat([]faultKind{kind}, kind.weight)...)
+			kinds, repetitions = append(kinds, kind), append(repetitions, slices.Repeat([]faultKind{kind}, kind.weight-1)...)
 		}
 	}
-	random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
-	return kinds
+	cycleLength := len(kinds) + len(repetitions)
+	random := rand.New(rand.NewPCG(uint64(position/cycleLength), 0))
+	for _, part := range [][]faultKind{kinds, repetitions} {
+		random.Shuffle(len(part), func(a, b int) { part[a], part[b] = part[b], part[a] })
+	}
+	return slices.Concat(kinds, repetitions)[position%cycleLength]
+}
+
+func getKindPattern() string {
+	if *kindFlag == "" && *lightFlag {
+		return recoveryKindPattern
+	}
+	return *kindFlag
+}
+
+func TestDefaultRoundsHaveEveryKind(t *testing.T) {
+	const defaultRoundCount = 2
+	counts := map[string]int{}
+	for position := range defaultRoundCount * defaultRoundFaultCount {
+		counts[getFaultKind("", position).name]++
+	}
+	if len(counts) != len(faultKinds) || counts["crash at a step"] < 7 {
+		t.Errorf("the rounds have the faults %v, expected all %d kinds and 7 crashes at a step", counts, len(faultKinds))
+	}
 }
 
 func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLimitedLinks bool) *Report {
@@ -83,7 +114,6 @@ func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLim
 	if hasLimitedLinks {
 		c.limitLinks()
 	}
-	c.stepFaultCount = int(seed) * *roundFaultsFlag
 	stop, loadResult := make(chan struct{}), make(chan error, 1)
 	shapes, operations := c.shapes, rand.New(rand.NewPCG(seed, 1))
 	if *lightFlag {
@@ -92,13 +122,12 @@ func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLim
 	c.tasks.Go(func() { loadResult <- c.workload.RunLoad(c.ctx, shapes, operations, stop) })
 	c.waitForStep(1, 1)
 
-	kinds := listRoundKinds(c.random)
-	for faultCount := 0; faultCount < *roundFaultsFlag; kinds = append(kinds[1:], kinds[0]) {
-		time.Sleep(time.Duration(c.random.Int64N(int64(time.Second))))
-		if kind := kinds[0]; (!kind.destroysCopies || c.mayDestroyCopies()) && c.injectFault(kind.name, kind.inject) {
-			faultCount++
+	// Rounds with consecutive seeds continue one sequence of faults.
+	for index := range *roundFaultsFlag {
+		c.injectPlannedFault(int(seed-1)**roundFaultsFlag + index)
+		if !*lightFlag {
+			c.requireOperation(roundOperations[index%len(roundOperations)])
 		}
-		c.waitForRecovery()
 	}
 
 	close(stop)
@@ -110,6 +139,45 @@ func runRound(t *testing.T, gangPath string, seed uint64, shapes []Shape, hasLim
 		c.dumpState()
 	}
 	return c.checkHistory()
+}
+
+// injectPlannedFault repeats a fault of the sequence until it has taken place. Its random parameters depend only
+// on position, so neither a repetition nor the timing changes those of any fault.
+func (c *cluster) injectPlannedFault(position int) {
+	kind := getFaultKind(getKindPattern(), position)
+	if kind.destroysCopies {
+		requireSuccess(c.t, waitUntil("the end of the jobs with a corrupted copy", c.mayDestroyCopies))
+	}
+	c.stepFaultIndex = position
+	for deadline := time.Now().Add(repetitionTimeout); ; {
+		c.random = rand.New(rand.NewPCG(uint64(position), 2))
+		time.Sleep(time.Duration(c.random.Int64N(int64(time.Second))))
+		fault := c.injectFault(kind.name, kind.inject)
+		c.waitForRecovery()
+		if !fault.IsMissed {
+			return
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("no attempt at the fault %q (%s) took place within %v", kind.name, fault.Detail, repetitionTimeout)
+		}
+	}
+}
+
+// requireOperation repeats an operation on the recovered cluster until it succeeds. A job may end first, or lack a free slot.
+func (c *cluster) requireOperation(name string) {
+	var err error
+	isDone := pollUntil(repetitionTimeout, func() bool {
+		number, job := c.pickRunningJob()
+		err = c.workload.RequestOperation(c.ctx, Operation{Job: number, Name: name, Rank: job.Spec.CountRanks() - 1})
+		if err != nil {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return err == nil
+	})
+	if !isDone {
+		c.t.Fatalf("no %s succeeded within %v without a fault; the last error is: %v", name, repetitionTimeout, err)
+	}
+	c.waitForRecovery()
 }
 
 func (c *cluster) waitForStep(job, step int) {

@@ -21,6 +21,7 @@ const (
 	PromiseCapacity  Promise = "P4"
 	PromiseOutput    Promise = "output"
 	PromiseIsolation Promise = "isolation"
+	PromiseRecovery  Promise = "recovery"
 	PromiseDiskUse   Promise = "disk use"
 )
 
@@ -105,9 +106,14 @@ func (c *checker) addRecord(record Record) {
 		job.operations = append(job.operations, record)
 		if record.Operation.Error == "" {
 			c.OperationCounts[record.Operation.Name]++
+		} else {
+			c.FailedOperationCount++
 		}
 	case record.Fault != nil:
 		c.faults = append(c.faults, record)
+		for _, number := range record.Fault.StalledJobs {
+			c.addViolation(PromiseRecovery, "job %d made no step during the fault %q, from %v to %v", number, record.Fault.Kind, record.Time, record.Fault.EndTime)
+		}
 	case record.Usage != nil:
 		c.checkUsage(record.Time, record.Usage)
 		if !slices.Contains(c.hosts, record.Usage.Host) {

@@ -230,6 +230,7 @@ func TestCheck(t *testing.T) {
 		"unseen placement, one host fails": {newScript().observe("a", "b").run("a", 0, 5).fail("a").endIncarnation().wait(10).fail("b").beginRestore(2).place(3, "b").run("b", 0, 30).exit("result"), []Promise{PromiseIsolation}},
 		"other file":                       {newScript().run("a", 0, 20).exit("other"), []Promise{PromiseOutput}},
 		"no end":                           {newScript().run("a", 0, 20), []Promise{PromiseOutput}},
+		"stall during a fault":             {newScript().run("a", 0, 1).add(Record{Fault: &Fault{StalledJobs: []int{1}}}).exit("result"), []Promise{PromiseRecovery}},
 		"no observer":                      {newScript().exit("result"), []Promise{PromiseOutput}},
 		"too many VMs":                     {newScript().run("a", 0, 1).add(Record{Usage: &Usage{VMCount: 3, SlotCount: 2}}).exit("result"), []Promise{PromiseCapacity}},
 		"large store":                      {newScript().run("a", 0, 1).add(Record{Usage: &Usage{StoreBytes: maxStoreBytes + 1}}).exit("result"), []Promise{PromiseDiskUse}},

@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -48,7 +49,8 @@ type cluster struct {
 	history                    *History
 	workload                   *Workload
 	shapes                     []Shape
-	random                     *rand.Rand
+	// random draws the parameters of a fault. placementRandom draws what depends on the jobs that run at that time.
+	random, placementRandom *rand.Rand
 
 	// ctx ends the observers and clients, and tasks waits for them.
 	ctx    context.Context
@@ -59,8 +61,8 @@ type cluster struct {
 	isHistoryKept bool
 	// lastCorruptedJob is the highest job number that may have an unrepaired corrupted copy.
 	lastCorruptedJob int
-	// stepFaultCount is the position in the walk through all step faults.
-	stepFaultCount int
+	// stepFaultIndex is the position in the walk through all step faults.
+	stepFaultIndex int
 
 	mu sync.Mutex
 	// lastSteps has the newest step of each job's rank 0.
@@ -71,6 +73,7 @@ type cluster struct {
 func startCluster(t *testing.T, gangPath string, seed uint64, shapes []Shape) *cluster {
 	number := lastClusterNumber.Add(1)
 	c := &cluster{t: t, name: fmt.Sprintf("cluster%d", number), gangPath: gangPath, random: rand.New(rand.NewPCG(seed, 0)), lastSteps: map[int]Record{}}
+	c.placementRandom = rand.New(rand.NewPCG(0, seed))
 	stepperPath, shapes := prepareShapes(t, shapes)
 	c.directory, c.shapes = getSharedPath(c.name), shapes
 	c.createDirectories(seed)
@@ -181,19 +184,25 @@ func (c *cluster) getLastStep(job int) (step int, stepTime time.Duration) {
 	return 0, 0
 }
 
-// areJobsAdvancing reports whether every started job has just made a step, away from the given hosts.
-func (c *cluster) areJobsAdvancing(since time.Duration, avoidedHosts ...string) bool {
-	for number, job := range c.workload.ListJobs() {
-		if job.Incarnation == 0 || job.State.IsFinal() {
-			continue
-		}
+// pickRunningJob waits until a job runs, and returns a random one.
+func (c *cluster) pickRunningJob() (number int, job *gangpb.Job) {
+	requireSuccess(c.t, waitUntil("a running job", func() bool {
+		number, job = c.workload.PickRunningJob(c.placementRandom)
+		return job != nil
+	}))
+	return number, job
+}
+
+// listStalledJobs returns the started jobs that have not just made a step away from avoidedHosts, by job number.
+func (c *cluster) listStalledJobs(since time.Duration, avoidedHosts ...string) map[int]*gangpb.Job {
+	jobs := c.workload.ListJobs()
+	maps.DeleteFunc(jobs, func(number int, job *gangpb.Job) bool {
 		_, stepTime := c.getLastStep(number)
 		isOnAvoidedHost := slices.ContainsFunc(ListJobHosts(job), func(host string) bool { return slices.Contains(avoidedHosts, host) })
-		if job.State != gangpb.JobState_JOB_STATE_RUNNING || isOnAvoidedHost || stepTime < max(since, c.history.GetTime()-time.Second) {
-			return false
-		}
-	}
-	return true
+		isAdvancing := job.State == gangpb.JobState_JOB_STATE_RUNNING && !isOnAvoidedHost && stepTime >= max(since, c.history.GetTime()-time.Second)
+		return job.Incarnation == 0 || job.State.IsFinal() || isAdvancing
+	})
+	return jobs
 }
 
 // waitForRecovery starts the nodes that are down, as a service manager would. It returns when all
@@ -246,7 +255,7 @@ func (c *cluster) findBlockingReason(since time.Duration) string {
 			}
 		}
 	}
-	if !c.areJobsAdvancing(since) {
+	if len(c.listStalledJobs(since)) > 0 {
 		return "a job makes no steps"
 	}
 	return ""

@@ -92,8 +92,9 @@ func (i *injection) replaceDisk(victim *node) {
 
 // destroyHolderAfterCommit tests P1: the job must resume from the confirmed checkpoint.
 func (i *injection) destroyHolderAfterCommit() {
-	number, job := i.workload.PickRunningJob(i.random)
-	if i.isSkipped = job == nil || i.workload.RequestOperation(i.ctx, Operation{Job: number, Name: OperationCheckpoint}) != nil; i.isSkipped {
+	number, job := i.pickRunningJob()
+	if i.workload.RequestOperation(i.ctx, Operation{Job: number, Name: OperationCheckpoint}) != nil {
+		i.record.Fault.IsMissed = true
 		return
 	}
 	victim := i.getNode(job.Ranks[i.random.IntN(len(job.Ranks))].Host)
@@ -115,9 +116,8 @@ func (i *injection) corruptStore() {
 	i.corruptSegments(i.pickVictim())
 	i.record.Fault.IsLatent = true
 	i.lastCorruptedJob = int(i.workload.lastJobNumber.Load())
-	if number, job := i.workload.PickRunningJob(i.random); job != nil {
-		_ = i.workload.RequestOperation(i.ctx, Operation{Job: number, Name: OperationRestart})
-	}
+	number, _ := i.pickRunningJob()
+	_ = i.workload.RequestOperation(i.ctx, Operation{Job: number, Name: OperationRestart})
 }
 
 // corruptSegments inverts one byte in every 16th stored block.

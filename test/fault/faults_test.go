@@ -8,9 +8,11 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
-// replacementTimeout ends a fault under which some job cannot be replaced, such as for lack of slots.
+// replacementTimeout ends a fault under which some job cannot be replaced, for lack of slots or of its checkpoint's holders.
 const replacementTimeout = 10 * time.Second
 
 // faultKind is a way to disturb a cluster. inject returns once the disturbance is removed, except
@@ -58,23 +60,19 @@ var faultKinds = []faultKind{
 type injection struct {
 	*cluster
 	record Record
-	// isSkipped is set if the fault could not be injected. It is then not recorded or counted.
-	isSkipped bool
 	// oldLeader led the cluster when the fault began.
 	oldLeader string
 }
 
-// injectFault injects and records one fault, and reports whether it took place.
-func (c *cluster) injectFault(kind string, inject func(*injection)) bool {
+// injectFault injects and records one fault, and returns its record.
+func (c *cluster) injectFault(kind string, inject func(*injection)) *Fault {
 	i := &injection{cluster: c, record: Record{Time: c.history.GetTime(), Fault: &Fault{Kind: kind}}, oldLeader: c.logs.getLeader()}
 	c.logs.appendLine("test", fmt.Sprintf("%v: %s begins", i.record.Time, kind))
 	inject(i)
 	i.record.Fault.EndTime = c.history.GetTime()
-	c.logs.appendLine("test", fmt.Sprintf("%v: fault ends: %+v, skipped: %t", c.history.GetTime(), *i.record.Fault, i.isSkipped))
-	if !i.isSkipped {
-		c.history.Append(i.record)
-	}
-	return !i.isSkipped
+	c.logs.appendLine("test", fmt.Sprintf("%v: fault ends: %+v", c.history.GetTime(), *i.record.Fault))
+	c.history.Append(i.record)
+	return i.record.Fault
 }
 
 // mayDestroyCopies reports whether the jobs that may have a corrupted copy have ended. Corruption
@@ -108,7 +106,7 @@ func (i *injection) pickCommunicatingHosts() (first, second *node) {
 	first = i.pickNode(i.hosts)
 	second = i.pickNode(excludeNodes(i.hosts, first))
 	for range 10 {
-		if _, job := i.workload.PickRunningJob(i.random); job != nil && job.Ranks[0].Host != job.Ranks[len(job.Ranks)-1].Host {
+		if _, job := i.pickRunningJob(); job.Ranks[0].Host != job.Ranks[len(job.Ranks)-1].Host {
 			first, second = i.getNode(job.Ranks[0].Host), i.getNode(job.Ranks[len(job.Ranks)-1].Host)
 			break
 		}
@@ -131,8 +129,21 @@ func (i *injection) sleepUpTo(limit time.Duration) {
 
 // waitForReplacement returns once all jobs advance without the given host.
 func (i *injection) waitForReplacement(victim *node) {
-	since := i.history.GetTime() + 200*time.Millisecond
-	pollUntil(replacementTimeout, func() bool { return i.areJobsAdvancing(since, victim.name) })
+	i.waitForJobs(i.history.GetTime()+200*time.Millisecond, victim.name)
+}
+
+// waitForJobs keeps the fault until every job has made a step after since, away from avoidedHosts. It records the jobs
+// that have neither done so within waitTimeout nor reported that they wait for a host.
+func (i *injection) waitForJobs(since time.Duration, avoidedHosts ...string) {
+	if pollUntil(replacementTimeout, func() bool { return len(i.listStalledJobs(since, avoidedHosts...)) == 0 }) {
+		return
+	}
+	pollUntil(waitTimeout-replacementTimeout, func() bool {
+		jobs := i.listStalledJobs(since, avoidedHosts...)
+		maps.DeleteFunc(jobs, func(_ int, job *gangpb.Job) bool { return waitPattern.MatchString(job.Reason) })
+		i.record.Fault.StalledJobs = slices.Sorted(maps.Keys(jobs))
+		return len(jobs) == 0
+	})
 }
 
 func (i *injection) waitForNewLeader() {

@@ -124,6 +124,10 @@ type Fault struct {
 	DestroysCopies bool `json:"destroys_copies,omitempty"`
 	// IsLatent marks damage to stored blocks, which stays until something reads them.
 	IsLatent bool `json:"is_latent,omitempty"`
+	// IsMissed marks an attempt that did not reach the step of its fault. Hosts has those that it disturbed on the way.
+	IsMissed bool `json:"is_missed,omitempty"`
+	// StalledJobs neither recovered while the fault lasted, nor reported that they waited for a host.
+	StalledJobs []int `json:"stalled_jobs,omitempty"`
 	// EndTime is when the fault was removed.
 	EndTime time.Duration `json:"end_time"`
 }

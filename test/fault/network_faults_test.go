@@ -66,8 +66,7 @@ func (i *injection) separateHosts(conditions ...string) {
 		rules += formatPartition([]*node{first}, []*node{second}, condition)
 	}
 	defer i.dropPackets(rules)()
-	since := i.history.GetTime() + time.Second
-	pollUntil(replacementTimeout, func() bool { return i.areJobsAdvancing(since) })
+	i.waitForJobs(i.history.GetTime() + time.Second)
 }
 
 // separateStreams leaves the heartbeats to coordinators intact too.

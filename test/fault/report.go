@@ -17,7 +17,8 @@ type Report struct {
 	JobCount, RefusedJobCount int
 	RollbackCount             int
 	// OperationCounts counts the successful operations by name.
-	OperationCounts map[string]int
+	OperationCounts      map[string]int
+	FailedOperationCount int
 	// MaxLostIntervals is the most running time that a rollback lost, as a share of the interval.
 	MaxLostIntervals float64
 	PeakStoreBytes   int64
@@ -47,6 +48,9 @@ func (r *Report) getStatistics(kind string) *FaultStatistics {
 
 func (c *checker) measureFaults() {
 	for _, fault := range c.faults {
+		if fault.Fault.IsMissed {
+			continue
+		}
 		statistics := c.getStatistics(fault.Fault.Kind)
 		statistics.Count++
 		statistics.Details[fault.Fault.Detail]++
@@ -89,6 +93,7 @@ func (r *Report) Add(other *Report) {
 	r.Violations = append(r.Violations, other.Violations...)
 	r.JobCount += other.JobCount
 	r.RefusedJobCount += other.RefusedJobCount
+	r.FailedOperationCount += other.FailedOperationCount
 	r.RollbackCount += other.RollbackCount
 	r.MaxLostIntervals = max(r.MaxLostIntervals, other.MaxLostIntervals)
 	r.PeakStoreBytes = max(r.PeakStoreBytes, other.PeakStoreBytes)
@@ -118,8 +123,8 @@ func (r *Report) String() string {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%d\n", kind, s.Count, len(s.Details), len(s.RecoveryTimes), formatQuantiles(s.RecoveryTimes), formatQuantiles(s.Stalls), s.WaitingJobCount)
 	}
 	table.Flush()
-	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v; largest store %d MiB",
-		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.PeakStoreBytes>>20)
+	fmt.Fprintf(&text, "%d faults, %d violations; %d jobs succeeded, %d submissions failed; %d rollbacks lost at most %.2f intervals; operations %v, and %d that failed; largest store %d MiB",
+		faultCount, len(r.Violations), r.JobCount, r.RefusedJobCount, r.RollbackCount, r.MaxLostIntervals, r.OperationCounts, r.FailedOperationCount, r.PeakStoreBytes>>20)
 	return text.String()
 }
 

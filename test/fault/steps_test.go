@@ -64,8 +64,7 @@ func listStepFaults() (faults []stepFault) {
 func (c *cluster) pickStepFault() stepFault {
 	const stride = 37
 	faults := listStepFaults()
-	c.stepFaultCount++
-	return faults[c.stepFaultCount*stride%len(faults)]
+	return faults[c.stepFaultIndex*stride%len(faults)]
 }
 
 // findVictim returns the node that has role in a job's newest status. It runs in a log trigger.
@@ -115,7 +114,7 @@ func (i *injection) findFreeHost(source string, freeCount int) string {
 		}
 	}
 	if free := slices.DeleteFunc(slices.Clone(i.hosts), func(n *node) bool { return rankCounts[n.name]+freeCount > slotCount }); len(free) > 0 {
-		return i.pickNode(free).name
+		return free[i.placementRandom.IntN(len(free))].name
 	}
 	return ""
 }
@@ -123,19 +122,17 @@ func (i *injection) findFreeHost(source string, freeCount int) string {
 // disturbAtStep starts an operation, and crashes or pauses a node at one of its steps.
 func (i *injection) disturbAtStep(fault stepFault, pauses bool) {
 	i.record.Fault.Detail = fault.String()
-	var victim *node
+	victim := i.triggerAtStep(fault, func(victim *node) {
+		i.record.Time = i.history.GetTime()
+		if pauses {
+			victim.setFrozen(true)
+		} else {
+			victim.kill()
+		}
+	})
 	// The operation may be refused, such as because the job has just ended.
-	for attemptCount := 0; victim == nil && attemptCount < 5; attemptCount++ {
-		victim = i.triggerAtStep(fault, func(victim *node) {
-			i.record.Time = i.history.GetTime()
-			if pauses {
-				victim.setFrozen(true)
-			} else {
-				victim.kill()
-			}
-		})
-	}
-	if i.isSkipped = victim == nil; i.isSkipped {
+	if victim == nil {
+		i.record.Fault.IsMissed = true
 		return
 	}
 	i.allowRestartsOn(victim)
@@ -149,11 +146,7 @@ func (i *injection) disturbAtStep(fault stepFault, pauses bool) {
 
 // triggerAtStep returns the disturbed node, or nil if the operation ended without reaching the step.
 func (i *injection) triggerAtStep(fault stepFault, disturb func(*node)) *node {
-	number, job := i.workload.PickRunningJob(i.random)
-	if job == nil {
-		time.Sleep(time.Second)
-		return nil
-	}
+	number, job := i.pickRunningJob()
 	rank := job.Spec.CountRanks() - 1
 	destination := i.findFreeHost(job.FindRankHost(uint32(rank)), job.Spec.GetVMSize())
 	victim := i.armTrigger(number, job, fault, destination, disturb)
@@ -171,10 +164,7 @@ func (i *injection) triggerAtStep(fault stepFault, disturb func(*node)) *node {
 
 // crashDuringRecovery crashes a host of a job, and another node at a step of the restart.
 func (i *injection) crashDuringRecovery() {
-	number, job := i.workload.PickRunningJob(i.random)
-	if i.isSkipped = job == nil; i.isSkipped {
-		return
-	}
+	number, job := i.pickRunningJob()
 	roles := []string{roleSource, roleHolder, roleCoordinator, roleLeader}
 	fault := stepFault{OperationRestart, i.random.IntN(len(protocolSteps[OperationRestart])), i.random.IntN(2) == 0, roles[i.random.IntN(len(roles))]}
 	i.record.Fault.Detail = fault.String()
@@ -183,6 +173,7 @@ func (i *injection) crashDuringRecovery() {
 	first.kill()
 	pollUntil(replacementTimeout, func() bool { return second.Load() != nil })
 	i.logs.setTrigger(nil)
+	i.record.Fault.IsMissed = second.Load() == nil
 	i.allowRestartsOn(first, second.Load())
 	i.sleepUpTo(2 * time.Second)
 }
