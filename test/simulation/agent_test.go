@@ -15,6 +15,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/control/coordinator"
 	"github.com/gang-cluster/gang/internal/control/leader"
+	"github.com/gang-cluster/gang/internal/host/worker/sequencer"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/store"
 )
@@ -43,6 +44,7 @@ type agent struct {
 	// assigned holds the incarnations that may run here.
 	assigned       []*gangpb.JobIncarnation
 	workers        []*worker
+	fences         sequencer.FenceHistory
 	drivers        []*driver
 	usedSlotCount  int
 	failureTimeout liveness.Timeout

@@ -108,6 +108,7 @@ func (w *worker) close() {
 func (w *worker) free() {
 	w.tracef("%s: %v closes", w.host.name, w.target)
 	w.isClosed = true
+	w.fences.RecordClosed(w.target.job.id, w.sequencer)
 	w.workers = slices.DeleteFunc(w.workers, func(other *worker) bool { return other == w })
 	for _, r := range w.members {
 		r.close(true)
@@ -150,6 +151,7 @@ func (a *agent) findOrCreateWorker(target incarnation) *worker {
 	w := a.findWorker(target)
 	if w == nil && a.isAssigned(target) {
 		w = &worker{agent: a, target: target, sequencer: sequencer.New(a.host.name, target.number), responders: map[*sequencer.Step]func(error){}}
+		a.fences.RestoreFence(target.job.id, w.sequencer)
 		a.workers = append(a.workers, w)
 		a.repeat(a.process, stepPeriod, func() bool {
 			for _, r := range w.members {

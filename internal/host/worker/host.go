@@ -73,6 +73,7 @@ type Host struct {
 	jobs map[string]*job
 	// predecessors holds the newest retired ranks of each job.
 	predecessors map[string]*predecessorSet
+	fences       sequencer.FenceHistory
 	// changed is closed and replaced when assigned or jobs changes.
 	changed chan struct{}
 }
@@ -164,6 +165,7 @@ func (h *Host) findOrCreateJob(target *gangpb.JobIncarnation) (j *job, isAssigne
 	j = h.jobs[id]
 	if j == nil && isAssigned {
 		j = newJob(&h.config, id, incarnation)
+		h.fences.RestoreFence(id, j.sequencer)
 		h.jobs[id], j.predecessors = j, h.predecessors[id]
 		h.running.Go(func() { h.runJob(j) })
 	}
@@ -188,6 +190,7 @@ func (h *Host) runJob(j *job) {
 }
 
 func (h *Host) removeJobLocked(j *job) {
+	h.fences.RecordClosed(j.id, j.sequencer)
 	delete(h.jobs, j.id)
 	h.notifyLocked()
 }
