@@ -1,20 +1,52 @@
-# Landing the fixes
+# A deterministic CI
 
-Three earlier sets of fixes for the known bugs were refused by CI, and their commits were lost. The present fixes were written again from 2bbe24b.
+## Problem
 
-| Refusal | Cause |
+CI refused four of five submissions, and their commits were lost. One run of b55ae3e in a fresh clone failed too, in three tests. With 305 scripts, a
+failure rate of 0.2% for each refuses 46% of the runs, so each cause has to go, however rare. Retries and tolerances had kept the rate down, and hid
+faults of the product as well.
+
+## The failures of b55ae3e
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A rank moved 0.25 s after an effective throttle | The product. The move's benefit used the mean loss since the noise began, which stays significant after a cure. Load on the machine's other CPUs was then blamed for it | The loss counts from the last effective remedy. `TestEffectiveThrottleIsNotFollowedByAMove` showed it in most seeds with 2 CPUs of outside load, and in none afterwards |
+| A host of another protocol version failed twice | The product. The refusal left the host's old session valid, and a report in flight made it ready again | The refusal ends the session |
+| A client ignored SIGHUP | The run's own `nohup` | The tests install a handler for ignored signals, which commands do not inherit |
+
+A wrong guess: the needless move first looked like disk noise, because the simulation moved after every throttle of a neighbor that quadruples the step time.
+That move is right, since the throttle's 5% still costs the job 13%. The failure on the real cluster was not reproduced; the simulated one has the same events.
+
+## Emulated machines
+
+Guests hung for two reasons, both in QEMU 7.2. A CPU that runs while the kernel enumerates the PCI bus can lose its timer: 7 of 590 boots hung, and 3 of 60 against
+0 of 450 in an amplified test, once the other CPUs started late. And with a thread for each CPU, one can keep a stale translation when the kernel patches its own code.
+Workarounds for three such patches, a heartbeat and three attempts had not ended that: two guests of one run still stopped after booting.
+
+| Option | Result |
 |---|---|
-| The second | An emulated guest hung while booting, before `gang` started. Without `gang`, 7 of 590 boots did. That set had removed the repeated attempts of `test/qemu/emulate` |
-| The third | Unknown: no log was kept, and the commit had passed a full run. Afterwards the build machine's kernel lacked `CONFIG_AF_UNIX_OOB`, without which two tests of 2bbe24b fail. That is a guess at the cause. Both tests now run with and without the option |
+| Start the other CPUs late, and repeat only a boot | Leaves the second cause |
+| A newer QEMU | Neither Debian 12 nor conda-forge has one |
+| KVM | Not tried. A build machine may lack it, so emulation has to be reliable anyway |
+| Start them late, and emulate all in one thread (chosen) | No translation can race with a write. The attempts, the heartbeat and the workarounds are deleted |
 
-What follows from them:
+| One run each, at load averages of 50 to 80 | A thread for each CPU | One thread |
+|---|---|---|
+| `test-qemu-zones` | 23 s | 29 s |
+| `test-qemu-delegated` | 57 s | 151 s |
+| `test-qemu-systemd` | | 470 s; 735 s at a load of 200 |
 
-- The emulated machines and the noise tests no longer run beside the race detector and the broken builds.
-- `test/qemu/emulate` and `test/programs` keep their repeated attempts (K67, K69). Starting a guest's other CPUs after PCI enumeration had ended the hangs at boot, and is not part of this set.
-- `TestRankMovesWhileItsCheckpointIsSaved` failed under load, at 2bbe24b in 2 of 6 runs. It relied on the automatic first checkpoint, whose save could be small, or nearly over when the model printed its steps. It now requests the checkpoint itself, with the same assertion.
-- The reproducers that judge step times run only with `make test-regression-idle`. Their fixes have deterministic tests.
-- A reproducer that cannot set up its trigger is reported, and fails CI only if more than 2% do. That can hide a fault of the product that shows during the set-up.
+A guest now takes one core instead of four, so all run at once. 60 of 60 boots passed under that load. That is too few to show a rate of 1%; the argument is the construction.
+An earlier series of 40 boots "failed" 38 times, because the firmware's escape codes preceded the result on its line when the command printed nothing.
 
-The lost commits also held the reproducers of bugs that independent tests had found in them. These names remain, as leads that have not been run against the present code:
-a canceled job's output beside a full host, a batch job's log after a drain, appends after `env -i`, library variables named like C library functions, `mremap` of a split file mapping,
-an end of file that a move turns into a reset, modes and writes below a link after a resume, and renames below a link in static programs.
+## Other changes
+
+| Dependence | Change |
+|---|---|
+| The 3 s failure timeout | Test clusters have 60 s, unless a test pauses a host. A killed agent is still found at once. A host failure without an injected fault fails the test, so the loop that repeated operations after one is gone |
+| `sleep 4` before a model, to let the first cut pass | A gate that opens after the commit. 17 runs of the two tests passed at load averages of 50 to 200 |
+| Seeds | `make` sets `RAPID_SEED` |
+| Free huge pages | Those tests may skip on the build machine, and must run in a guest with Linux 6.12 |
+| Downloads | The guests' kernels, MPICH 5, Open MPI 5 and their compilers and transports are pinned. Debian's other packages are not, because its mirrors drop old versions |
+| Kernel features | `scripts/probe-machine` prints them first, and fails if a required one is missing |
+| The reproducers' verdicts | Exit code 2, a timeout and an unexpected pass all fail. An open bug must fail with its own message |
