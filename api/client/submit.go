@@ -21,6 +21,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/nodepaths"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/storage/delivery"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
@@ -60,6 +61,8 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
 	}
+	privatePaths := packOptions.Exclude
+	packOptions.Exclude = slices.Concat(privatePaths, listSecretPaths(spec, options.InputDirectory))
 	var err error
 	if packOptions.OutputOnly, err = listOutputOnlyPaths(spec, options); err != nil {
 		return nil, err
@@ -67,7 +70,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if spec, err = c.addRoots(ctx, spec, options, &packOptions); err != nil {
 		return nil, err
 	}
-	spec.SecretPaths = slices.Compact(slices.Sorted(slices.Values(slices.Concat(spec.SecretPaths, packOptions.Exclude))))
+	spec.SecretPaths = slices.Compact(slices.Sorted(slices.Values(slices.Concat(spec.SecretPaths, privatePaths))))
 	if options.DryRun {
 		err = transfer.CheckInput(ctx, options.InputDirectory, packOptions)
 	} else {
@@ -159,6 +162,19 @@ func (c *Client) listPrivatePaths() []string {
 	var paths []string
 	for _, candidate := range candidates {
 		if path, err := getRealPath(candidate); err == nil && candidate != "" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// listSecretPaths returns what a job cannot read on a host, and so must not get with its input either.
+func listSecretPaths(spec *gangpb.JobSpec, inputDirectory string) (paths []string) {
+	realInput, _ := getRealPath(inputDirectory) // The upload reports the error.
+	for _, secret := range slices.Concat(nodepaths.List(), nodepaths.ListHomeSecrets(spec.FindHomeDirectory())) {
+		path, err := getRealPath(secret)
+		isRequested := func(requested string) bool { return pathname.IsWithin(requested, path) }
+		if err == nil && !isRequested(realInput) && !slices.ContainsFunc(spec.GetMounts(), isRequested) {
 			paths = append(paths, path)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/nodepaths"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 )
 
@@ -129,7 +130,9 @@ func (h *hostPaths) addMounts(spec *gangpb.JobSpec, directory string, names []st
 			return fmt.Errorf("mount %q: %w", name, err)
 		}
 		h.add(h.used, path)
-		if h.addReachable(path); !pathname.IsWithin(realPath, h.inputDirectory) && !slices.Contains(spec.Mounts, realPath) {
+		// A mount in the input directory matters only if it asks for a secret, which the upload otherwise omits.
+		isSecret := slices.ContainsFunc(nodepaths.ListHomeSecrets(spec.HomeDirectory), func(secret string) bool { return pathname.IsWithin(realPath, secret) })
+		if h.addReachable(path); (isSecret || !pathname.IsWithin(realPath, h.inputDirectory)) && !slices.Contains(spec.Mounts, realPath) {
 			spec.Mounts = append(spec.Mounts, realPath)
 			if isDirectory(realPath) {
 				spec.DataDirectories = append(spec.DataDirectories, realPath)

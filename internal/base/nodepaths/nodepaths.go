@@ -12,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/base/pathname"
 )
 
@@ -64,7 +66,7 @@ func addLink(path string, computeName func(resolved string) string) error {
 		return err
 	}
 	for _, link := range listLinks() {
-		if _, err := os.Lstat(link + "/" + LockFileName); (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)) && !isSecretLink(link) {
+		if _, err := os.Lstat(link + "/" + LockFileName); (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)) && !isSecretLink(link) && !mayBeCovered(link) {
 			_ = os.Remove(link) // Another node may have removed it.
 		}
 	}
@@ -73,6 +75,31 @@ func addLink(path string, computeName func(resolved string) string) error {
 		return nil
 	}
 	return err
+}
+
+// mayBeCovered reports whether the target of link may be missing only for this process: its nearest ancestor is
+// a mount point, as under ProtectHome or PrivateTmp of systemd, or is empty like one that lacks its mount.
+func mayBeCovered(link string) bool {
+	target, _ := os.Readlink(link)
+	var status unix.Statx_t
+	ancestor := target
+	for len(ancestor) > 1 && unix.Statx(unix.AT_FDCWD, ancestor, unix.AT_SYMLINK_NOFOLLOW, 0, &status) != nil {
+		ancestor = filepath.Dir(ancestor)
+	}
+	if ancestor == target || ancestor == "/" {
+		return false
+	}
+	return status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || pathname.IsEmptyDirectory(ancestor)
+}
+
+// ListHomeSecrets returns the entries of a home directory that hold credentials.
+func ListHomeSecrets(home string) (paths []string) {
+	for _, name := range []string{".config/gang", ".ssh", ".gnupg", ".aws"} {
+		if filepath.IsAbs(home) {
+			paths = append(paths, filepath.Join(home, name))
+		}
+	}
+	return paths
 }
 
 // List returns the paths that hold keys or checkpoints of a node on this machine, running or not.

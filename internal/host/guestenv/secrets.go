@@ -2,7 +2,6 @@ package guestenv
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -10,9 +9,6 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/nodepaths"
 )
-
-// homeSecrets are the entries of a home directory that hold credentials.
-var homeSecrets = []string{".config/gang", ".ssh", ".gnupg", ".aws"}
 
 // nodePathsLifetime lets the sandboxes of a host share one result of nodepaths.List.
 const nodePathsLifetime = 500 * time.Millisecond
@@ -46,11 +42,7 @@ func listHomeSecrets(jobHome, ownerEntry string) (paths []string) {
 	}
 	slices.Sort(homes)
 	for _, home := range slices.Compact(homes) {
-		for _, name := range homeSecrets {
-			if filepath.IsAbs(home) {
-				paths = append(paths, filepath.Join(home, name))
-			}
-		}
+		paths = append(paths, nodepaths.ListHomeSecrets(home)...)
 	}
 	return paths
 }

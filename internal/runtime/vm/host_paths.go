@@ -3,7 +3,6 @@ package vm
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -86,7 +85,7 @@ func readHostPaths(kinds map[string]vmpb.HostPath_Kind) (described []*vmpb.HostP
 	for _, path := range slices.Sorted(maps.Keys(kinds)) {
 		if _, err := os.Stat(path); err == nil {
 			mount, instance := describeFileSystem(path, mounts)
-			described = append(described, &vmpb.HostPath{Path: []byte(path), Kind: kinds[path], Mount: mount, Instance: instance, IsEmpty: isEmptyDirectory(path)})
+			described = append(described, &vmpb.HostPath{Path: []byte(path), Kind: kinds[path], Mount: mount, Instance: instance, IsEmpty: pathname.IsEmptyDirectory(path)})
 		}
 	}
 	for _, mount := range mounts {
@@ -112,16 +111,6 @@ func describeFileSystem(path string, mounts []procfs.Mount) (mount, instance []b
 	_ = unix.Statfs(path, &fileSystem) // Some file systems have no ID anyway.
 	hostname, _ := os.Hostname()
 	return mount, fmt.Appendf(nil, "%s %x", hostname, fileSystem.Fsid.Val)
-}
-
-func isEmptyDirectory(path string) bool {
-	directory, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return false
-	}
-	defer directory.Close()
-	_, err = directory.Readdirnames(1)
-	return errors.Is(err, io.EOF)
 }
 
 // verifyHostPaths returns ErrIncompatibleHost if this host lacks a path that the host of state had.
@@ -178,13 +167,13 @@ func isLacking(saved *vmpb.HostPath, mounts []procfs.Mount) bool {
 	path := string(saved.Path)
 	if saved.Kind == vmpb.HostPath_KIND_MOUNT_POINT {
 		// A mount that has failed leaves its mount point empty. A host that is not meant to have it has none.
-		return procfs.FindMount(mounts, path).Path != path && isEmptyDirectory(path)
+		return procfs.FindMount(mounts, path).Path != path && pathname.IsEmptyDirectory(path)
 	}
 	ancestor := path
 	for _, err := os.Stat(ancestor); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(ancestor) {
 		ancestor = filepath.Dir(ancestor)
 	}
-	if ancestor == path && (saved.IsEmpty || !isEmptyDirectory(path)) {
+	if ancestor == path && (saved.IsEmpty || !pathname.IsEmptyDirectory(path)) {
 		return false
 	}
 	mount, instance := describeFileSystem(ancestor, mounts)

@@ -137,7 +137,7 @@ func (e *ending) buildReply() reply {
 		leftovers.Processes = listBackgroundProcesses(e.config.MainPID)
 	}
 	if !e.isRestoring {
-		if err := leftovers.collectFiles(&e.config, e.view.homeLayer); err != nil && leftovers.Failure == "" && e.status.Signal != unix.SIGKILL {
+		if err := leftovers.collectFiles(e.view); err != nil && leftovers.Failure == "" && e.status.Signal != unix.SIGKILL {
 			leftovers.Failure = fmt.Sprintf("left files in its home directory that could not be saved: %v", err)
 		}
 	}

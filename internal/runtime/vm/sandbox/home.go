@@ -1,8 +1,11 @@
 package sandbox
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,7 +30,7 @@ const (
 	maskLayer = layerDirectory + "/mask"
 	hostLayer = layerDirectory + "/host"
 
-	// maxCopiedBytes is the size above which a file directly in the home directory is read-only too.
+	// maxCopiedBytes is the size above which a file is read-only too, if it lies directly in the home directory or Config names it.
 	maxCopiedBytes = 32 << 20
 	// cacheDirectory is the entry that stays private and writable on a host that cannot create the overlay.
 	cacheDirectory = ".cache"
@@ -74,6 +77,16 @@ func (s *sources) openHome(callerMounts []*os.File) error {
 		}
 		if err := s.openEntry(home+"/"+entry.Name(), entry.Type(), trees, &s.home.symlinks); err != nil {
 			return err
+		}
+	}
+	for _, path := range s.config.NamedPaths {
+		if !strings.HasPrefix(path, home+"/.") {
+			continue
+		}
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > maxCopiedBytes {
+			if err := s.openEntry(path, 0, &s.home.readOnly, nil); err != nil {
+				return err
+			}
 		}
 	}
 	for _, mount := range s.hostMounts {
@@ -127,7 +140,7 @@ func (v *view) mountHome(m *mounter, opened *sources) error {
 	return errors.Join(v.attachHostTrees(m, slices.Concat(source.others, source.readOnly)), createPathEntries(m, source.symlinks, opened.config.IsRestored))
 }
 
-// createHomeOverlay also sets homeLayer and callerFiles.
+// createHomeOverlay also sets homeLayer, hostHome and callerFiles.
 func (v *view) createHomeOverlay(m *mounter, opened *sources) (overlay tree, err error) {
 	layers, err := createTemporaryFileSystem(opened.config, layerDirectory)
 	if err == nil {
@@ -158,11 +171,38 @@ func (v *view) createHomeOverlay(m *mounter, opened *sources) (overlay tree, err
 	}
 	layer, layerError := os.Open(upperLayer)
 	callerLayer, callerError := os.Open(upperLayer)
-	if err := errors.Join(layerError, callerError); err != nil {
+	hostHome, hostError := os.OpenFile(hostLayer, unix.O_PATH, 0)
+	if err := errors.Join(layerError, callerError, hostError); err != nil {
 		return tree{}, err
 	}
-	v.homeLayer, v.callerFiles = layer, []*os.File{callerLayer, os.NewFile(uintptr(context), "home context")}
+	v.hostHome, v.homeLayer, v.callerFiles = hostHome, layer, []*os.File{callerLayer, os.NewFile(uintptr(context), "home context")}
 	return overlay, nil
+}
+
+// isUnchangedCopy reports whether the guest has only opened the file at that path below the home directory for writing.
+func (v *view) isUnchangedCopy(relative string) bool {
+	var host, private unix.Stat_t
+	return v.homeLayer != nil && unix.Fstatat(int(v.hostHome.Fd()), relative, &host, unix.AT_SYMLINK_NOFOLLOW) == nil &&
+		unix.Fstatat(int(v.homeLayer.Fd()), relative, &private, unix.AT_SYMLINK_NOFOLLOW) == nil &&
+		host.Size == private.Size && host.Mtim == private.Mtim && host.Mode == private.Mode &&
+		haveSameContents(formatDescriptorPath(int(v.hostHome.Fd()))+"/"+relative, formatDescriptorPath(int(v.homeLayer.Fd()))+"/"+relative)
+}
+
+// haveSameContents is needed because a store to a shared mapping need not change a file's time.
+func haveSameContents(firstPath, secondPath string) bool {
+	var digests [2][]byte
+	for index, path := range []string{firstPath, secondPath} {
+		file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return false
+		}
+		hash := sha256.New()
+		if _, err := io.Copy(hash, file); errors.Join(err, file.Close()) != nil {
+			return false
+		}
+		digests[index] = hash.Sum(nil)
+	}
+	return bytes.Equal(digests[0], digests[1])
 }
 
 // createOverlay joins the layers. The overlay keeps the credentials of the calling thread, and copies files with them.

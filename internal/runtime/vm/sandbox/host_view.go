@@ -46,6 +46,8 @@ type view struct {
 	hideRequests chan []string
 	// homeLayer is the upper layer of the home directory, or nil if that is no overlay.
 	homeLayer *os.File
+	// hostHome is its lowest layer.
+	hostHome *os.File
 	// callerFiles are that layer and the file system context of the overlay.
 	callerFiles []*os.File
 }

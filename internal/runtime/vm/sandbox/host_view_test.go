@@ -222,7 +222,7 @@ func checkHome(t *testing.T, isTrusted bool) {
 	runWithHostDirectory(t, func(host string) {
 		needsTrustedOverlay = func() bool { return isTrusted }
 		runOnHost(t, host, fmt.Sprintf(`mkdir -p home/data home/.cache/a home/.config/gang home/.config/tool home/.local/remote; cd home
-			echo old | tee .modelrc log data/forcing .cache/a/font .config/gang/client.yaml; mkdir .cache/b; touch .cache/b/old; chown -R %[1]d:%[1]d .
+			echo old | tee .modelrc log settings data/forcing .cache/a/font .config/gang/client.yaml; mkdir .cache/b; touch .cache/b/old; chown -R %[1]d:%[1]d .
 			echo root >.private; chmod 600 .private
 			mount -t tmpfs tmpfs .local/remote; echo mounted >.local/remote/a`, unprivilegedID))
 		config, job := newConfig(unprivilegedID), createFiles(t)
@@ -234,6 +234,7 @@ func checkHome(t *testing.T, isTrusted bool) {
 		guest.expectOutput(formatError("true 1<>~/data/forcing"), "Read-only file system")
 		guest.expectOutput(formatError("cat ~/.private"), "Permission denied")
 		guest.expectOutput("rm -r ~/.cache/b; mkdir ~/.cache/b; ls -A ~/.cache/b", "")
+		guest.expectOutput("cat <>~/settings", "old") // It is not saved, although this copies it.
 		identity := guest.execute("stat -c %d:%i ~/.local ~/.cache/a")
 
 		runOnHost(t, host+"/home", "mkdir .ssh; for name in .ssh/key .modelrc data/forcing stop; do echo new >next; mv next $name; done")

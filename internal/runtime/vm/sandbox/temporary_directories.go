@@ -68,8 +68,8 @@ func IsStandardTemporaryDirectory(path string) bool {
 }
 
 // collectFiles saves the files of the home directory that may be results, and lists all other temporary files.
-// homeLayer is view.homeLayer.
-func (l *Leftovers) collectFiles(config *Config, homeLayer *os.File) (err error) {
+func (l *Leftovers) collectFiles(v *view) (err error) {
+	config, homeLayer := v.config, v.homeLayer
 	home := config.getPrivateHome()
 	l.SavedDirectory = GetSavedHomeDirectory(config.Hostname)
 	for _, root := range config.ListTemporaryDirectories() {
@@ -78,6 +78,9 @@ func (l *Leftovers) collectFiles(config *Config, homeLayer *os.File) (err error)
 			layer = formatDescriptorPath(int(homeLayer.Fd()))
 		}
 		for _, relative := range listTemporaryFiles(root, layer, root == home) {
+			if root == home && v.isUnchangedCopy(relative) {
+				continue
+			}
 			if path := filepath.Join(root, relative); root != home || !IsSavedHomeFile(relative) {
 				l.Files.add(path)
 			} else if err == nil {
