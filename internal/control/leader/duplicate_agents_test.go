@@ -52,3 +52,14 @@ func TestAgentOfARebootedHostReplacesASilentSession(t *testing.T) {
 	h.agents["host-0"].state = agentPaused
 	h.check(h.connectRepeatedly(h.newCloneReport("host-0"), 2*time.Second))
 }
+
+func TestDelayedReportsOfADeadAgentDoNotMakeItsSuccessorADuplicate(t *testing.T) {
+	h := newHarness(t, 2)
+	previous, successor := h.agents["host-0"], h.newCloneReport("host-0")
+	previous.state = agentPaused
+	for range 10 {
+		h.check(h.core.Report("host-0", previous.session, &gangpb.HostReport{}))
+		h.expectCode(h.connectRepeatedly(successor, 500*time.Millisecond), codes.Aborted)
+	}
+	h.check(h.connectRepeatedly(successor, 2*time.Second))
+}

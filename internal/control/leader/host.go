@@ -34,8 +34,8 @@ type host struct {
 	hasReportedRecords bool
 	// recordVersions is the sum of the session's gangpb.HostReport.RecordVersions.
 	recordVersions map[string]uint64
-	// firstAttemptTimes holds, by instance ID, the uptime at which another agent first tried to connect as this host.
-	firstAttemptTimes map[string]time.Duration
+	// duplicateProbe is the outstanding ping that follows another agent's attempt to connect as this host.
+	duplicateProbe CallID
 	// connectedAt is the uptime at which the newest session began.
 	connectedAt time.Duration
 
@@ -126,6 +126,7 @@ func (c *Core) recordNewInstance(h *host) {
 // markHostDown stores the host's jobs first, so that no stored state has a job on a host that is down.
 func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
 	c.cancelCall(&h.liveness.ping)
+	c.cancelCall(&h.duplicateProbe)
 	c.explainRestarts(h, reason)
 	for _, j := range h.listJobs() {
 		if j.runsOn(h.name) {

@@ -71,7 +71,6 @@ func (c *Core) applyDescription(h *host, description *gangpb.HostDescription) {
 			c.recordNewInstance(h)
 		}
 		c.requireVerifications(h.name)
-		h.firstAttemptTimes = nil
 		// The silence before a new process is no sign of overload.
 		h.liveness.reportedAt = c.uptime
 	}
