@@ -29,6 +29,16 @@ An idle machine with 32 AMD EPYC vCPUs. All ranks are on one host, which is the 
 | With 50 ms | 46.1, 48.2, 47.6 | 48.8, 47.7, 46.9 | 46.5-49.2 |
 | LAMMPS, Open MPI 4, 8 ranks, 6,912 atoms, s | 1.86, 2.02, 1.87 | 2.10, 2.25, 1.73 | 1.81-2.78 |
 
+Between c036303 and ad6902d, which also has the notified interface ioctls, in three alternating runs:
+
+| | AF_UNIX | TCP |
+|---|---|---|
+| `bench/speed quiet step`, 2 ranks of one host, as a ratio to `mpirun` | 0.60, 0.55, 0.67 | 0.91, 1.06, 0.94 |
+| The same across hosts | 1.06, 1.08, 1.09 | 1.04, 1.03, 1.08 |
+| 48 ranks of one host with all pairs connected: launch, s | 2.18, 1.97, 2.30 | 2.37, 2.22, 2.37 |
+| Pause of a checkpoint, ms, nine each | 37-57 | 41-65 |
+| Blackout of a move, ms | 82, 47, 49 | 45, 46, 48 |
+
 ## Choice
 
 TCP is a real loss against b55ae3e: 13% at 5 ms a step, half as much again without computation, and nothing measurable at 50 ms. It is level with `mpirun` over TCP, which is
@@ -46,6 +56,9 @@ With pairs, every byte in flight had arrived. A new TCP connection puts all but 
 unread bytes, its reset overtook bytes and a FIN that the reader already had, so an end of file became `ECONNRESET`. Images now record how much had arrived. The reader's agent waits
 for that much, and the writer's until it is sent (`TestArrivedEndOfFileSurvivesResetAfterMove`). The receive buffer grows by the missing bytes and an eighth, because a
 buffer forced to 1 GiB would let the bytes in flight grow with each move.
+
+Without root the buffers are fixed, and only the first 32 KiB are awaited. Even those stalled in 4 of 13 runs of 300 reconnections, probably because a few bytes can occupy most of a small buffer. The buffer is now enlarged
+during a stall, and 80 runs passed.
 
 An urgent byte behind a full window uses the same wait. Linux shows its position only at the reader, so sends with `MSG_OOB` are notified, and the next cut makes the byte arrive.
 Doing that for every full stream would have needed no filter rule, but would have enlarged their buffers at each cut.

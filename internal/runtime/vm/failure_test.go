@@ -44,7 +44,7 @@ func canSendUnixUrgentData(t *testing.T) bool {
 }
 
 func TestUnsupportedStateIsNamedAndGuestRunsOn(t *testing.T) {
-	for _, kind := range []string{"inotify", "netlink", "System V", "O_ASYNC", "reserved range", "seccomp filter", "main thread", "AIO", "out-of-band", "O_DIRECT", "pidfd"} {
+	for _, kind := range []string{"inotify", "netlink", "System V", "O_ASYNC", "reserved range", "seccomp filter", "main thread", "AIO", "out-of-band", "O_DIRECT", "pidfd", "SO_PASSCRED"} {
 		if kind == "out-of-band" && !canSendUnixUrgentData(t) {
 			continue // No guest can have this state.
 		}

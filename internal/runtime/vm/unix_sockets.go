@@ -59,6 +59,10 @@ func (c *descriptorCapture) captureUnixSocket(p *process, d descriptor, descript
 			delete(saved.Options, option)
 		}
 	}
+	// A restore queues the messages before all their senders exist, and Linux accepts only the ID of a live process.
+	if slices.Max(saved.Options[unix.SO_PASSCRED]) != 0 && !info.isListening && hasUnreadMessage(socket) {
+		return nil, newTransientError("an unread message on an AF_UNIX socket with SO_PASSCRED")
+	}
 	if info.isConnected || info.isListening {
 		if saved.PeerPid, err = queryPeerPID(p, d.number); err != nil {
 			return nil, err
@@ -71,6 +75,12 @@ func (c *descriptorCapture) captureUnixSocket(p *process, d descriptor, descript
 		err = c.vm.queueResetSocket(p.pid, d.id, saved)
 	}
 	return saved, err
+}
+
+// hasUnreadMessage misses an empty message only on a socket that is shut down for reading.
+func hasUnreadMessage(socket handle) bool {
+	length, _ := unix.IoctlGetInt(int(socket), unix.SIOCINQ)
+	return length > 0 || socket.pollEvents(unix.POLLIN|unix.POLLRDHUP)&(unix.POLLIN|unix.POLLRDHUP) == unix.POLLIN
 }
 
 // queryPeerPID asks the guest, because the host cannot translate the ID of a process that has exited.

@@ -21,6 +21,7 @@ type Endpoint struct {
 
 	otherSyscallCount atomic.Uint64
 	delegates         map[int]func(DelegatedCall)
+	interfaceSocket   *socket // See getInterfaceSocket.
 	resolveSocket     func(name string) uint64
 
 	// peekMu serializes the use of the sockets' queues, which involves temporary options.

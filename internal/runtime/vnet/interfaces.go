@@ -10,7 +10,7 @@ import (
 )
 
 // Any socket answers the ioctls about interfaces and routes for its own network namespace. That of an injected
-// socket is not the guest's, so the agent executes them on a new socket of the guest's namespace.
+// socket is not the guest's, so the agent executes them on a socket of the guest's namespace.
 
 const (
 	interfaceRequestBytes = 40 // struct ifreq
@@ -27,16 +27,31 @@ var interfaceQueries = []uint32{
 // ethtoolRequestBytes holds the supported commands of SIOCETHTOOL, with the sizes of their fixed parts.
 var ethtoolRequestBytes = map[uint32]int{unix.ETHTOOL_GSET: 44, unix.ETHTOOL_GDRVINFO: 196, unix.ETHTOOL_GLINK: 8, unix.ETHTOOL_GLINKSETTINGS: 48}
 
-func (n *notification) executeInterfaceIoctl() error {
+// getInterfaceSocket keeps the socket, because UCX makes hundreds of queries at its start. Only the goroutine of Serve calls it.
+func (e *Endpoint) getInterfaceSocket(n *notification) (int, error) {
+	if e.interfaceSocket == nil {
+		descriptor, err := createSocketInNamespace(int(n.threadID), unix.AF_INET, unix.SOCK_DGRAM, 0)
+		if err != nil {
+			return -1, err
+		}
+		if err := n.checkValid(); err != nil { // The thread's ID may have gone to a process of another namespace.
+			closeDescriptors(descriptor)
+			return -1, err
+		}
+		e.interfaceSocket = &socket{descriptor: descriptor}
+	}
+	return e.interfaceSocket.descriptor, nil
+}
+
+func (e *Endpoint) executeInterfaceIoctl(n *notification) error {
 	request := uint32(n.arguments[1])
 	if request != unix.SIOCGIFCONF && request != unix.SIOCETHTOOL && !slices.Contains(interfaceQueries, request) {
 		return unix.EPERM // Linux gives this for a change, because a guest lacks CAP_NET_ADMIN.
 	}
-	socket, err := createSocketInNamespace(int(n.threadID), unix.AF_INET, unix.SOCK_DGRAM, 0)
+	socket, err := e.getInterfaceSocket(n)
 	if err != nil {
 		return err
 	}
-	defer closeDescriptors(socket)
 	if request == unix.SIOCGIFCONF {
 		return n.listInterfaces(socket)
 	}

@@ -43,6 +43,7 @@ func (e *Endpoint) Serve(listener *os.File) {
 		return
 	}
 	e.goroutines.Go(func() {
+		defer func() { e.job.host.discardSocket(e.interfaceSocket) }()
 		if err := serveNotifications(e.ctx, descriptor, e.dispatchNotification); err != nil && e.ctx.Err() == nil {
 			_ = e.job.failStreams(fmt.Errorf("serve the system calls of rank %d: %w", e.rank, err))
 		}
@@ -149,7 +150,7 @@ func (e *Endpoint) executeSyscall(n *notification) (int, error) {
 	case family == unix.AF_UNSPEC:
 		return 0, unix.ENOTSOCK
 	case n.number == unix.SYS_IOCTL:
-		return 0, n.executeInterfaceIoctl()
+		return 0, e.executeInterfaceIoctl(n)
 	}
 	fileID, err := getFileID(descriptor)
 	if err != nil {

@@ -22,6 +22,7 @@ const firstWirelessRequest, lastWirelessRequest, lastSocketRequest = 0x8b00, 0x8
 
 // injectedSocketRules apply if connect is notified, because the guest then holds sockets of other network namespaces.
 // The kernel runs the filter for each of these calls, in place of its cached result, so those rules come first.
+// They must also precede allowInjected, because a guest can put code into the work area.
 var injectedSocketRules = []rule{
 	// Linux does not show an urgent byte that is still in a send queue.
 	notify(unix.SYS_SENDTO, condition{3, bpf.JumpBitsSet, unix.MSG_OOB}),

@@ -29,6 +29,9 @@ int main(int argument_count, char **arguments) {
   if (!strcmp(kind, "AIO")) CHECK(syscall(SYS_io_setup, 1, &(long){0}));
   if (!strcmp(kind, "pidfd")) CHECK(syscall(SYS_pidfd_open, getpid(), 0));
   if (!strcmp(kind, "out-of-band")) CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), CHECK(send(ends[0], "!", 1, MSG_OOB));
+  if (!strcmp(kind, "SO_PASSCRED")) {
+    CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends)), CHECK(setsockopt(ends[1], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int))), CHECK(send(ends[0], "x", 1, 0));
+  }
   if (!strcmp(kind, "O_DIRECT")) CHECK(pipe2(ends, O_DIRECT)), CHECK(write(ends[1], "packet", 6));
   if (!strcmp(kind, "main thread")) {
     pthread_t thread;
