@@ -44,6 +44,12 @@ start_child:
 	.type vfork, @function
 vfork:
 	.cfi_startproc
+	push %rax  // aligns the stack
+	.cfi_adjust_cfa_offset 8
+	call needs_kernel_vfork
+	pop %rcx
+	.cfi_adjust_cfa_offset -8
+	movzbl %al, %r8d
 	movq $-1, -8(%rsp)
 	mov $SIG_SETMASK, %edi
 	lea -8(%rsp), %rsi
@@ -57,8 +63,8 @@ vfork:
 	pop %rdx  // the return address
 	.cfi_adjust_cfa_offset -8
 	.cfi_register %rip, %rdx
-	cmpl $0, (%r10)
-	jne .Lnested
+	or (%r10), %r8d  // The area is in use if the caller is itself a child of vfork.
+	jnz .Lkernel_vfork
 	movl $1, (%r10)
 	mov $CHILD_FLAGS, %edi
 	xor %esi, %esi
@@ -84,7 +90,7 @@ vfork:
 	pop %rsp
 	.cfi_restore_state
 	jmp .Lfinish
-.Lnested:  // The caller is itself a child of vfork, whose parent uses the area.
+.Lkernel_vfork:
 	mov $SYS_vfork, %eax
 	syscall
 	jmp .Lfinish
