@@ -72,6 +72,9 @@ func (t *term) apply(input func()) bool {
 	t.core.Tick(t.getTime())
 	input()
 	effects := t.core.Flush()
+	for _, err := range effects.InvalidTransitions {
+		t.reportViolation("transition: %v", err)
+	}
 	if len(effects.Changes) > 0 && t.areFaultsActive() && t.drawBool(t.rates.leaderCrash) {
 		t.storeChanges(effects.Changes[:t.drawInteger(0, len(effects.Changes))])
 		t.crashLeader(t.drawDuration(100*time.Millisecond, 2*time.Second))

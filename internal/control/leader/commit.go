@@ -186,7 +186,7 @@ func (c *Core) suspendJob(j *job, earlierEvents ...*gangpb.Event) {
 	if j.GetState() == stateRecovering && j.record.GetRolledBackIncarnation() == j.GetIncarnation() {
 		reason = fmt.Sprintf("the work since checkpoint %d was rolled back: %s", j.GetCheckpoint().GetId(), j.GetReason())
 	}
-	c.releaseJob(j, stateSuspended, reason)
+	c.releaseJob(j, triggerSuspend, reason)
 	c.saveJob(j, append(earlierEvents, &gangpb.Event{
 		Type:    gangpb.EventJobSuspended,
 		Message: fmt.Sprintf("job %s suspended at checkpoint %d", j.GetId(), j.GetCheckpoint().GetId()),

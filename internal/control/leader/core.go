@@ -54,11 +54,13 @@ type Effects struct {
 	CanceledCalls []CallID
 	// ChangedJobs holds the IDs of jobs that changed or were removed.
 	ChangedJobs []string
+	// InvalidTransitions are changes of state that no table permits, and thus defects of this package. The driver logs them.
+	InvalidTransitions []error
 }
 
 // IsEmpty reports whether there is nothing to do.
 func (e *Effects) IsEmpty() bool {
-	return len(e.Changes)+len(e.Directives)+len(e.Calls)+len(e.CanceledCalls)+len(e.ChangedJobs) == 0
+	return len(e.Changes)+len(e.Directives)+len(e.Calls)+len(e.CanceledCalls)+len(e.ChangedJobs)+len(e.InvalidTransitions) == 0
 }
 
 // Core is the state of one term of leadership.

@@ -26,15 +26,15 @@ func (c *Core) SetDraining(name string, isDraining bool) error {
 	if err != nil || h.isDraining() == isDraining {
 		return err
 	}
-	drain := statepb.Drain_DRAIN_NONE
+	trigger := triggerEndDrain
 	if isDraining {
-		drain = statepb.Drain_DRAIN_IN_PROGRESS
+		trigger = triggerBeginDrain
 		remainingCount := len(c.listHostNames(func(other *host) bool { return other != h && !other.isDraining() }))
 		if remainingCount < requiredCopyCount && c.holdsImage(h, func(*gangpb.SavedImage) bool { return true }) {
 			return status.Errorf(codes.FailedPrecondition, "cannot drain host %s: checkpoints need %d hosts; remaining hosts: %d", name, requiredCopyCount, remainingCount)
 		}
 	}
-	c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = drain })
+	c.changeDrainState(h, trigger)
 	return nil
 }
 
@@ -42,7 +42,7 @@ func (c *Core) SetDraining(name string, isDraining bool) error {
 func (c *Core) GetDrain(name string) (statepb.Drain, error) {
 	h, err := c.findHost(name)
 	if err != nil {
-		return statepb.Drain_DRAIN_NONE, err
+		return drainNone, err
 	}
 	return h.record.GetDrain(), nil
 }
@@ -55,12 +55,11 @@ func (c *Core) drainHosts() {
 		}
 	}
 	for _, h := range c.hosts {
-		if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS && len(h.jobs) == 0 && !h.mayRunVMs() && !c.holdsNeededCopy(h) {
-			c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = statepb.Drain_DRAIN_COMPLETE },
-				&gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
-		} else if h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE && h.isLive() && c.holdsNeededCopy(h) {
+		if h.record.GetDrain() == drainInProgress && len(h.jobs) == 0 && !h.mayRunVMs() && !c.holdsNeededCopy(h) {
+			c.changeDrainState(h, triggerCompleteDrain, &gangpb.Event{Type: gangpb.EventHostDrained, Host: h.name, Message: fmt.Sprintf("host %s is drained", h.name)})
+		} else if h.record.GetDrain() == drainComplete && h.isLive() && c.holdsNeededCopy(h) {
 			// It has taken a copy for lack of other hosts, or another holder has failed.
-			c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = statepb.Drain_DRAIN_IN_PROGRESS })
+			c.changeDrainState(h, triggerReopenDrain)
 		}
 	}
 }

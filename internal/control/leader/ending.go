@@ -47,7 +47,7 @@ func (c *Core) endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb
 	if result.GetState() == stateSucceeded {
 		j.dropResumePoint()
 	}
-	c.releaseJob(j, result.GetState(), joinClauses("; ", truncateText(result.GetReason(), maxReasonLength-maxAdviceLength), c.adviseResumption(j, result)))
+	c.releaseJob(j, endTriggers[result.GetState()], joinClauses("; ", truncateText(result.GetReason(), maxReasonLength-maxAdviceLength), c.adviseResumption(j, result)))
 	j.ExitCode, j.EndTime, j.Cause = result.GetExitCode(), timestamppb.New(c.now), result.GetCause()
 	hasOutput := j.GetState() != stateCanceled && j.GetCheckpoint().GetId() > 0
 	j.HasUnfetchedOutput, j.HasOnlyLogs = hasOutput && !isUnchanged, hasOutput && isUnchanged

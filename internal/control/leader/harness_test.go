@@ -112,6 +112,7 @@ func (h *harness) failOver() {
 func (h *harness) flush() {
 	h.t.Helper()
 	effects := h.core.Flush()
+	h.check(errors.Join(effects.InvalidTransitions...))
 	h.store(effects.Changes)
 	for _, directive := range effects.Directives {
 		h.addToTrace(directive.Message)

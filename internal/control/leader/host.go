@@ -23,6 +23,9 @@ type host struct {
 	issueTimeNanoseconds int64
 
 	name string
+	// state changes only in changeHostState. properties are those of state.
+	state      hostState
+	properties hostProperties
 	// record is replaced, never modified.
 	record *statepb.HostRecord
 	load   *gangpb.HostLoad
@@ -60,18 +63,6 @@ type host struct {
 }
 
 func (h *host) getAddress() *gangpb.HostAddress { return h.record.GetDescription().GetAddress() }
-func (h *host) isDown() bool                    { return h.record.GetDown() }
-func (h *host) isDraining() bool                { return h.record.GetDrain() != statepb.Drain_DRAIN_NONE }
-
-// isLive reports whether the host is known to work. A host that is neither live nor down is suspect.
-func (h *host) isLive() bool {
-	return !h.isDown() && h.session != 0 && !h.liveness.isSilent
-}
-
-func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
-func (h *host) isUnresponsive() bool { return h.isDown() || h.liveness.isSilent }
-func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
-func (h *host) isDiskFull() bool     { return h.isLive() && h.load.GetIsDiskFull() }
 
 func (h *host) listJobs() []*job {
 	return slices.SortedFunc(maps.Values(h.jobs), func(a, b *job) int {
@@ -81,6 +72,7 @@ func (h *host) listJobs() []*job {
 
 func (c *Core) addHost(record *statepb.HostRecord) *host {
 	added := &host{name: record.GetDescription().GetName(), record: record, jobs: map[string]*job{}}
+	added.setState(getInitialHostState(record))
 	index, _ := slices.BinarySearchFunc(c.hosts, added, func(a, b *host) int { return cmp.Compare(a.name, b.name) })
 	c.hosts = slices.Insert(c.hosts, index, added)
 	c.hostsByName[added.name] = added
@@ -105,7 +97,7 @@ func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*
 // failHost marks the host as down. That is no failure if the host is drained.
 func (c *Core) failHost(h *host, cause string) {
 	eventType, reason := gangpb.EventHostFailed, fmt.Sprintf("host %s failed: %s", h.name, cause)
-	if h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE {
+	if h.record.GetDrain() == drainComplete {
 		eventType, reason = gangpb.EventHostStopped, fmt.Sprintf("the drained host %s stopped: %s", h.name, cause)
 	} else {
 		c.hostFailureCount++
@@ -136,7 +128,7 @@ func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
 			c.saveJob(j)
 		}
 	}
-	c.updateHost(h, func(record *statepb.HostRecord) { record.Down = true }, events...)
+	c.changeHostState(h, triggerEvict, events...)
 }
 
 // RemoveHost implements gangpb.ClusterServer.RemoveHost.

@@ -18,19 +18,6 @@ import (
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
-// The job states, under short names.
-const (
-	stateUploading  = gangpb.JobState_JOB_STATE_UPLOADING
-	stateQueued     = gangpb.JobState_JOB_STATE_QUEUED
-	stateStarting   = gangpb.JobState_JOB_STATE_STARTING
-	stateRunning    = gangpb.JobState_JOB_STATE_RUNNING
-	stateRecovering = gangpb.JobState_JOB_STATE_RECOVERING
-	stateSuspended  = gangpb.JobState_JOB_STATE_SUSPENDED
-	stateSucceeded  = gangpb.JobState_JOB_STATE_SUCCEEDED
-	stateFailed     = gangpb.JobState_JOB_STATE_FAILED
-	stateCanceled   = gangpb.JobState_JOB_STATE_CANCELED
-)
-
 // job is a job's record and what the leader keeps about it in memory. Times are uptimes.
 type job struct {
 	// Job is record.Job. Both are private working copies, and saveJob must follow each change.

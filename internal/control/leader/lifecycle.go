@@ -32,19 +32,18 @@ const (
 // startJob places the job's next incarnation, with one entry of hosts for each rank.
 func (c *Core) startJob(j *job, hosts []string) {
 	event := &gangpb.Event{Type: gangpb.EventJobStarted, Message: fmt.Sprintf("job %s started", j.GetId())}
+	trigger := triggerPlace
 	switch checkpointID := j.GetCheckpoint().GetId(); {
 	case j.GetState() == stateRecovering:
 		event.Type = gangpb.EventJobRestarted
 		event.Message = fmt.Sprintf("job %s restarted from checkpoint %d: %s", j.GetId(), checkpointID, j.GetReason())
 	case j.isBatch():
-		j.State = stateRunning
+		trigger = triggerPlaceBatch
 	case j.GetIncarnation() > 0:
 		event.Type = gangpb.EventJobResumed
 		event.Message = fmt.Sprintf("job %s resumed from checkpoint %d", j.GetId(), checkpointID)
-		j.State = stateStarting
-	default:
-		j.State = stateStarting
 	}
+	c.changeJobState(j, trigger)
 	j.Incarnation++
 	j.Coordinator = c.selectCoordinator(j, hosts)
 	j.NetworkSecret = c.generateBytes(32)
@@ -64,8 +63,8 @@ func (c *Core) startJob(j *job, hosts []string) {
 	c.saveJob(j, event)
 }
 
-// releaseJob ends the placed incarnation, if any, and puts the job in state. The caller saves it.
-func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
+// releaseJob ends the placed incarnation, if any, and applies trigger. The caller saves it.
+func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	if j.isPlaced() && !j.isBatch() {
 		if j.savedIncarnation != j.GetIncarnation() {
 			j.record.RolledBackIncarnation = j.GetIncarnation()
@@ -74,7 +73,8 @@ func (c *Core) releaseJob(j *job, state gangpb.JobState, reason string) {
 		j.record.PreviousHosts = listRankHosts(j.Job)
 		j.Ranks, j.Coordinator = nil, ""
 	}
-	j.State, j.Reason = state, truncateText(reason, maxReasonLength)
+	c.changeJobState(j, trigger)
+	j.Reason = truncateText(reason, maxReasonLength)
 	j.Migration, j.NetworkSecret = nil, nil
 	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
 	c.setReplicas(j, nil)
@@ -112,7 +112,7 @@ func (c *Core) restartFailedJob(j *job, cause *gangpb.Cause, reason string, susp
 
 // restartJob ends the placed incarnation, and lets the job wait for its next.
 func (c *Core) restartJob(j *job, cause *gangpb.Cause, reason string, events ...*gangpb.Event) {
-	c.releaseJob(j, stateRecovering, reason)
+	c.releaseJob(j, triggerRestart, reason)
 	j.Cause = cause
 	c.saveJob(j, events...)
 }
@@ -145,7 +145,8 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 	for index := range j.GetRanks() {
 		j.SetPIDs([]uint32{uint32(index)}, request.GetPids()[index*j.GetSpec().GetVMSize():])
 	}
-	j.State, j.Reason = stateRunning, ""
+	c.changeJobState(j, triggerConfirmStart)
+	j.Reason = ""
 	c.saveJob(j, events...)
 	return nil
 }

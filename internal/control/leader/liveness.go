@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
@@ -28,9 +29,7 @@ const (
 type hostLiveness struct {
 	// isConfirmed is set once the host has reported in this term.
 	isConfirmed bool
-	// isSilent is set while the newest report is older than timeouts.Suspicion.
-	isSilent   bool
-	reportedAt time.Duration
+	reportedAt  time.Duration
 	// heardAt is the time of the newest report or reply to a ping.
 	heardAt time.Duration
 	ping    CallID
@@ -91,13 +90,18 @@ func (c *Core) isAwaited(name string) bool {
 
 func (c *Core) recordReport(h *host) {
 	c.cancelCall(&h.liveness.ping)
-	if h.liveness.isSilent {
+	if h.isSilent() {
 		c.requestReconcile()
 	}
 	if h.liveness.isConfirmed {
 		c.detector.overload.RecordAnswer(c.uptime, c.uptime-h.liveness.reportedAt, c.detector.configuredTimeout)
 	}
 	h.liveness = hostLiveness{isConfirmed: true, reportedAt: c.uptime, heardAt: c.uptime}
+	var events []*gangpb.Event
+	if h.isDown() {
+		events = append(events, &gangpb.Event{Type: gangpb.EventHostJoined, Host: h.name, Message: fmt.Sprintf("host %s joined", h.name)})
+	}
+	c.changeHostState(h, triggerReport, events...)
 }
 
 // adaptTimeouts extends the timeouts during an overload, also those of the hosts that run jobs.
@@ -136,7 +140,12 @@ func (c *Core) detectFailures() {
 			continue
 		}
 		memberCount++
-		h.liveness.isSilent = c.uptime-h.liveness.reportedAt >= c.detector.timeouts.Suspicion
+		switch isOverdue := c.uptime-h.liveness.reportedAt >= c.detector.timeouts.Suspicion; {
+		case isOverdue && !h.isSilent():
+			c.changeHostState(h, triggerBeginSilence)
+		case !isOverdue && h.isSilent():
+			c.changeHostState(h, triggerExtendTimeout)
+		}
 		if h.isSuspect() {
 			suspects = append(suspects, h)
 		}

@@ -61,7 +61,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, error) {
 	// A host that is only between sessions stays a holder, so that a failover costs no full transfer.
 	cluster := c.buildCluster(func(h *host) bool { return !h.isDown() })
-	isAvoided := func(h *host) bool { return !h.isDown() && (h.isDraining() || h.liveness.isSilent || h.isDiskFull()) }
+	isAvoided := func(h *host) bool { return !h.isDown() && (h.isDraining() || h.isSilent() || h.isDiskFull()) }
 	avoidHosts = slices.Concat(avoidHosts, c.listHostNames(isAvoided))
 	for _, name := range j.replicas {
 		if previous := cluster.FindHost(name); previous != nil {

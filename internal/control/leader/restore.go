@@ -78,12 +78,13 @@ func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {
 	if !isBatch {
 		restored.Ranks, restored.Coordinator = nil, ""
 	}
-	switch {
-	case isBatch && holdsHosts(restored) || restored.GetState() == stateUploading:
-		restored.State, restored.ExitCode, restored.EndTime = stateFailed, exitCodeFailure, timestamppb.New(now)
-	default:
-		restored.State, restored.StopRequest = stateSuspended, nil
+	trigger := triggerRestore
+	if isBatch && holdsHosts(restored) || restored.GetState() == stateUploading {
+		trigger, restored.ExitCode, restored.EndTime = triggerFail, exitCodeFailure, timestamppb.New(now)
+	} else {
+		restored.StopRequest = nil
 	}
+	_ = applyJobTrigger(restored, trigger) // Both triggers apply to every unfinished state.
 }
 
 // markJobRestored stops an unfinished job with reason, and raises the incarnation of one that may run again to at least incarnation.

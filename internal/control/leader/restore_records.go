@@ -32,7 +32,7 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 	if j == nil {
 		j = c.addJob(record)
 	} else {
-		c.releaseJob(j, stateSuspended, "")
+		c.releaseJob(j, triggerRestore, "")
 		record.Job.Incarnation, record.Version = max(record.GetJob().GetIncarnation(), j.getLastPlacedIncarnation()), max(record.GetVersion(), j.record.GetVersion())
 		j.Job, j.record, j.stepHistory, j.exhaustedSources = record.GetJob(), record, record.GetStepHistory(), nil
 	}

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -38,7 +37,7 @@ func (c *Core) Connect(name string, report *gangpb.HostReport) (SessionID, error
 		// An agent that outlived an upgrade of the managers still answers pings.
 		if h != nil && !h.isDown() {
 			// A delayed report of the previous session must not make the host ready again.
-			h.session = 0
+			c.endSession(h)
 			c.failHost(h, err.Error())
 		}
 		return 0, status.Errorf(codes.FailedPrecondition, "the leader refuses host %s: %v", name, err)
@@ -96,15 +95,11 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 		return status.Errorf(codes.Aborted, "session of host %s was superseded", name)
 	}
 	c.recordReport(h)
-	if h.isDown() {
-		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = false },
-			&gangpb.Event{Type: gangpb.EventHostJoined, Host: name, Message: fmt.Sprintf("host %s joined", name)})
-	}
 	c.applyRecordReport(h, report)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
-	if h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS {
+	if h.record.GetDrain() == drainInProgress {
 		c.requestReconcile()
 	}
 	if report.GetStoredJobs() != nil {
@@ -131,11 +126,16 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 // Disconnect records the end of a session, and checks at once whether the agent is alive.
 func (c *Core) Disconnect(name string, session SessionID) {
 	if h := c.hostsByName[name]; h != nil && h.session == session {
-		h.session = 0
+		c.endSession(h)
 		if !h.isDown() {
 			c.pingHost(h)
 		}
 	}
+}
+
+func (c *Core) endSession(h *host) {
+	h.session = 0
+	c.changeHostState(h, triggerDisconnect)
 }
 
 // addStoringHosts adds the hosts whose stores have the job to names.

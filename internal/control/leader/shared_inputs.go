@@ -141,7 +141,8 @@ func (c *Core) createSharedInput(caller pki.Identity, spec *gangpb.JobSpec) (*ga
 
 // finishSharedInput follows the commit of its upload. Like an output, its checkpoint has an ID above 0.
 func (c *Core) finishSharedInput(j *job) {
-	j.State, j.EndTime, j.Checkpoint.Id, j.record.UploadHosts = stateSucceeded, timestamppb.New(c.now), 1, nil
+	c.changeJobState(j, triggerFinishSharedInput)
+	j.EndTime, j.Checkpoint.Id, j.record.UploadHosts = timestamppb.New(c.now), 1, nil
 	c.saveJob(j)
 }
 

@@ -134,7 +134,8 @@ func (c *Core) refreshUploadHosts(j *job) {
 }
 
 func (c *Core) submitJob(j *job) {
-	j.State, j.waitingSince = stateQueued, c.uptime
+	c.changeJobState(j, triggerSubmit)
+	j.waitingSince = c.uptime
 	c.saveJob(j, &gangpb.Event{
 		Type:    gangpb.EventJobSubmitted,
 		Message: fmt.Sprintf("%s submitted job %s (%s)", j.GetOwner().GetName(), j.GetId(), j.GetSpec().GetName()),

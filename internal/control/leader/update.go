@@ -153,7 +153,8 @@ func (c *Core) requeueJob(j *job) {
 		// It starts over from its input.
 		j.Ranks, j.Coordinator, j.record.RunTime = nil, "", nil
 	}
-	j.State, j.waitingSince, j.RequeueTime = stateQueued, c.uptime, timestamppb.New(c.now)
+	c.changeJobState(j, triggerRequeue)
+	j.waitingSince, j.RequeueTime = c.uptime, timestamppb.New(c.now)
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
 	j.HasUnfetchedOutput, j.Cause, j.OutputDelivery, j.PreemptedBy = false, nil, nil, ""
 	j.HasOnlyLogs = false

@@ -11,7 +11,6 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pki"
-	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 // GetJob implements gangpb.ClusterServer.GetJob.
@@ -197,9 +196,9 @@ func (h *host) buildView() *gangpb.Host {
 	switch {
 	case h.isDown() || !h.liveness.isConfirmed:
 		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
-	case h.record.GetDrain() == statepb.Drain_DRAIN_IN_PROGRESS:
+	case h.record.GetDrain() == drainInProgress:
 		view.State = gangpb.HostState_HOST_STATE_DRAINING
-	case h.record.GetDrain() == statepb.Drain_DRAIN_COMPLETE:
+	case h.record.GetDrain() == drainComplete:
 		view.State = gangpb.HostState_HOST_STATE_DRAINED
 	default:
 		view.State = gangpb.HostState_HOST_STATE_READY

@@ -130,6 +130,9 @@ func (d *driver) release(effects leader.Effects) {
 	for _, id := range effects.CanceledCalls {
 		d.forgetCall(id)
 	}
+	for _, err := range effects.InvalidTransitions {
+		d.logger.Error("invalid state transition", "error", err)
+	}
 	d.changes.notify(effects.ChangedJobs...)
 	if len(effects.Changes) > 0 {
 		d.changes.notify(anyChange)

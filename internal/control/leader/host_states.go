@@ -1,0 +1,137 @@
+package leader
+
+import (
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// A host has two independent states. Its hostState says whether the leader hears it, and its drain state
+// whether it is in service. Other code asks for their properties, so a new state needs only rows in this file
+// and the code that fires its triggers.
+
+// hostState is the leader's view of a host's agent. Only whether it is hostDown is stored.
+type hostState string
+
+const (
+	// hostLive has a session and a recent report.
+	hostLive hostState = "live"
+	// hostDisconnected has no session, and has not been silent for timeouts.Suspicion. A term begins with it.
+	hostDisconnected hostState = "disconnected"
+	// hostSilent has a session, and no report for timeouts.Suspicion.
+	hostSilent hostState = "silent"
+	// hostUnreachable is silent and has no session.
+	hostUnreachable hostState = "unreachable"
+	// hostDown has lost its ranks. It may still have a session.
+	hostDown hostState = "down"
+)
+
+// hostProperties is what a hostState means to the leader's decisions.
+type hostProperties struct {
+	// isLive: it gets new work, and serves as a source of images.
+	isLive bool
+	// isSilent: cuts send their copies elsewhere.
+	isSilent bool
+	// isDown: no job is placed on it, its calls are canceled, and repairs replace its copies.
+	isDown bool
+}
+
+var hostPropertiesByState = map[hostState]hostProperties{
+	hostLive:         {isLive: true},
+	hostDisconnected: {},
+	hostSilent:       {isSilent: true},
+	hostUnreachable:  {isSilent: true},
+	hostDown:         {isDown: true},
+}
+
+// hostTrigger is evidence about a host.
+type hostTrigger string
+
+const (
+	triggerReport       hostTrigger = "report"
+	triggerDisconnect   hostTrigger = "disconnect"
+	triggerBeginSilence hostTrigger = "begin silence"
+	// triggerExtendTimeout means that timeouts.Suspicion has grown beyond the host's silence.
+	triggerExtendTimeout hostTrigger = "extend timeout"
+	triggerEvict         hostTrigger = "evict"
+)
+
+type hostStates = []hostState
+
+var hostTransitions = transitionTable[hostState, hostTrigger]{
+	{triggerReport, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable, hostDown}, hostLive},
+	{triggerDisconnect, hostStates{hostLive, hostDisconnected}, hostDisconnected},
+	{triggerDisconnect, hostStates{hostSilent, hostUnreachable}, hostUnreachable},
+	{triggerDisconnect, hostStates{hostDown}, hostDown},
+	{triggerBeginSilence, hostStates{hostLive}, hostSilent},
+	{triggerBeginSilence, hostStates{hostDisconnected}, hostUnreachable},
+	{triggerExtendTimeout, hostStates{hostSilent}, hostLive},
+	{triggerExtendTimeout, hostStates{hostUnreachable}, hostDisconnected},
+	{triggerEvict, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable}, hostDown},
+}
+
+// The drain states, under short names. They are stored.
+const (
+	drainNone       = statepb.Drain_DRAIN_NONE
+	drainInProgress = statepb.Drain_DRAIN_IN_PROGRESS
+	drainComplete   = statepb.Drain_DRAIN_COMPLETE
+)
+
+// drainTrigger is a reason for which a host enters or leaves service.
+type drainTrigger string
+
+const (
+	triggerBeginDrain    drainTrigger = "begin drain"
+	triggerCompleteDrain drainTrigger = "complete drain"
+	// triggerReopenDrain means that a drained host holds a needed copy again.
+	triggerReopenDrain drainTrigger = "reopen drain"
+	triggerEndDrain    drainTrigger = "end drain"
+)
+
+type drainStates = []statepb.Drain
+
+var drainTransitions = transitionTable[statepb.Drain, drainTrigger]{
+	{triggerBeginDrain, drainStates{drainNone}, drainInProgress},
+	{triggerCompleteDrain, drainStates{drainInProgress}, drainComplete},
+	{triggerReopenDrain, drainStates{drainComplete}, drainInProgress},
+	{triggerEndDrain, drainStates{drainInProgress, drainComplete}, drainNone},
+}
+
+func (h *host) isLive() bool   { return h.properties.isLive }
+func (h *host) isSilent() bool { return h.properties.isSilent }
+func (h *host) isDown() bool   { return h.properties.isDown }
+
+// isSuspect reports whether the host is neither known to work nor down.
+func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
+func (h *host) isUnresponsive() bool { return h.isDown() || h.isSilent() }
+func (h *host) isDraining() bool     { return h.record.GetDrain() != drainNone }
+func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
+func (h *host) isDiskFull() bool     { return h.isLive() && h.load.GetIsDiskFull() }
+
+func (h *host) setState(state hostState) {
+	h.state, h.properties = state, hostPropertiesByState[state]
+}
+
+// getInitialHostState returns the state of a host that has not connected in this term.
+func getInitialHostState(record *statepb.HostRecord) hostState {
+	if record.GetDown() {
+		return hostDown
+	}
+	return hostDisconnected
+}
+
+// changeHostState applies trigger. If that changes the host's record, it stores the record with events.
+func (c *Core) changeHostState(h *host, trigger hostTrigger, events ...*gangpb.Event) {
+	next, err := hostTransitions.findNextState(h.state, trigger)
+	c.reportInvalidTransition("host", h.name, err)
+	h.setState(next)
+	if h.isDown() != h.record.GetDown() {
+		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = h.isDown() }, events...)
+	}
+}
+
+// changeDrainState applies trigger, and stores the host's record with events.
+func (c *Core) changeDrainState(h *host, trigger drainTrigger, events ...*gangpb.Event) {
+	next, err := drainTransitions.findNextState(h.record.GetDrain(), trigger)
+	c.reportInvalidTransition("host", h.name, err)
+	c.updateHost(h, func(record *statepb.HostRecord) { record.Drain = next }, events...)
+}
