@@ -161,10 +161,10 @@ func (f *Frozen) resumeLocked() error {
 		}
 		return errors.Join(errs...)
 	})
+	f.vm.isFrozen.Store(false)
 	if errors.Is(err, ptrace.ErrClosed) {
 		return fmt.Errorf("resume: %w", ErrExited)
 	}
-	f.vm.isFrozen.Store(false)
 	if err != nil {
 		return fmt.Errorf("resume: %w", err)
 	}
