@@ -70,6 +70,12 @@ The job's user owns every inode. With roots, that let a job overwrite another us
 owner's write bit away would make every `cp` of such a file read-only. The mode therefore has two bits above those that a guest sees. The second stands for what the submitter cannot read, such as
 an archive's `lost+found`, which used to fail the submission.
 
+### A root hides the host's version
+
+Two more findings of that test had this cause. `--output-only archive` also emptied `archive/00/restart`, to which another link led, and a cycle started cold. What is linked or mounted there is now uploaded.
+A dangling link to forcing that arrives later made its directory a copy. Whether such a link is for reading or for writing cannot be known, so `--mount` decides. Letting `--mount` win over
+every link would have made a linked directory in a mounted archive read-only. Only a root whose base is the host's live tree can serve both uses.
+
 ### Groups
 
 An inode has an optional group, so stored images mean the owner's. The sandbox maps every group of its host, because the kernel refuses `chgrp` to one that is not mapped. A mount must

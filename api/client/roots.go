@@ -17,7 +17,7 @@ const maxPathEntryCount = 512
 
 // addRoots returns a copy of spec with all roots of the job, and adds them to packOptions.
 func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
-	request := transfer.RootRequest{PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
+	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
 	for _, entry := range spec.GetEnvironment() {
 		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
 			request.PrivateDirectories = append(request.PrivateDirectories, home)
@@ -39,7 +39,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	if err != nil {
 		return nil, err
 	}
-	spec, packOptions.Roots = proto.CloneOf(spec), layout.Roots
+	spec, packOptions.Roots, packOptions.IncludedPaths = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths
 	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
 		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path]})

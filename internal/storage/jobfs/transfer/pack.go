@@ -29,6 +29,8 @@ type PackOptions struct {
 	Exclude []string
 	// OutputOnly lists directories that are uploaded without their contents.
 	OutputOnly []string
+	// IncludedPaths are uploaded although they are in one of those directories. They come from FindRoots.
+	IncludedPaths []string
 	// Roots are uploaded besides the directory. They come from FindRoots.
 	Roots []Root
 	// WorkingDirectory is the path at which the job sees the directory. The default is the directory's true path.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -23,12 +24,37 @@ import (
 
 type fileIdentity struct{ device, inode uint64 }
 
+// includedPaths is PackOptions.IncludedPaths.
+type includedPaths struct {
+	isIncluded map[string]bool
+	// names has the entries of each directory that are included, or lead to what is.
+	names map[string]map[string]bool
+}
+
+func newIncludedPaths(truePaths []string) includedPaths {
+	included := includedPaths{map[string]bool{}, map[string]map[string]bool{}}
+	for _, truePath := range truePaths {
+		included.addPath(truePath)
+	}
+	return included
+}
+
+func (i includedPaths) addPath(truePath string) {
+	for i.isIncluded[truePath] = true; truePath != "/"; truePath = path.Dir(truePath) {
+		if i.names[path.Dir(truePath)] == nil {
+			i.names[path.Dir(truePath)] = map[string]bool{}
+		}
+		i.names[path.Dir(truePath)][path.Base(truePath)] = true
+	}
+}
+
 // inputScanner lists an input directory and its roots. A source path is absolute and has no symbolic links.
 type inputScanner struct {
 	ctx             context.Context
 	root            string
 	excludedPaths   []string
 	outputOnlyPaths []string
+	included        includedPaths
 	relocation      Relocation
 
 	entries     []*jobfspb.Entry
@@ -82,9 +108,9 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 	}
 	s := (&inputScanner{
 		ctx: ctx, root: root, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
-		relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
+		included: newIncludedPaths(options.IncludedPaths), relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
 	}).newEmptyScanner()
-	if err := s.scanPath(".", root, info); err != nil {
+	if err := s.scanPath(".", root, info, false); err != nil {
 		return nil, err
 	}
 	for _, other := range options.Roots {
@@ -98,7 +124,7 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 // newEmptyScanner returns a scanner with the settings of s.
 func (s *inputScanner) newEmptyScanner() *inputScanner {
 	return &inputScanner{
-		ctx: s.ctx, root: s.root, excludedPaths: s.excludedPaths, outputOnlyPaths: s.outputOnlyPaths, relocation: s.relocation,
+		ctx: s.ctx, root: s.root, excludedPaths: s.excludedPaths, outputOnlyPaths: s.outputOnlyPaths, included: s.included, relocation: s.relocation,
 		sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}, hasHardLink: map[string]bool{}, isAncestor: map[string]bool{},
 	}
 }
@@ -136,7 +162,7 @@ func (s *inputScanner) scanRoot(root Root) error {
 	if err := s.addAncestor(path.Dir(jobPath)); err != nil {
 		return err
 	}
-	return s.scanPath(jobPath, root.Path, info)
+	return s.scanPath(jobPath, root.Path, info, false)
 }
 
 func (s *inputScanner) addAncestor(jobPath string) error {
@@ -150,7 +176,8 @@ func (s *inputScanner) addAncestor(jobPath string) error {
 	return s.addEntry(&jobfspb.Entry{Path: []byte(jobPath), Mode: unix.S_IFDIR | 0o755})
 }
 
-func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo) error {
+// scanPath lists only the included paths in a directory that isOutputOnly.
+func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, isOutputOnly bool) error {
 	status := info.Sys().(*syscall.Stat_t)
 	entry := &jobfspb.Entry{Path: []byte(jobPath), Mode: status.Mode, GroupId: new(status.Gid), ModificationTime: *dirformat.EncodeTime(info.ModTime())}
 	if dirformat.IsOutside(jobPath) && (info.IsDir() || info.Mode().IsRegular()) {
@@ -161,10 +188,10 @@ func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo) er
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		// In a root that contains the input directory, that is only a mount point.
-		if err := s.addEntry(entry); err != nil || slices.Contains(s.outputOnlyPaths, sourcePath) || sourcePath == s.root && jobPath != "." {
+		if err := s.addEntry(entry); err != nil || sourcePath == s.root && jobPath != "." {
 			return err
 		}
-		return s.scanDirectory(jobPath, sourcePath)
+		return s.scanDirectory(jobPath, sourcePath, isOutputOnly && !s.included.isIncluded[sourcePath] || slices.Contains(s.outputOnlyPaths, sourcePath))
 	case fs.ModeSymlink:
 		target, err := os.Readlink(sourcePath)
 		if err != nil {
@@ -206,22 +233,29 @@ func (s *inputScanner) findRestrictions(sourcePath string, info fs.FileInfo) uin
 	return 0
 }
 
-func (s *inputScanner) scanDirectory(jobPath, sourcePath string) error {
-	children, err := os.ReadDir(sourcePath)
-	if err != nil {
-		return err
+func (s *inputScanner) scanDirectory(jobPath, sourcePath string, isOutputOnly bool) error {
+	names := slices.Sorted(maps.Keys(s.included.names[sourcePath]))
+	if !isOutputOnly {
+		children, err := os.ReadDir(sourcePath)
+		if err != nil {
+			return err
+		}
+		names = names[:0]
+		for _, child := range children {
+			names = append(names, child.Name())
+		}
 	}
-	for _, child := range children {
-		childPath, childSource := path.Join(jobPath, child.Name()), filepath.Join(sourcePath, child.Name())
-		info, err := child.Info()
-		if s.isExcluded(childSource) || strings.HasPrefix(child.Name(), TemporaryPrefix) || strings.HasPrefix(child.Name(), recordFilePrefix) || errors.Is(err, fs.ErrNotExist) {
+	for _, name := range names {
+		childPath, childSource := path.Join(jobPath, name), filepath.Join(sourcePath, name)
+		info, err := os.Lstat(childSource)
+		if s.isExcluded(childSource) || strings.HasPrefix(name, TemporaryPrefix) || strings.HasPrefix(name, recordFilePrefix) || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if childPath == dirformat.RootsDirectory {
 			return fmt.Errorf("the name %s is reserved", childPath)
 		}
 		if err == nil {
-			err = s.scanPath(childPath, childSource, info)
+			err = s.scanPath(childPath, childSource, info, isOutputOnly)
 		}
 		if err != nil {
 			return err

@@ -39,6 +39,8 @@ type RootRequest struct {
 	WrittenPaths []string
 	// InheritedPaths are roots of the jobs that this one runs after. Those that this machine lacks are left out.
 	InheritedPaths []string
+	// MountedPaths have no symbolic links. The job reads their current contents from its host, except in a root.
+	MountedPaths []string
 	// PrivateDirectories are those of which each VM has its own. No root may contain one.
 	PrivateDirectories []string
 }
@@ -47,6 +49,8 @@ type RootRequest struct {
 type Layout struct {
 	// Roots is sorted. None lies in another or in the input directory, but one may contain the input directory.
 	Roots []Root
+	// IncludedPaths has what is linked, written or mounted in the directories of PackOptions.OutputOnly.
+	IncludedPaths []string
 	// FileSystems numbers the mounts that hold the roots, by root. That of the input directory is 0.
 	FileSystems map[string]uint32
 	// PathEntries has the links outside the roots by way of which a root is reached, with their targets, and
@@ -57,13 +61,13 @@ type Layout struct {
 // FindRoots returns the requested roots, and what the symbolic links in directory and in all roots lead to: a
 // directory, a regular file, or the directory in which a write through a dangling link would create a file.
 func FindRoots(ctx context.Context, directory string, request RootRequest, options PackOptions) (Layout, error) {
-	options.Roots = nil
+	options.Roots, options.IncludedPaths = nil, nil
 	input, err := scanInput(ctx, directory, options)
 	if err != nil {
 		return Layout{}, fmt.Errorf("read input directory %s: %w", directory, err)
 	}
 	f := &rootFinder{
-		input: input, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
+		input: input, mountedPaths: request.MountedPaths, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
 		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{},
 	}
 	for _, name := range request.WrittenPaths {
@@ -83,6 +87,14 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 		if err := f.followLinks(); err != nil {
 			return Layout{}, err
 		}
+		for _, name := range f.mountedPaths {
+			if f.isCovered(name) {
+				f.includePath(name)
+			}
+		}
+		if len(f.pendingLinks) > 0 {
+			continue
+		}
 		if len(f.roots) <= dirformat.MaxRootCount {
 			return f.buildLayout(), ctx.Err()
 		}
@@ -101,6 +113,7 @@ type foundRoot struct {
 type rootFinder struct {
 	input              *inputScanner
 	privateDirectories []string
+	mountedPaths       []string
 	roots              map[string]*foundRoot
 	pathEntries        map[string]string
 	pendingLinks       []string
@@ -134,8 +147,30 @@ func (f *rootFinder) resolveTarget(name string) string {
 	}.Resolve(name)
 	if target != "" && !isSystemPath(target) {
 		maps.Copy(f.pathEntries, entries)
+		for link, text := range entries {
+			if text != "" {
+				f.includePath(link)
+			}
+		}
+		f.includePath(target)
 	}
 	return target
+}
+
+// includePath keeps an output-only directory from hiding truePath.
+func (f *rootFinder) includePath(truePath string) {
+	isHiddenBy := func(directory string) bool { return directory != truePath && pathname.IsWithin(truePath, directory) }
+	if f.input.included.isIncluded[truePath] || !slices.ContainsFunc(f.input.outputOnlyPaths, isHiddenBy) {
+		return
+	}
+	f.input.included.addPath(truePath)
+	if scanner := f.input.newEmptyScanner(); scanner.scanRoot(Root{Path: truePath}) == nil { // PackInput reports an error that matters.
+		f.pendingLinks = append(f.pendingLinks, scanner.linkPaths...)
+	}
+}
+
+func (f *rootFinder) isMounted(truePath string) bool {
+	return slices.ContainsFunc(f.mountedPaths, func(mount string) bool { return pathname.IsWithin(truePath, mount) })
 }
 
 func (f *rootFinder) addWrittenPath(name string) error {
@@ -169,9 +204,12 @@ func (f *rootFinder) followLinks() error {
 		}
 		switch info, err := os.Lstat(target); {
 		case errors.Is(err, fs.ErrNotExist):
-			if unix.Access(path.Dir(target), unix.W_OK|unix.X_OK) == nil {
+			// In a mount, the link may wait for a file that arrives later.
+			isAboveMount := slices.ContainsFunc(f.mountedPaths, func(mount string) bool { return pathname.IsWithin(mount, path.Dir(target)) })
+			if unix.Access(path.Dir(target), unix.W_OK|unix.X_OK) == nil && !f.isMounted(target) && !isAboveMount {
 				directories = append(directories, path.Dir(target))
 			}
+		case f.isMounted(target) && unix.Access(target, unix.W_OK) != nil:
 		case err == nil && (info.IsDir() || info.Mode().IsRegular()):
 			if err := f.addRoot(Root{Path: target, IsFile: !info.IsDir()}); err != nil {
 				return fmt.Errorf("follow the symbolic link %s to %s: %w", link, target, err)
@@ -245,7 +283,7 @@ func (f *rootFinder) mergeFileRoots() bool {
 }
 
 func (f *rootFinder) buildLayout() Layout {
-	layout := Layout{PathEntries: f.pathEntries, FileSystems: map[string]uint32{}}
+	layout := Layout{IncludedPaths: slices.Sorted(maps.Keys(f.input.included.isIncluded)), PathEntries: f.pathEntries, FileSystems: map[string]uint32{}}
 	mounts := []mountIdentity{identifyMount(f.input.root)}
 	names := slices.Sorted(maps.Keys(f.roots))
 	for _, name := range names {
