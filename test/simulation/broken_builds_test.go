@@ -47,7 +47,7 @@ var brokenBuilds = []struct {
 		{File: leaderDirectory + "retention.go", Old: "= getRetentionFloor(saved)", New: "= nil"},
 	}},
 	{"never repair", "liveness: .* one copy", []mutation.Substitution{
-		{File: leaderDirectory + "core.go", Old: "c.repairImages()", New: ""},
+		{File: leaderDirectory + "core.go", Old: "c.repair.repairImages()", New: ""},
 	}},
 	{"no hold", "P2:", []mutation.Substitution{
 		{File: guardDirectory + "hold.go", Old: "return c.interval - reserve - c.GetWorkAtRisk(now)", New: "return c.interval - reserve"},

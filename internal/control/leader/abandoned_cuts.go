@@ -28,10 +28,10 @@ func (c *Core) recordAbortedCut(j *job, request *gangpb.PlanCheckpointRequest) {
 // dropSurplusCopies gives up the copies that repairs made for holders that have returned. The caller saves the job.
 func (c *Core) dropSurplusCopies(j *job) {
 	for key, image := range iterateJobImages(j.Job) {
-		reliable := slices.DeleteFunc(c.listCountedHolders(image), func(name string) bool {
+		reliable := slices.DeleteFunc(c.repair.listCountedHolders(image), func(name string) bool {
 			return !c.isHostLive(name) || j.verifications[heldCopy{key, name}].isRequired
 		})
-		if len(reliable) <= requiredCopyCount || c.copies.contains(j, key) || c.spansRacks(reliable) && !c.spansRacks(reliable[:requiredCopyCount]) {
+		if len(reliable) <= requiredCopyCount || c.repair.copies.contains(j, key) || c.spansRacks(reliable) && !c.spansRacks(reliable[:requiredCopyCount]) {
 			continue
 		}
 		for _, name := range reliable[requiredCopyCount:] {

@@ -36,6 +36,14 @@ type CallResult struct {
 	Delivery *gangpb.DeliverOutputResponse
 }
 
+// callTable holds the outstanding calls.
+type callTable struct {
+	calls    map[CallID]func(CallResult)
+	lastCall CallID
+	// effects receives the calls that start or are canceled.
+	effects *Effects
+}
+
 // CompleteCall takes the result of a Call. It ignores repeated results and those of canceled calls.
 func (c *Core) CompleteCall(id CallID, result CallResult) {
 	if complete, found := c.calls[id]; found {
@@ -44,23 +52,23 @@ func (c *Core) CompleteCall(id CallID, result CallResult) {
 	}
 }
 
-func (c *Core) startCall(target *host, request proto.Message, timeout time.Duration, complete func(CallResult)) CallID {
-	c.lastCall++
-	c.calls[c.lastCall] = complete
-	c.effects.Calls = append(c.effects.Calls, Call{
-		ID:      c.lastCall,
+func (t *callTable) startCall(target *host, request proto.Message, timeout time.Duration, complete func(CallResult)) CallID {
+	t.lastCall++
+	t.calls[t.lastCall] = complete
+	t.effects.Calls = append(t.effects.Calls, Call{
+		ID:      t.lastCall,
 		Address: target.getAddress().GetControl(),
 		Timeout: timeout,
 		Request: request,
 	})
-	return c.lastCall
+	return t.lastCall
 }
 
 // cancelCall cancels the call, if it is outstanding, and clears *id.
-func (c *Core) cancelCall(id *CallID) {
-	if _, found := c.calls[*id]; found {
-		delete(c.calls, *id)
-		c.effects.CanceledCalls = append(c.effects.CanceledCalls, *id)
+func (t *callTable) cancelCall(id *CallID) {
+	if _, found := t.calls[*id]; found {
+		delete(t.calls, *id)
+		t.effects.CanceledCalls = append(t.effects.CanceledCalls, *id)
 	}
 	*id = 0
 }

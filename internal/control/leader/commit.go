@@ -114,7 +114,7 @@ func validateSuccession(j *job, request *gangpb.CommitCheckpointRequest) error {
 }
 
 // validateCopies enforces P1: each image is in the current stores of two hosts.
-func (c *Core) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
+func (s *hostSet) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 	if checkpoint.GetDirectory() == nil {
 		return errors.New("it has no image of the job directory")
 	}
@@ -124,31 +124,26 @@ func (c *Core) validateCopies(j *job, checkpoint *gangpb.Checkpoint) error {
 	for name, image := range iterateImages(checkpoint) {
 		hosts := listHolderHosts(image)
 		for index, holder := range image.GetHolders() {
-			if !c.isCurrentStore(holder) {
+			if !s.isCurrentStore(holder) {
 				return fmt.Errorf("%s is in store %q, which host %q does not have", name, holder.GetStoreId(), holder.GetHost())
 			}
 			if slices.Index(hosts, holder.GetHost()) != index {
 				return fmt.Errorf("%s lists host %s twice", name, holder.GetHost())
 			}
 		}
-		if len(hosts) < c.countRequiredCopies(j.GetSpec()) {
-			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), c.countRequiredCopies(j.GetSpec()))
+		if len(hosts) < s.countRequiredCopies(j.GetSpec()) {
+			return fmt.Errorf("%s has holder count %d, expected at least %d", name, len(hosts), s.countRequiredCopies(j.GetSpec()))
 		}
 	}
 	return nil
 }
 
 // countRequiredCopies lets a cluster of one host run batch jobs.
-func (c *Core) countRequiredCopies(spec *gangpb.JobSpec) int {
-	if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI && len(c.hosts) == 1 {
+func (s *hostSet) countRequiredCopies(spec *gangpb.JobSpec) int {
+	if spec.GetKind() != gangpb.JobKind_JOB_KIND_MPI && len(s.hosts) == 1 {
 		return 1
 	}
 	return requiredCopyCount
-}
-
-func (c *Core) isCurrentStore(holder *gangpb.Holder) bool {
-	h := c.hostsByName[holder.GetHost()]
-	return h != nil && h.record.GetDescription().GetStoreId() == holder.GetStoreId()
 }
 
 // continueJob saves the job, in one transaction with what the continuation does to it.

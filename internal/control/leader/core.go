@@ -65,19 +65,24 @@ func (e *Effects) IsEmpty() bool {
 
 // Core is the state of one term of leadership.
 type Core struct {
+	termClock
+	hostSet
+	jobSet
+	callTable
+
+	// Each component shares some of the above, and reaches the rest of Core only through its own interface.
+	tasks    *taskRunner
+	chains   *chainRunner
+	delivery *deliverer
+	repair   *repairer
+
 	preemptingUsers  []string
 	clusterID        string
 	isRestorePending bool
 	// removedSinceRestore holds the IDs of jobs that this term removed while hosts must keep their data.
 	removedSinceRestore map[string]bool
 	random              *rand.ChaCha8
-	now                 time.Time
-	// uptime is the newest reading of clock.
-	clock  liveness.Clock
-	uptime time.Duration
 
-	hosts       []*host // by name
-	hostsByName map[string]*host
 	lastSession SessionID
 	detector    failureDetector
 	// hostFailureCount counts the failures of this term.
@@ -85,8 +90,6 @@ type Core struct {
 	// staleHosts need a new directive.
 	staleHosts map[string]bool
 
-	jobs     []*job // by sequence
-	jobsByID map[string]*job
 	inputs   inputIndex
 	removals removalSet
 
@@ -94,13 +97,8 @@ type Core struct {
 	joinTokens           joinTokenSet
 	authorityFingerprint string
 	revocations          revocationList
-	copies               copyList
-	calls                map[CallID]func(CallResult)
-	lastCall             CallID
 
-	// reconcileAt is the uptime at which reconcile runs next.
-	reconcileAt time.Duration
-	effects     Effects
+	effects Effects
 }
 
 // Config holds the settings of the manager that leads.
@@ -122,21 +120,20 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		isRestorePending:     snapshot.GetIsRestorePending(),
 		removedSinceRestore:  map[string]bool{},
 		random:               rand.NewChaCha8(seed),
-		now:                  now,
-		hostsByName:          map[string]*host{},
+		termClock:            termClock{now: now, clock: liveness.NewClock(now)},
+		hostSet:              hostSet{hostsByName: map[string]*host{}},
+		jobSet:               jobSet{jobsByID: map[string]*job{}},
 		detector:             newFailureDetector(config.FailureTimeout),
 		preemptingUsers:      config.PreemptingUsers,
-		clock:                liveness.NewClock(now),
 		staleHosts:           map[string]bool{},
-		jobsByID:             map[string]*job{},
 		inputs:               inputIndex{},
 		removals:             newRemovalSet(snapshot.GetRemovedJobIds()),
 		authorityFingerprint: config.AuthorityFingerprint,
 		events:               newEventLog(snapshot.GetEvents()),
 		joinTokens:           newJoinTokenSet(snapshot.GetJoinTokens()),
 		revocations:          snapshot.GetRevocations(),
-		calls:                map[CallID]func(CallResult){},
 	}
+	c.connectComponents()
 	if c.clusterID == "" {
 		c.clusterID = hex.EncodeToString(c.generateBytes(16))
 	}
@@ -147,7 +144,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 	for _, record := range slices.SortedFunc(slices.Values(snapshot.GetJobs()), bySequence) {
 		c.loadJob(proto.CloneOf(record))
 	}
-	c.resumeVerifications()
+	c.repair.resumeVerifications()
 	c.record(&statepb.Change{ClusterId: c.clusterID}, &gangpb.Event{
 		Type:    gangpb.EventLeaderElected,
 		Message: fmt.Sprintf("manager %s is the leader", config.Name),
@@ -155,6 +152,14 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 	})
 	c.bindJoinTokens()
 	return c
+}
+
+func (c *Core) connectComponents() {
+	c.callTable = callTable{calls: map[CallID]func(CallResult){}, effects: &c.effects}
+	c.tasks = &taskRunner{termClock: &c.termClock, hostSet: &c.hostSet, callTable: &c.callTable}
+	c.chains = &chainRunner{termClock: &c.termClock, hostSet: &c.hostSet, jobSet: &c.jobSet, tasks: c.tasks, core: c}
+	c.delivery = &deliverer{termClock: &c.termClock, hostSet: &c.hostSet, jobSet: &c.jobSet, tasks: c.tasks, core: c}
+	c.repair = &repairer{termClock: &c.termClock, hostSet: &c.hostSet, jobSet: &c.jobSet, callTable: &c.callTable, core: c}
 }
 
 // Tick sets the time of the inputs that follow.
@@ -185,26 +190,13 @@ func (c *Core) reconcile() {
 		// The records may name checkpoints that are gone, and outputs that are written.
 		return
 	}
-	c.advanceChains()
+	c.chains.advanceChains()
 	c.scheduleJobs()
-	c.deliverOutputs()
-	c.repairImages()
-	c.verifyCopies()
+	c.delivery.deliverOutputs()
+	c.repair.repairImages()
+	c.repair.verifyCopies()
 	c.drainHosts()
 	c.expireRecords()
-}
-
-func (c *Core) requestReconcile() {
-	c.reconcileAt = 0
-}
-
-// hasReached reports whether the uptime has reached deadline. If not, reconcile runs when it does.
-func (c *Core) hasReached(deadline time.Duration) bool {
-	if c.uptime >= deadline {
-		return true
-	}
-	c.reconcileAt = min(c.reconcileAt, deadline)
-	return false
 }
 
 // record queues change for storage, with events in the same transaction.

@@ -22,6 +22,22 @@ const (
 	maxStalledPeriod  = 24 * time.Hour
 )
 
+// deliverer has hosts write the outputs of ended jobs.
+type deliverer struct {
+	*termClock
+	*hostSet
+	*jobSet
+	tasks *taskRunner
+	core  deliveryCore
+}
+
+// deliveryCore is the part of Core that a deliverer uses. It cannot change the state of a job or host.
+type deliveryCore interface {
+	buildTaskView(j *job) *gangpb.Job
+	isDirectoryLost(j *job) bool
+	saveJob(j *job, events ...*gangpb.Event)
+}
+
 // requestDelivery lets a host write the output of a job that has just ended. The caller saves the job.
 func (j *job) requestDelivery() {
 	if len(j.GetSpec().GetOutputIdentities()) > 0 && j.GetCheckpoint().GetId() > 0 {
@@ -31,9 +47,9 @@ func (j *job) requestDelivery() {
 
 // deliverOutputs has hosts write the pending outputs. Those for overlapping directories are written one at a time,
 // in the order in which the jobs ended, so that a job's files replace those of the job that it ran after.
-func (c *Core) deliverOutputs() {
+func (d *deliverer) deliverOutputs() {
 	var pending []*job
-	for _, j := range c.jobs {
+	for _, j := range d.jobs {
 		if j.IsDeliveryPending() {
 			pending = append(pending, j)
 		}
@@ -43,13 +59,13 @@ func (c *Core) deliverOutputs() {
 	pendingAncestors := map[*job]bool{}
 	for _, j := range pending {
 		isBusy, isStalled := outputs.addDelivery(j, listOutputPaths(j.GetSpec()))
-		if isChainBusy, isChainStalled := chains.addDelivery(j, listChainPaths(j.GetSpec())); isChainBusy && c.hasPendingAncestor(j, pendingAncestors) {
+		if isChainBusy, isChainStalled := chains.addDelivery(j, listChainPaths(j.GetSpec())); isChainBusy && d.hasPendingAncestor(j, pendingAncestors) {
 			isBusy, isStalled = true, isStalled || isChainStalled
 		}
 		if !isBusy {
-			c.deliverOutput(j)
+			d.deliverOutput(j)
 		} else if isStalled {
-			c.markDeliveryStalled(j, "an earlier output for the directory is stalled")
+			d.markDeliveryStalled(j, "an earlier output for the directory is stalled")
 		}
 	}
 }
@@ -69,46 +85,46 @@ func (q *deliveryQueue) addDelivery(j *job, paths []string) (isBusy, isStalled b
 	return isBusy, isStalled
 }
 
-func (c *Core) deliverOutput(j *job) {
+func (d *deliverer) deliverOutput(j *job) {
 	directory := j.GetCheckpoint().GetDirectory()
 	switch {
-	case !c.isTaskIdle(&j.task) || !c.hasReached(j.task.retryAt):
-	case c.isDirectoryLost(j):
-		c.failDelivery(j, "no copy of it remains")
-	case c.findUnreachableDirectoryImage(j) == nil:
+	case !d.tasks.isTaskIdle(&j.task) || !d.hasReached(j.task.retryAt):
+	case d.core.isDirectoryLost(j):
+		d.failDelivery(j, "no copy of it remains")
+	case d.findUnreachableDirectoryImage(j) == nil:
 		j.task.queue = "output of " + j.GetOwner().GetName()
-		if target := c.selectTaskHost(&j.task, directory); target == nil {
+		if target := d.tasks.selectTaskHost(&j.task, directory); target == nil {
 			j.task.failedHosts = nil
-		} else if c.hasTaskCapacity(target, &j.task) {
-			request := &gangpb.DeliverOutputRequest{Job: c.buildTaskView(j), UnwrittenAncestors: c.listUnwrittenAncestors(j)}
+		} else if d.tasks.hasTaskCapacity(target, &j.task) {
+			request := &gangpb.DeliverOutputRequest{Job: d.core.buildTaskView(j), UnwrittenAncestors: d.listUnwrittenAncestors(j)}
 			// The VMs of a job that has ended at a checkpoint have files in their home directories.
 			request.Job.Checkpoint.Ranks, request.Job.Spec.HomeDirectory = j.GetCheckpoint().GetRanks(), j.GetSpec().FindHomeDirectory()
-			c.startTask(&j.task, target, request, func(result CallResult) { c.completeDelivery(j, target, result) })
+			d.tasks.startTask(&j.task, target, request, func(result CallResult) { d.completeDelivery(j, target, result) })
 		}
 	}
 }
 
 // markDeliveryStalled lets a client write an output that hosts keep trying to write.
-func (c *Core) markDeliveryStalled(j *job, reason string) {
+func (d *deliverer) markDeliveryStalled(j *job, reason string) {
 	if !j.GetOutputDelivery().GetIsStalled() {
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_PENDING, IsStalled: true, Reason: reason}
-		c.saveJob(j)
+		d.core.saveJob(j)
 	}
 }
 
 // handleDeliveryError decides whether another host tries. DeadlineExceeded stands for a file system that does not answer.
-func (c *Core) handleDeliveryError(j *job, target *host, err error) {
+func (d *deliverer) handleDeliveryError(j *job, target *host, err error) {
 	j.task.failedHosts = append(j.task.failedHosts, target.name)
 	if status.Code(err) == codes.DeadlineExceeded {
 		j.task.stalledHost, j.task.hasStalled = target.name, true
 	}
 	switch {
-	case len(j.task.failedHosts) < maxDeliveryHostCount && c.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory()) != nil:
-	case j.task.stalledHost != "" && c.now.Sub(j.GetEndTime().AsTime()) < maxStalledPeriod:
-		c.markDeliveryStalled(j, fmt.Sprintf("the directory's file system does not answer on host %s", j.task.stalledHost))
-		j.task.failedHosts, j.task.stalledHost, j.task.retryAt = nil, "", c.uptime+stalledRetryDelay
+	case len(j.task.failedHosts) < maxDeliveryHostCount && d.tasks.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory()) != nil:
+	case j.task.stalledHost != "" && d.now.Sub(j.GetEndTime().AsTime()) < maxStalledPeriod:
+		d.markDeliveryStalled(j, fmt.Sprintf("the directory's file system does not answer on host %s", j.task.stalledHost))
+		j.task.failedHosts, j.task.stalledHost, j.task.retryAt = nil, "", d.uptime+stalledRetryDelay
 	default:
-		c.failDelivery(j, fmt.Sprintf("host %s: %s", target.name, status.Convert(err).Message()))
+		d.failDelivery(j, fmt.Sprintf("host %s: %s", target.name, status.Convert(err).Message()))
 	}
 }
 
@@ -122,15 +138,15 @@ func (j *job) buildDeliveryView(saved *gangpb.OutputDelivery) *gangpb.OutputDeli
 	return view
 }
 
-func (c *Core) completeDelivery(j *job, target *host, result CallResult) {
+func (d *deliverer) completeDelivery(j *job, target *host, result CallResult) {
 	if status.Code(result.Err) == codes.Unavailable {
 		// A host has failed, which says nothing about the directory.
-		j.task.retryAt = c.uptime + taskRetryDelay
+		j.task.retryAt = d.uptime + taskRetryDelay
 		j.task.recordUnavailableHost(target.name)
 		return
 	}
 	if result.Err != nil {
-		c.handleDeliveryError(j, target, result.Err)
+		d.handleDeliveryError(j, target, result.Err)
 		return
 	}
 	written := result.Delivery
@@ -141,8 +157,8 @@ func (c *Core) completeDelivery(j *job, target *host, result CallResult) {
 	if omittedCount := len(written.GetWarnings()) - maxDeliveryWarningCount; omittedCount > 0 {
 		j.OutputDelivery.Warnings = append(j.OutputDelivery.Warnings, "further warnings are not shown")
 	}
-	j.HasUnfetchedOutput, j.waitingSince = j.GetHasUnfetchedOutput() && written.GetIsPartial(), c.uptime
-	c.saveJob(j, &gangpb.Event{
+	j.HasUnfetchedOutput, j.waitingSince = j.GetHasUnfetchedOutput() && written.GetIsPartial(), d.uptime
+	d.core.saveJob(j, &gangpb.Event{
 		Type: gangpb.EventOutputWritten, Host: target.name,
 		Message: fmt.Sprintf("host %s wrote %s of output of %s to %s", target.name, humanize.IBytes(written.GetSizeBytes()), j.formatReference(), j.GetSpec().GetOutputDirectory()),
 		Numbers: map[string]float64{
@@ -151,10 +167,10 @@ func (c *Core) completeDelivery(j *job, target *host, result CallResult) {
 	})
 }
 
-func (c *Core) failDelivery(j *job, reason string) {
+func (d *deliverer) failDelivery(j *job, reason string) {
 	reason = truncateText(reason, maxReasonLength)
 	j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_FAILED, Reason: reason}
-	c.saveJob(j, &gangpb.Event{
+	d.core.saveJob(j, &gangpb.Event{
 		Type:    gangpb.EventOutputNotWritten,
 		Message: fmt.Sprintf("no host wrote the output of %s, which is left to `gang wait` or `gang fetch`: %s", j.formatReference(), reason),
 	})

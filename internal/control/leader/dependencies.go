@@ -24,11 +24,34 @@ const maxOverlayRefusalCount = 3
 // overlayGeneration is that of an input that includes the output of the job's dependencies.
 var overlayGeneration = &gangpb.Generation{Operation: 1}
 
+// chainRunner advances the jobs that run after others.
+type chainRunner struct {
+	*termClock
+	*hostSet
+	*jobSet
+	tasks *taskRunner
+	core  chainCore
+}
+
+// chainCore is the part of Core that a chainRunner uses.
+type chainCore interface {
+	buildTaskView(j *job) *gangpb.Job
+	isDirectoryLost(j *job) bool
+	selectReplicas(j *job, sources, avoidHosts []string) ([]string, error)
+
+	setCheckpoint(j *job, checkpoint *gangpb.Checkpoint)
+	setWaitReason(j *job, reason string)
+	requeueJob(j *job)
+	endJob(j *job, result *gangpb.JobResult, earlierEvents ...*gangpb.Event)
+	failJob(j *job, kind gangpb.CauseKind, reason string)
+	saveJob(j *job, events ...*gangpb.Event)
+}
+
 // resolveDependencies replaces the references in spec.After with the IDs of jobs.
-func (c *Core) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) error {
+func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) error {
 	var resolved []*gangpb.Dependency
 	for _, requested := range spec.GetAfter() {
-		jobs, isEnsemble, err := c.findJobOrEnsemble(caller, requested.GetJob())
+		jobs, isEnsemble, err := s.findJobOrEnsemble(caller, requested.GetJob())
 		if err != nil {
 			return status.Errorf(status.Code(err), "cannot run after %s: %s", requested.GetJob(), status.Convert(err).Message())
 		}
@@ -48,9 +71,9 @@ func (c *Core) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) er
 }
 
 // findJobOrEnsemble is findOwnJob, except that reference may also be the ID or name of an ensemble.
-func (c *Core) findJobOrEnsemble(caller pki.Identity, reference string) (jobs []*job, isEnsemble bool, err error) {
+func (s *jobSet) findJobOrEnsemble(caller pki.Identity, reference string) (jobs []*job, isEnsemble bool, err error) {
 	var ensemble *gangpb.Ensemble
-	for _, j := range c.jobs {
+	for _, j := range s.jobs {
 		switch own := j.GetSpec().GetEnsemble(); {
 		case j.GetOwner().GetName() != caller.Name:
 		case j.GetSpec().GetName() == reference:
@@ -61,8 +84,8 @@ func (c *Core) findJobOrEnsemble(caller pki.Identity, reference string) (jobs []
 			ensemble, jobs = own, []*job{j}
 		}
 	}
-	if ensemble == nil || c.jobsByID[reference] != nil {
-		j, err := c.findOwnJob(caller, reference)
+	if ensemble == nil || s.jobsByID[reference] != nil {
+		j, err := s.findOwnJob(caller, reference)
 		return []*job{j}, false, err
 	}
 	if len(jobs) != int(ensemble.GetMemberCount()) {
@@ -77,12 +100,12 @@ func (j *job) isStoppedByDependency() bool {
 }
 
 // canChainContinue reports whether j was stopped by dependencies that can all still succeed. results caches the answers.
-func (c *Core) canChainContinue(j *job, results map[*job]bool) bool {
+func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 	if _, isKnown := results[j]; !isKnown {
 		results[j] = j.isStoppedByDependency() && !slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
-			earlier := c.jobsByID[dependency.GetJob()]
+			earlier := s.jobsByID[dependency.GetJob()]
 			if earlier != nil && earlier.isStoppedByDependency() {
-				return !c.canChainContinue(earlier, results)
+				return !s.canChainContinue(earlier, results)
 			}
 			return earlier == nil || earlier.GetState().IsFinal() && earlier.GetState() != stateSucceeded && !earlier.isResumable()
 		})
@@ -91,9 +114,9 @@ func (c *Core) canChainContinue(j *job, results map[*job]bool) bool {
 }
 
 // findDependent returns a job that still needs the output of j, or nil.
-func (c *Core) findDependent(j *job) *job {
-	for _, other := range c.jobs {
-		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && c.canChainContinue(other, map[*job]bool{})) &&
+func (s *jobSet) findDependent(j *job) *job {
+	for _, other := range s.jobs {
+		if other.GetAwaitsDependencies() && (!other.GetState().IsFinal() || j.GetState() == stateSucceeded && s.canChainContinue(other, map[*job]bool{})) &&
 			slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool { return dependency.GetJob() == j.GetId() }) {
 			return other
 		}
@@ -102,14 +125,14 @@ func (c *Core) findDependent(j *job) *job {
 }
 
 // explainFailedDependency returns why the job's dependencies will not succeed, or "".
-func (c *Core) explainFailedDependency(j *job) string {
+func (r *chainRunner) explainFailedDependency(j *job) string {
 	for _, dependency := range j.GetSpec().GetAfter() {
-		switch earlier := c.jobsByID[dependency.GetJob()]; {
+		switch earlier := r.jobsByID[dependency.GetJob()]; {
 		case earlier == nil:
 			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
 		case earlier.isStoppedByDependency():
 			return earlier.GetReason()
-		case earlier.GetState() == stateSucceeded && c.isDirectoryLost(earlier):
+		case earlier.GetState() == stateSucceeded && r.core.isDirectoryLost(earlier):
 			return fmt.Sprintf("it runs after %s, of whose output no copy remains", earlier.formatReference())
 		case earlier.GetState() == stateFailed || earlier.GetState() == stateCanceled:
 			reason := fmt.Sprintf("it runs after %s, which ended as %s", earlier.formatReference(), earlier.GetState().FormatName())
@@ -124,85 +147,85 @@ func (c *Core) explainFailedDependency(j *job) string {
 
 // advanceChains stops, requeues or prepares the jobs that await dependencies. A job follows its
 // dependencies in c.jobs, so one pass covers a whole chain.
-func (c *Core) advanceChains() {
-	for _, j := range c.jobs {
+func (r *chainRunner) advanceChains() {
+	for _, j := range r.jobs {
 		if !j.GetAwaitsDependencies() || j.GetState() != stateQueued && !j.isStoppedByDependency() {
 			continue
 		}
-		switch failure := c.explainFailedDependency(j); {
+		switch failure := r.explainFailedDependency(j); {
 		case failure != "" && j.GetState() == stateQueued:
-			c.endJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: failure, Cause: &gangpb.Cause{Kind: gangpb.CauseDependencyFailed}})
+			r.core.endJob(j, &gangpb.JobResult{State: stateCanceled, ExitCode: exitCodeFailure, Reason: failure, Cause: &gangpb.Cause{Kind: gangpb.CauseDependencyFailed}})
 		case failure != "":
 		case j.isStoppedByDependency():
-			c.requeueJob(j)
-			c.saveJob(j)
+			r.core.requeueJob(j)
+			r.core.saveJob(j)
 			fallthrough
-		case c.isTaskIdle(&j.task):
+		case r.tasks.isTaskIdle(&j.task):
 			if j.task.recordLostHost(); len(j.task.lostHosts) < maxOverlayLossCount {
-				c.setWaitReason(j, c.prepareInput(j))
+				r.core.setWaitReason(j, r.prepareInput(j))
 			} else {
-				c.failJob(j, gangpb.CauseCannotRun, fmt.Sprintf("the hosts %v failed while they added the output of the jobs that it runs after to its input", j.task.lostHosts))
+				r.core.failJob(j, gangpb.CauseCannotRun, fmt.Sprintf("the hosts %v failed while they added the output of the jobs that it runs after to its input", j.task.lostHosts))
 			}
 		}
 	}
 }
 
 // prepareInput starts the overlay of the job's input if it can, and returns the reason for which the job waits.
-func (c *Core) prepareInput(j *job) string {
+func (r *chainRunner) prepareInput(j *job) string {
 	request := &gangpb.OverlayInputRequest{Generation: overlayGeneration}
 	for _, dependency := range j.GetSpec().GetAfter() {
-		earlier := c.jobsByID[dependency.GetJob()]
+		earlier := r.jobsByID[dependency.GetJob()]
 		if earlier.GetState() != stateSucceeded {
 			return "waiting for " + earlier.formatReference()
 		}
-		if directory := c.findUnreachableDirectoryImage(earlier); directory != nil {
+		if directory := r.findUnreachableDirectoryImage(earlier); directory != nil {
 			return fmt.Sprintf("waiting for a host that holds the output of %s: %s", earlier.formatReference(), formatAwaitedHolders(directory))
 		}
 	}
 	const preparing = "adding the output of the jobs that it runs after to its input"
-	if !c.hasReached(j.task.retryAt) {
+	if !r.hasReached(j.task.retryAt) {
 		return j.waitReason
 	}
-	target := c.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory())
+	target := r.tasks.selectTaskHost(&j.task, j.GetCheckpoint().GetDirectory())
 	if j.task.refusalCount > 0 {
-		target = c.findHostWithMostDiskSpace(c.listHostNames(func(h *host) bool { return h.isSchedulable() && !slices.Contains(j.task.failedHosts, h.name) }))
+		target = r.findHostWithMostDiskSpace(r.listHostNames(func(h *host) bool { return h.isSchedulable() && !slices.Contains(j.task.failedHosts, h.name) }))
 	}
 	if target == nil {
 		j.task.failedHosts = nil
 		return cmp.Or(j.waitReason, preparing)
 	}
-	if !c.hasTaskCapacity(target, &j.task) {
+	if !r.tasks.hasTaskCapacity(target, &j.task) {
 		return preparing
 	}
 	var err error
-	if request.Plan, err = c.planOverlay(j, target); err != nil {
+	if request.Plan, err = r.planOverlay(j, target); err != nil {
 		return status.Convert(err).Message()
 	}
-	request.Job = c.buildTaskView(j)
+	request.Job = r.core.buildTaskView(j)
 	for _, dependency := range j.GetSpec().GetAfter() {
-		view := c.buildTaskView(c.jobsByID[dependency.GetJob()])
+		view := r.core.buildTaskView(r.jobsByID[dependency.GetJob()])
 		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory(), OutputDirectory: getRealOutputDirectory(view.GetSpec())}
 		request.Dependencies = append(request.Dependencies, view)
 	}
-	c.startTask(&j.task, target, request, func(result CallResult) { c.completeOverlay(j, target, result) })
+	r.tasks.startTask(&j.task, target, request, func(result CallResult) { r.completeOverlay(j, target, result) })
 	return preparing
 }
 
-func (c *Core) planOverlay(j *job, target *host) (*gangpb.CheckpointPlan, error) {
-	if c.countRequiredCopies(j.GetSpec()) == 1 {
+func (r *chainRunner) planOverlay(j *job, target *host) (*gangpb.CheckpointPlan, error) {
+	if r.countRequiredCopies(j.GetSpec()) == 1 {
 		return &gangpb.CheckpointPlan{}, nil
 	}
-	replicas, err := c.selectReplicas(j, []string{target.name}, j.task.failedHosts)
+	replicas, err := r.core.selectReplicas(j, []string{target.name}, j.task.failedHosts)
 	if err != nil {
 		return nil, err
 	}
-	return &gangpb.CheckpointPlan{DirectoryReplica: replicas[0], Addresses: c.collectAddresses(replicas)}, nil
+	return &gangpb.CheckpointPlan{DirectoryReplica: replicas[0], Addresses: r.collectAddresses(replicas)}, nil
 }
 
-func (c *Core) completeOverlay(j *job, target *host, result CallResult) {
+func (r *chainRunner) completeOverlay(j *job, target *host, result CallResult) {
 	err := result.Err
 	if err == nil {
-		err = c.validateCopies(j, result.Checkpoint)
+		err = r.validateCopies(j, result.Checkpoint)
 	}
 	reason := "the output of the jobs that it runs after cannot be added to its input: " + status.Convert(err).Message()
 	if status.Code(err) == codes.ResourceExhausted {
@@ -211,16 +234,16 @@ func (c *Core) completeOverlay(j *job, target *host, result CallResult) {
 	switch {
 	case j.task.refusalCount >= maxOverlayRefusalCount:
 		j.task.refusalCount = 0
-		c.failJob(j, gangpb.CauseDiskFull, reason)
+		r.core.failJob(j, gangpb.CauseDiskFull, reason)
 	case status.Code(err) == codes.InvalidArgument:
-		c.failJob(j, gangpb.CauseCannotRun, reason)
+		r.core.failJob(j, gangpb.CauseCannotRun, reason)
 	case err != nil:
-		j.task.failedHosts, j.task.retryAt = append(j.task.failedHosts, target.name), c.uptime+taskRetryDelay
-		c.setWaitReason(j, truncateText(reason, maxReasonLength))
+		j.task.failedHosts, j.task.retryAt = append(j.task.failedHosts, target.name), r.uptime+taskRetryDelay
+		r.core.setWaitReason(j, truncateText(reason, maxReasonLength))
 	default:
-		c.setCheckpoint(j, result.Checkpoint)
-		j.AwaitsDependencies, j.waitReason, j.waitingSince = false, "", c.uptime
-		c.saveJob(j, &gangpb.Event{
+		r.core.setCheckpoint(j, result.Checkpoint)
+		j.AwaitsDependencies, j.waitReason, j.waitingSince = false, "", r.uptime
+		r.core.saveJob(j, &gangpb.Event{
 			Type:    gangpb.EventDependenciesMet,
 			Message: fmt.Sprintf("%s has the output of the jobs that it runs after, and can start", j.formatReference()),
 			Numbers: map[string]float64{"dependency_count": float64(len(j.GetSpec().GetAfter()))},

@@ -77,7 +77,7 @@ func (c *Core) holdsNeededCopy(h *host) bool {
 	isPlanned := func(j *job) bool {
 		return slices.Contains(j.listPlannedReplicas(), h.name) || j.cut != nil && slices.Contains(j.cutWriters, h.name)
 	}
-	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.needsRepair) || c.mayHaveNeededBlocks(h)
+	return slices.ContainsFunc(c.jobs, isPlanned) || c.holdsImage(h, c.repair.needsRepair) || c.mayHaveNeededBlocks(h)
 }
 
 // mayHaveNeededBlocks reports whether a salvage may need the host: it is a source of one, or it has a
@@ -89,10 +89,10 @@ func (c *Core) mayHaveNeededBlocks(h *host) bool {
 		}
 		for key, image := range iterateJobImages(j.Job) {
 			switch {
-			case !c.needsRepair(image):
-			case len(c.listLiveHolders(image)) == 0 && slices.Contains(c.listSalvageSources(j, key, image), h.name):
+			case !c.repair.needsRepair(image):
+			case len(c.listLiveHolders(image)) == 0 && slices.Contains(c.repair.listSalvageSources(j, key, image), h.name):
 				return true
-			case slices.Contains(image.GetLostHolders(), h.name) && c.copies.contains(j, key):
+			case slices.Contains(image.GetLostHolders(), h.name) && c.repair.copies.contains(j, key):
 				return true
 			}
 		}
@@ -154,15 +154,6 @@ func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err 
 	return source, request, err
 }
 
-func (c *Core) findDrainingHost(names []string) string {
-	for _, name := range names {
-		if h := c.hostsByName[name]; h != nil && h.isDraining() {
-			return name
-		}
-	}
-	return ""
-}
-
 // listPlannedReplicas returns the hosts to which a cut that has not committed may send copies.
 func (j *job) listPlannedReplicas() []string {
 	if j.cut == nil {
@@ -221,7 +212,7 @@ func (c *Core) explainBlockedDrain(j *job) string {
 		return fmt.Sprintf("the drain of host %s waits for the end of this batch job", j.GetCoordinator())
 	}
 	for _, image := range iterateJobImages(j.Job) {
-		if !c.needsRepair(image) {
+		if !c.repair.needsRepair(image) {
 			continue
 		}
 		holders := c.listLiveHolders(image)

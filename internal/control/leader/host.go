@@ -79,19 +79,16 @@ func (c *Core) addHost(record *statepb.HostRecord) *host {
 	return added
 }
 
-func (c *Core) findHost(name string) (*host, error) {
-	if found := c.hostsByName[name]; found != nil {
-		return found, nil
-	}
-	return nil, status.Errorf(codes.NotFound, "host %q does not exist", name)
-}
-
 // updateHost stores a copy of the host's record that update has modified.
 func (c *Core) updateHost(h *host, update func(*statepb.HostRecord), events ...*gangpb.Event) {
 	h.record = proto.CloneOf(h.record)
 	update(h.record)
 	c.record(&statepb.Change{Host: h.record}, events...)
 	c.requestReconcile()
+}
+
+func (c *Core) markHostVerified(h *host) {
+	c.updateHost(h, func(record *statepb.HostRecord) { record.NeedsVerification = false })
 }
 
 // failHost marks the host as down. That is no failure if the host is drained.
@@ -189,23 +186,4 @@ func getCPUSet(description *gangpb.HostDescription) scheduler.CPUSet {
 		return scheduler.CPUSet{}
 	}
 	return scheduler.CPUSet{Machine: machine, FirstCPU: description.GetCpus()[0]}
-}
-
-// getRack returns "" for an unknown host.
-func (c *Core) getRack(name string) string {
-	if h := c.hostsByName[name]; h != nil {
-		return h.record.GetDescription().GetRack()
-	}
-	return ""
-}
-
-// collectAddresses returns the addresses of those names that are hosts.
-func (c *Core) collectAddresses(nameLists ...[]string) map[string]*gangpb.HostAddress {
-	addresses := map[string]*gangpb.HostAddress{}
-	for _, name := range slices.Concat(nameLists...) {
-		if h := c.hostsByName[name]; h != nil {
-			addresses[name] = h.getAddress()
-		}
-	}
-	return addresses
 }

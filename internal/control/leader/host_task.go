@@ -48,49 +48,56 @@ func (task *hostTask) recordUnavailableHost(name string) {
 	task.unavailableHosts = append(slices.DeleteFunc(task.unavailableHosts, func(other string) bool { return other == name }), name)
 }
 
+// taskRunner assigns hostTasks to hosts, within the capacity of each.
+type taskRunner struct {
+	*termClock
+	*hostSet
+	*callTable
+}
+
 // cancelTask cancels the outstanding call, if any.
-func (c *Core) cancelTask(task *hostTask) {
+func (r *taskRunner) cancelTask(task *hostTask) {
 	if task.call != 0 {
-		c.endTaskCall(task)
-		c.cancelCall(&task.call)
+		r.endTaskCall(task)
+		r.cancelCall(&task.call)
 	}
 }
 
 // resetTask is for a job that changes its state.
-func (c *Core) resetTask(task *hostTask) {
-	c.cancelTask(task)
+func (r *taskRunner) resetTask(task *hostTask) {
+	r.cancelTask(task)
 	*task = hostTask{}
 }
 
 // isTaskIdle reports whether the task has no outstanding call. It cancels one whose host is down.
-func (c *Core) isTaskIdle(task *hostTask) bool {
+func (r *taskRunner) isTaskIdle(task *hostTask) bool {
 	if task.call != 0 && task.host.isDown() {
-		c.cancelTask(task)
+		r.cancelTask(task)
 	}
 	return task.call == 0
 }
 
 // selectTaskHost returns a host on which the task has not failed, if possible a holder of image with capacity, or else nil.
-func (c *Core) selectTaskHost(task *hostTask, image *gangpb.SavedImage) *host {
-	holders := c.listLiveHolders(image)
-	freeHolders := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !c.hasTaskCapacity(c.hostsByName[name], task) })
-	candidates := slices.Concat(freeHolders, holders, c.listHostNames((*host).isSchedulable))
+func (r *taskRunner) selectTaskHost(task *hostTask, image *gangpb.SavedImage) *host {
+	holders := r.listLiveHolders(image)
+	freeHolders := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !r.hasTaskCapacity(r.hostsByName[name], task) })
+	candidates := slices.Concat(freeHolders, holders, r.listHostNames((*host).isSchedulable))
 	slices.SortStableFunc(candidates, func(a, b string) int {
 		return slices.Index(task.unavailableHosts, a) - slices.Index(task.unavailableHosts, b)
 	})
 	for _, name := range candidates {
 		if !slices.Contains(task.failedHosts, name) {
-			return c.hostsByName[name]
+			return r.hostsByName[name]
 		}
 	}
 	return nil
 }
 
-func (c *Core) hasTaskCapacity(target *host, task *hostTask) bool {
+func (r *taskRunner) hasTaskCapacity(target *host, task *hostTask) bool {
 	var taskCount, slowTaskCount int
 	for _, other := range target.tasks {
 		if other.queue == task.queue {
-			if taskCount++; task.queue != "" && !task.hasStalled && c.hasReached(other.startedAt+slowTaskDuration) {
+			if taskCount++; task.queue != "" && !task.hasStalled && r.hasReached(other.startedAt+slowTaskDuration) {
 				slowTaskCount++
 			}
 		}
@@ -98,8 +105,8 @@ func (c *Core) hasTaskCapacity(target *host, task *hostTask) bool {
 	return taskCount < maxTaskCountPerQueue+min(slowTaskCount, maxSlowTaskCount)
 }
 
-func (c *Core) endTaskCall(task *hostTask) {
-	task.ranFor = c.uptime - task.startedAt
+func (r *taskRunner) endTaskCall(task *hostTask) {
+	task.ranFor = r.uptime - task.startedAt
 	task.host.tasks = slices.DeleteFunc(task.host.tasks, func(other *hostTask) bool { return other == task })
 }
 
@@ -110,13 +117,13 @@ func (t *hostTask) recordLostHost() {
 	}
 }
 
-func (c *Core) startTask(task *hostTask, target *host, request proto.Message, complete func(CallResult)) {
+func (r *taskRunner) startTask(task *hostTask, target *host, request proto.Message, complete func(CallResult)) {
 	target.tasks = append(target.tasks, task)
-	task.host, task.instanceID, task.startedAt = target, target.record.GetDescription().GetInstanceId(), c.uptime
-	task.call = c.startCall(target, request, longCallTimeout, func(result CallResult) {
-		c.endTaskCall(task)
+	task.host, task.instanceID, task.startedAt = target, target.record.GetDescription().GetInstanceId(), r.uptime
+	task.call = r.startCall(target, request, longCallTimeout, func(result CallResult) {
+		r.endTaskCall(task)
 		task.call = 0
-		c.requestReconcile()
+		r.requestReconcile()
 		complete(result)
 	})
 }

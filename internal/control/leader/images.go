@@ -139,16 +139,6 @@ func listHolderHosts(image *gangpb.SavedImage) []string {
 	return hosts
 }
 
-// findUnreachableDirectoryImage returns an image of the job's directory that no live host holds, or nil.
-func (c *Core) findUnreachableDirectoryImage(j *job) *gangpb.SavedImage {
-	for _, image := range j.GetCheckpoint().ListDirectoryImages() {
-		if len(c.listLiveHolders(image)) == 0 {
-			return image
-		}
-	}
-	return nil
-}
-
 // removeHolder drops the host from the holders of the job's images that matches selects.
 func (c *Core) removeHolder(j *job, name string, matches func(*gangpb.SavedImage) bool) {
 	isChanged := false
@@ -197,7 +187,7 @@ func (c *Core) ReportDamagedCopy(caller string, request *gangpb.ReportDamagedCop
 func (c *Core) CountUnderReplicatedImages() (count int) {
 	for _, j := range c.jobs {
 		for _, image := range iterateJobImages(j.Job) {
-			if c.needsRepair(image) && (len(image.GetHolders()) > 0 || !j.GetState().IsFinal()) {
+			if c.repair.needsRepair(image) && (len(image.GetHolders()) > 0 || !j.GetState().IsFinal()) {
 				count++
 			}
 		}

@@ -229,42 +229,8 @@ func (c *Core) setWaitReason(j *job, reason string) {
 	}
 }
 
-// findJob resolves an ID or a name. A name selects the caller's newest job that has it, or else the
-// newest job of anyone.
-func (c *Core) findJob(caller pki.Identity, reference string) (*job, error) {
-	found := c.jobsByID[reference]
-	if found != nil {
-		return found, nil
-	}
-	for _, j := range slices.Backward(c.jobs) {
-		if j.GetSpec().GetName() != reference {
-			continue
-		}
-		if mayControl(caller, j) && caller.Name == j.GetOwner().GetName() {
-			return j, nil
-		}
-		found = cmp.Or(found, j)
-	}
-	if found == nil {
-		return nil, status.Errorf(codes.NotFound, "job %q does not exist", reference)
-	}
-	return found, nil
-}
-
 func mayControl(caller pki.Identity, j *job) bool {
 	return caller.Role == pki.RoleAdmin || caller.Role == pki.RoleUser && caller.Name == j.GetOwner().GetName()
-}
-
-// findOwnJob is findJob for calls that change the job.
-func (c *Core) findOwnJob(caller pki.Identity, reference string) (*job, error) {
-	j, err := c.findJob(caller, reference)
-	if err == nil && isSharedInput(j.Job) {
-		return nil, status.Errorf(codes.FailedPrecondition, "%s is a shared input, which is removed with the last job that has it", j.GetId())
-	}
-	if err == nil && !mayControl(caller, j) {
-		return nil, status.Errorf(codes.PermissionDenied, "job %s belongs to %s, not to %s", j.GetId(), j.GetOwner().GetName(), caller.Name)
-	}
-	return j, err
 }
 
 // findIncarnation fences a call from the agent on host caller: the incarnation must be placed, with

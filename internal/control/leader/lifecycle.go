@@ -80,7 +80,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	c.setReplicas(j, nil)
 	c.cancelCall(&j.drainCall)
 	c.cancelCall(&j.suspendCall)
-	c.resetTask(&j.task)
+	c.tasks.resetTask(&j.task)
 	j.isSuspendRequested, j.unconfirmedRunTime = false, 0
 }
 

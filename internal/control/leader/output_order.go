@@ -53,10 +53,10 @@ func (s directorySet) overlapsAny(paths []string) bool {
 }
 
 // listOverlappingOutputs returns the selected jobs that have ended with an output that overlaps that of spec, in the order of their ends.
-func (c *Core) listOverlappingOutputs(spec *gangpb.JobSpec, listPaths func(*gangpb.JobSpec) []string, isSelected func(*job) bool) (jobs []*job) {
+func (s *jobSet) listOverlappingOutputs(spec *gangpb.JobSpec, listPaths func(*gangpb.JobSpec) []string, isSelected func(*job) bool) (jobs []*job) {
 	directories := directorySet{}
 	directories.addPaths(listPaths(spec))
-	for _, other := range c.jobs {
+	for _, other := range s.jobs {
 		if other.GetState().IsFinal() && other.GetCheckpoint().GetId() > 0 && isSelected(other) && directories.overlapsAny(listPaths(other.GetSpec())) {
 			jobs = append(jobs, other)
 		}
@@ -66,7 +66,7 @@ func (c *Core) listOverlappingOutputs(spec *gangpb.JobSpec, listPaths func(*gang
 }
 
 // findAncestors returns the IDs of the jobs that spec runs after, directly or not. A job follows its dependencies in c.jobs.
-func (c *Core) findAncestors(spec *gangpb.JobSpec) map[string]bool {
+func (s *jobSet) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 	isAncestor := map[string]bool{}
 	addDependencies := func(spec *gangpb.JobSpec) {
 		for _, dependency := range spec.GetAfter() {
@@ -74,7 +74,7 @@ func (c *Core) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 		}
 	}
 	addDependencies(spec)
-	for _, other := range slices.Backward(c.jobs) {
+	for _, other := range slices.Backward(s.jobs) {
 		if isAncestor[other.GetId()] {
 			addDependencies(other.GetSpec())
 		}
@@ -83,20 +83,20 @@ func (c *Core) findAncestors(spec *gangpb.JobSpec) map[string]bool {
 }
 
 // hasPendingAncestor reports whether the delivery of a job that j runs after, directly or not, is pending. results caches the answers.
-func (c *Core) hasPendingAncestor(j *job, results map[*job]bool) bool {
+func (s *jobSet) hasPendingAncestor(j *job, results map[*job]bool) bool {
 	if _, isKnown := results[j]; !isKnown {
 		results[j] = slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
-			earlier := c.jobsByID[dependency.GetJob()]
-			return earlier != nil && (earlier.IsDeliveryPending() || c.hasPendingAncestor(earlier, results))
+			earlier := s.jobsByID[dependency.GetJob()]
+			return earlier != nil && (earlier.IsDeliveryPending() || s.hasPendingAncestor(earlier, results))
 		})
 	}
 	return results[j]
 }
 
 // findDescendants returns the IDs of the jobs that run after j, directly or not.
-func (c *Core) findDescendants(j *job) map[string]bool {
+func (s *jobSet) findDescendants(j *job) map[string]bool {
 	isDescendant := map[string]bool{j.GetId(): true}
-	for _, other := range c.jobs {
+	for _, other := range s.jobs {
 		if slices.ContainsFunc(other.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool { return isDescendant[dependency.GetJob()] }) {
 			isDescendant[other.GetId()] = true
 		}
@@ -106,9 +106,9 @@ func (c *Core) findDescendants(j *job) map[string]bool {
 }
 
 // findUnconfirmedOutputTime returns the value of Job.UnconfirmedOutputTime for a job whose input is read now.
-func (c *Core) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Timestamp {
-	isAncestor := c.findAncestors(spec)
-	jobs := c.listOverlappingOutputs(spec, listOutputPaths, func(other *job) bool {
+func (s *jobSet) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Timestamp {
+	isAncestor := s.findAncestors(spec)
+	jobs := s.listOverlappingOutputs(spec, listOutputPaths, func(other *job) bool {
 		return !isAncestor[other.GetId()] && (other.IsDeliveryPending() || other.IsDelivered() && !other.GetOutputDelivery().GetIsConfirmed())
 	})
 	if len(jobs) == 0 {
@@ -118,9 +118,9 @@ func (c *Core) findUnconfirmedOutputTime(spec *gangpb.JobSpec) *timestamppb.Time
 }
 
 // listUnwrittenAncestors returns the value of DeliverOutputRequest.UnwrittenAncestors.
-func (c *Core) listUnwrittenAncestors(j *job) []*gangpb.Job {
-	isAncestor := c.findAncestors(j.GetSpec())
-	return buildOutputViews(c.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool {
+func (s *jobSet) listUnwrittenAncestors(j *job) []*gangpb.Job {
+	isAncestor := s.findAncestors(j.GetSpec())
+	return buildOutputViews(s.listOverlappingOutputs(j.GetSpec(), listChainPaths, func(other *job) bool {
 		return isAncestor[other.GetId()] && other.GetHasUnfetchedOutput() && !other.IsDelivered()
 	}))
 }

@@ -94,16 +94,6 @@ func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, e
 	return replicas, nil
 }
 
-func (c *Core) listHostNames(include func(*host) bool) []string {
-	var names []string
-	for _, h := range c.hosts {
-		if include(h) {
-			names = append(names, h.name)
-		}
-	}
-	return names
-}
-
 func (c *Core) setReplicas(j *job, replicas []string) {
 	charge := func(names []string, sign int) {
 		for _, name := range names {

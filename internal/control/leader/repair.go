@@ -30,6 +30,27 @@ const (
 	minCopyBytesPerSecond = 256 << 10
 )
 
+// repairer keeps requiredCopyCount intact copies of each image, by repair, salvage and verification.
+type repairer struct {
+	*termClock
+	*hostSet
+	*jobSet
+	*callTable
+	core   repairCore
+	copies copyList
+}
+
+// repairCore is the part of Core that a repairer uses. It cannot change the state of a job or host.
+type repairCore interface {
+	buildCluster(include func(*host) bool) *scheduler.Cluster
+	isAwaited(name string) bool
+
+	removeHolder(j *job, name string, matches func(*gangpb.SavedImage) bool)
+	withdrawSurplusCopy(j *job, name string, image *gangpb.SavedImage)
+	markHostVerified(h *host)
+	saveJob(j *job, events ...*gangpb.Event)
+}
+
 // imageCopy is an outstanding repair or verification.
 type imageCopy struct {
 	call  CallID
@@ -69,50 +90,46 @@ func (l copyList) listBusyHosts() []string {
 
 // repairImages starts copies of the images that have too few holders that are up and not draining.
 // A holder that is down stays listed, because its copy counts again when it returns.
-func (c *Core) repairImages() {
-	c.cancelObsoleteCopies()
-	cluster := c.buildCluster((*host).isSchedulable)
-	hasSeveralRacks := c.spansRacks(c.listHostNames((*host).isSchedulable))
-	for _, j := range c.jobs {
+func (r *repairer) repairImages() {
+	r.cancelObsoleteCopies()
+	cluster := r.core.buildCluster((*host).isSchedulable)
+	hasSeveralRacks := r.spansRacks(r.listHostNames((*host).isSchedulable))
+	for _, j := range r.jobs {
 		for key, image := range iterateJobImages(j.saved.GetJob()) {
-			if len(c.copies) >= maxCopyCount {
+			if len(r.copies) >= maxCopyCount {
 				return
 			}
 			// The next checkpoint of a placed job gets two racks from its plan.
-			isDue := c.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && c.isInOneRack(image)
-			if isDue && c.hasReached(j.repairAt) && !c.copies.contains(j, key) {
-				c.startRepair(cluster, j, key, image)
+			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
+			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) {
+				r.startRepair(cluster, j, key, image)
 			}
 		}
 	}
 }
 
 // isCounted reports whether holder counts toward requiredCopyCount.
-func (c *Core) isCounted(holder *gangpb.Holder) bool {
-	h := c.hostsByName[holder.GetHost()]
-	return !h.isDraining() && (!h.isDown() || c.isAwaited(h.name))
+func (r *repairer) isCounted(holder *gangpb.Holder) bool {
+	h := r.hostsByName[holder.GetHost()]
+	return !h.isDraining() && (!h.isDown() || r.core.isAwaited(h.name))
 }
 
-func (c *Core) listCountedHolders(image *gangpb.SavedImage) []string {
+func (r *repairer) listCountedHolders(image *gangpb.SavedImage) []string {
 	names := make([]string, 0, maxHolderCount)
 	for _, holder := range image.GetHolders() {
-		if c.isCounted(holder) {
+		if r.isCounted(holder) {
 			names = append(names, holder.GetHost())
 		}
 	}
 	return names
 }
 
-func (c *Core) needsRepair(image *gangpb.SavedImage) bool {
-	return len(c.listCountedHolders(image)) < requiredCopyCount
+func (r *repairer) needsRepair(image *gangpb.SavedImage) bool {
+	return len(r.listCountedHolders(image)) < requiredCopyCount
 }
 
-func (c *Core) isInOneRack(image *gangpb.SavedImage) bool {
-	return !c.spansRacks(c.listCountedHolders(image))
-}
-
-func (c *Core) spansRacks(names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return c.getRack(name) != c.getRack(names[0]) })
+func (r *repairer) isInOneRack(image *gangpb.SavedImage) bool {
+	return !r.spansRacks(r.listCountedHolders(image))
 }
 
 // listRepairedImages returns the job's part of gangpb.HostDirective.RepairedImages for the host reader.
@@ -139,42 +156,38 @@ func (c *Core) listRepairedImages(j *job, reader string) (repaired []*gangpb.Ima
 	return repaired
 }
 
-func (c *Core) cancelObsoleteCopies() {
-	isUp := func(name string) bool { return c.hostsByName[name] != nil && !c.hostsByName[name].isDown() }
-	c.cancelCopies(func(pending *imageCopy) bool {
-		isUseful, sources := c.jobsByID[pending.job.GetId()] != nil && pending.findImage() != nil, pending.hosts[1:]
+func (r *repairer) cancelObsoleteCopies() {
+	isUp := func(name string) bool { return r.hostsByName[name] != nil && !r.hostsByName[name].isDown() }
+	r.cancelCopies(func(pending *imageCopy) bool {
+		isUseful, sources := r.jobsByID[pending.job.GetId()] != nil && pending.findImage() != nil, pending.hosts[1:]
 		return !isUseful || !isUp(pending.hosts[0]) || len(sources) > 0 && !slices.ContainsFunc(sources, isUp)
 	})
 }
 
-func (c *Core) cancelCopies(matches func(*imageCopy) bool) {
-	c.copies = slices.DeleteFunc(c.copies, func(pending *imageCopy) bool {
+func (r *repairer) cancelCopies(matches func(*imageCopy) bool) {
+	r.copies = slices.DeleteFunc(r.copies, func(pending *imageCopy) bool {
 		if matches(pending) {
-			c.cancelCall(&pending.call)
+			r.cancelCall(&pending.call)
 		}
 		return pending.call == 0
 	})
 }
 
-func (c *Core) listLiveHolders(image *gangpb.SavedImage) []string {
-	return slices.DeleteFunc(listHolderHosts(image), func(name string) bool { return !c.isHostLive(name) })
-}
-
-func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, image *gangpb.SavedImage) {
-	holders, sources := listHolderHosts(image), c.listLiveHolders(image)
+func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, image *gangpb.SavedImage) {
+	holders, sources := listHolderHosts(image), r.listLiveHolders(image)
 	if len(sources) == 0 {
-		c.startSalvage(j, key, image)
+		r.startSalvage(j, key, image)
 		return
 	}
-	busy := c.copies.listBusyHosts()
+	busy := r.copies.listBusyHosts()
 	if !slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
 		return
 	}
 	request := scheduler.ReplicaRequest{
-		SourceRack:    c.getRack(append(c.listCountedHolders(image), sources...)[0]),
+		SourceRack:    r.getRack(append(r.listCountedHolders(image), sources...)[0]),
 		SizeBytes:     image.GetSizeBytes(),
 		ExcludedHosts: slices.Concat(holders, busy),
-		AvoidHosts:    c.listHostNames(func(h *host) bool { return c.uptime < h.avoidCopiesUntil }),
+		AvoidHosts:    r.listHostNames(func(h *host) bool { return r.uptime < h.avoidCopiesUntil }),
 	}
 	// The host that uses the image now has fetched its blocks already.
 	if j.isPlaced() && key.name >= 0 {
@@ -183,51 +196,51 @@ func (c *Core) startRepair(cluster *scheduler.Cluster, j *job, key imageKey, ima
 		request.PreferredHosts = []string{j.GetCoordinator()}
 	}
 	selected := cluster.SelectReplica(request)
-	if selected != nil && (c.needsRepair(image) || selected.Rack != request.SourceRack && !slices.Contains(request.AvoidHosts, selected.Name)) {
-		c.startCopy(j, key, image, c.hostsByName[selected.Name], sources)
+	if selected != nil && (r.needsRepair(image) || selected.Rack != request.SourceRack && !slices.Contains(request.AvoidHosts, selected.Name)) {
+		r.startCopy(j, key, image, r.hostsByName[selected.Name], sources)
 	}
 }
 
-func (c *Core) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
+func (r *repairer) startCopy(j *job, key imageKey, image *gangpb.SavedImage, destination *host, sources []string) {
 	pending := &imageCopy{job: j, image: key, hosts: append([]string{destination.name}, sources...)}
 	available := &gangpb.SavedImage{Reference: image.GetReference(), SizeBytes: image.GetSizeBytes()}
 	pending.stores = []storeInstance{destination.getStoreInstance()}
 	for _, name := range sources {
-		source := c.hostsByName[name].getStoreInstance()
+		source := r.hostsByName[name].getStoreInstance()
 		pending.stores, available.Holders = append(pending.stores, source), append(available.Holders, &gangpb.Holder{Host: name, StoreId: source.storeID})
 	}
-	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: key.getGeneration(), Image: available, Addresses: c.collectAddresses(sources)}
-	c.withdrawSurplusCopy(j, destination.name, image)
+	message := &gangpb.CopyImageRequest{JobId: j.GetId(), Generation: key.getGeneration(), Image: available, Addresses: r.collectAddresses(sources)}
+	r.core.withdrawSurplusCopy(j, destination.name, image)
 	message.IsRestored, message.AbortedGeneration = j.predatesRestore(key.getGeneration()), j.record.GetAbortedGeneration()
 	timeout := minCopyTimeout + time.Duration(image.GetSizeBytes()/minCopyBytesPerSecond)*time.Second
-	pending.call = c.startCall(destination, message, timeout, func(result CallResult) { c.completeCopy(pending, destination, result) })
-	c.copies = append(c.copies, pending)
+	pending.call = r.startCall(destination, message, timeout, func(result CallResult) { r.completeCopy(pending, destination, result) })
+	r.copies = append(r.copies, pending)
 }
 
-func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallResult) {
-	c.copies = slices.DeleteFunc(c.copies, func(other *imageCopy) bool { return other == pending })
-	c.requestReconcile()
+func (r *repairer) completeCopy(pending *imageCopy, destination *host, result CallResult) {
+	r.copies = slices.DeleteFunc(r.copies, func(other *imageCopy) bool { return other == pending })
+	r.requestReconcile()
 	j, image := pending.job, pending.findImage()
-	if c.jobsByID[j.GetId()] == nil || image == nil {
+	if r.jobsByID[j.GetId()] == nil || image == nil {
 		return
 	}
 	if status.Code(result.Err) == codes.DataLoss {
-		c.recordMissingBlock(pending, image)
+		r.recordMissingBlock(pending, image)
 		return
 	}
 	held := heldCopy{pending.image, destination.name}
-	if result.Err != nil || result.Holder.GetHost() != destination.name || !c.isCurrentStore(result.Holder) {
-		j.repairAt, destination.avoidCopiesUntil = c.uptime+repairRetryDelay, c.uptime+failedCopyAvoidance
-		c.delayVerification(j, held)
+	if result.Err != nil || result.Holder.GetHost() != destination.name || !r.isCurrentStore(result.Holder) {
+		j.repairAt, destination.avoidCopiesUntil = r.uptime+repairRetryDelay, r.uptime+failedCopyAvoidance
+		r.delayVerification(j, held)
 		return
 	}
-	j.scheduleVerification(held, verification{dueAt: c.uptime + verificationInterval})
+	j.scheduleVerification(held, verification{dueAt: r.uptime + verificationInterval})
 	delete(j.exhaustedSources, pending.image)
 	if slices.Contains(listHolderHosts(image), destination.name) {
 		return
 	}
 	if len(image.GetHolders()) >= maxHolderCount {
-		isUnusable := func(holder *gangpb.Holder) bool { return !c.hostsByName[holder.GetHost()].isSchedulable() }
+		isUnusable := func(holder *gangpb.Holder) bool { return !r.hostsByName[holder.GetHost()].isSchedulable() }
 		index := max(slices.IndexFunc(image.GetHolders(), isUnusable), 0)
 		image.Holders = slices.Delete(image.Holders, index, index+1)
 	}
@@ -242,5 +255,5 @@ func (c *Core) completeCopy(pending *imageCopy, destination *host, result CallRe
 	if pending.image.name >= 0 {
 		event.Rank = proto.Uint32(j.GetSpec().ListVMRanks(uint32(pending.image.name))[0])
 	}
-	c.saveJob(j, event)
+	r.core.saveJob(j, event)
 }

@@ -33,7 +33,7 @@ func (c *Core) ConfirmOutput(caller pki.Identity, request *gangpb.ConfirmOutputR
 		return err
 	}
 	if request.GetIsInOutputDirectory() && j.GetOutputDelivery().GetIsStalled() {
-		c.resetTask(&j.task)
+		c.tasks.resetTask(&j.task)
 		j.OutputDelivery = &gangpb.OutputDelivery{State: gangpb.DeliveryState_DELIVERY_STATE_WRITTEN}
 	}
 	if isResultUnconfirmed(j.Job) || j.AwaitsFetch() {
@@ -76,7 +76,7 @@ func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
 	c.inputs.remove(j)
-	c.resetTask(&j.task)
+	c.tasks.resetTask(&j.task)
 	if c.isRestorePending {
 		c.removedSinceRestore[j.GetId()] = true
 	}

@@ -249,16 +249,6 @@ func checkHostCount(cluster *scheduler.Cluster) string {
 	return ""
 }
 
-func (c *Core) isHostLive(name string) bool {
-	h := c.hostsByName[name]
-	return h != nil && h.isLive()
-}
-
-func (c *Core) isHostDown(name string) bool {
-	h := c.hostsByName[name]
-	return h != nil && h.isDown()
-}
-
 // failIfLost fails a job that holds no hosts if some image has no copy left, and reports if it did.
 func (c *Core) failIfLost(j *job) bool {
 	isSuspended := j.GetState() == stateSuspended && !j.isPreempted()
@@ -267,7 +257,7 @@ func (c *Core) failIfLost(j *job) bool {
 		return false
 	}
 	for name := range iterateImages(j.GetCheckpoint()) {
-		if c.isImageLost(j, name) {
+		if c.repair.isImageLost(j, name) {
 			reason := fmt.Sprintf("every copy of %s of checkpoint %d is lost to wiped or damaged disks", name.format(j.GetSpec()), j.GetCheckpoint().GetId())
 			c.endJob(j, &gangpb.JobResult{State: stateFailed, ExitCode: exitCodeFailure, Reason: reason, Cause: buildLossCause(j.GetCheckpoint(), name)})
 			return true

@@ -69,7 +69,7 @@ func (c *Core) applyDescription(h *host, description *gangpb.HostDescription) {
 		if !h.isDown() {
 			c.recordNewInstance(h)
 		}
-		c.requireVerifications(h.name)
+		c.repair.requireVerifications(h.name)
 		// The silence before a new process is no sign of overload.
 		h.liveness.reportedAt = c.uptime
 	}

@@ -221,16 +221,6 @@ func (c *Core) selectUploadHosts(preferred []string) []string {
 	return names
 }
 
-// findHostWithMostDiskSpace returns the first such host among names, or nil if there is none.
-func (c *Core) findHostWithMostDiskSpace(names []string) (best *host) {
-	for _, name := range names {
-		if h := c.hostsByName[name]; h != nil && (best == nil || h.load.GetStoreFreeBytes() > best.load.GetStoreFreeBytes()) {
-			best = h
-		}
-	}
-	return best
-}
-
 // findUpload fences a call from the agent on host caller that stores a job's input.
 func (c *Core) findUpload(caller, jobID string) (*job, error) {
 	j := c.jobsByID[jobID]

@@ -30,7 +30,7 @@ func (c *Core) UpdateJob(caller pki.Identity, request *gangpb.UpdateJobRequest) 
 		return err
 	}
 	if j.GetAwaitsDependencies() && j.GetState().IsFinal() {
-		if failure := c.explainFailedDependency(j); failure != "" {
+		if failure := c.chains.explainFailedDependency(j); failure != "" {
 			return status.Errorf(codes.FailedPrecondition, "cannot resume job %s: %s", j.GetId(), failure)
 		}
 	}
@@ -158,6 +158,6 @@ func (c *Core) requeueJob(j *job) {
 	j.Reason, j.ExitCode, j.EndTime, j.StopRequest = "", 0, nil, nil
 	j.HasUnfetchedOutput, j.Cause, j.OutputDelivery, j.PreemptedBy = false, nil, nil, ""
 	j.HasOnlyLogs = false
-	c.resetTask(&j.task)
+	c.tasks.resetTask(&j.task)
 	j.record.FailureCount, j.record.SuspectHosts = 0, nil
 }

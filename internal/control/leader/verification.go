@@ -7,7 +7,6 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/retry"
-	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 // Each checkpoint of a running job verifies and pins its copies anew. For any other job, and for all jobs
@@ -35,25 +34,25 @@ type verification struct {
 }
 
 // verifyCopies starts the verifications that are due, on hosts that take part in no other copy.
-func (c *Core) verifyCopies() {
+func (r *repairer) verifyCopies() {
 	hasUnverifiedCopy := map[string]bool{}
 	// A job that may restart goes first.
 	for _, isFinal := range []bool{false, true} {
-		for _, j := range c.jobs {
+		for _, j := range r.jobs {
 			if j.GetState().IsFinal() == isFinal {
-				c.verifyJobCopies(j, hasUnverifiedCopy)
+				r.verifyJobCopies(j, hasUnverifiedCopy)
 			}
 		}
 	}
-	for _, h := range c.hosts {
+	for _, h := range r.hosts {
 		if h.record.GetNeedsVerification() && !hasUnverifiedCopy[h.name] {
-			c.updateHost(h, func(record *statepb.HostRecord) { record.NeedsVerification = false })
+			r.core.markHostVerified(h)
 		}
 	}
 }
 
 // verifyJobCopies adds the hosts with a required verification to hasUnverifiedCopy.
-func (c *Core) verifyJobCopies(j *job, hasUnverifiedCopy map[string]bool) {
+func (r *repairer) verifyJobCopies(j *job, hasUnverifiedCopy map[string]bool) {
 	maps.DeleteFunc(j.verifications, func(held heldCopy, scheduled verification) bool {
 		return j.isPlaced() && !scheduled.isRequired || held.image.findCheckpoint(j.Job) == nil
 	})
@@ -66,9 +65,9 @@ func (c *Core) verifyJobCopies(j *job, hasUnverifiedCopy map[string]bool) {
 			scheduled, isKnown := j.verifications[held]
 			hasUnverifiedCopy[held.host] = hasUnverifiedCopy[held.host] || scheduled.isRequired
 			if !isKnown {
-				j.scheduleVerification(held, verification{dueAt: c.uptime + verificationDelay})
-			} else if c.hasReached(scheduled.dueAt) && len(c.copies) < maxCopyCount/2 {
-				c.startVerification(j, held, image)
+				j.scheduleVerification(held, verification{dueAt: r.uptime + verificationDelay})
+			} else if r.hasReached(scheduled.dueAt) && len(r.copies) < maxCopyCount/2 {
+				r.startVerification(j, held, image)
 			}
 		}
 	}
@@ -82,31 +81,31 @@ func (j *job) scheduleVerification(held heldCopy, scheduled verification) {
 }
 
 // delayVerification follows a copy to held that failed for a reason that may pass.
-func (c *Core) delayVerification(j *job, held heldCopy) {
+func (r *repairer) delayVerification(j *job, held heldCopy) {
 	if scheduled, isKnown := j.verifications[held]; isKnown {
-		scheduled.dueAt = c.uptime + retry.ComputeBackoff(repairRetryDelay, scheduled.failureCount, verificationDelay)
+		scheduled.dueAt = r.uptime + retry.ComputeBackoff(repairRetryDelay, scheduled.failureCount, verificationDelay)
 		scheduled.failureCount++
 		j.verifications[held] = scheduled
 	}
 }
 
 // startVerification needs no other holder: without one it cannot heal the copy, but it shows whether that is whole.
-func (c *Core) startVerification(j *job, held heldCopy, image *gangpb.SavedImage) {
-	sources := slices.DeleteFunc(c.listLiveHolders(image), func(name string) bool { return name == held.host })
+func (r *repairer) startVerification(j *job, held heldCopy, image *gangpb.SavedImage) {
+	sources := slices.DeleteFunc(r.listLiveHolders(image), func(name string) bool { return name == held.host })
 	isInvolved := func(name string) bool { return name == held.host || slices.Contains(sources, name) }
-	isBusy := slices.ContainsFunc(c.copies, func(other *imageCopy) bool { return slices.ContainsFunc(other.hosts, isInvolved) })
-	if c.isHostLive(held.host) && !isBusy && (len(sources) > 0 || !slices.ContainsFunc(listHolderHosts(image), c.isAwaited)) {
-		c.startCopy(j, held.image, image, c.hostsByName[held.host], sources)
+	isBusy := slices.ContainsFunc(r.copies, func(other *imageCopy) bool { return slices.ContainsFunc(other.hosts, isInvolved) })
+	if r.isHostLive(held.host) && !isBusy && (len(sources) > 0 || !slices.ContainsFunc(listHolderHosts(image), r.core.isAwaited)) {
+		r.startCopy(j, held.image, image, r.hostsByName[held.host], sources)
 	}
 }
 
 // requireVerifications makes the copies on a host due, whose disk may have changed unobserved.
-func (c *Core) requireVerifications(name string) {
-	for _, j := range c.jobs {
+func (r *repairer) requireVerifications(name string) {
+	for _, j := range r.jobs {
 		j.requireVerifications(func(holder string) bool { return holder == name })
 	}
 	// The answer of the host's previous agent says nothing about its present disk.
-	c.cancelCopies(func(pending *imageCopy) bool { return pending.hosts[0] == name })
+	r.cancelCopies(func(pending *imageCopy) bool { return pending.hosts[0] == name })
 }
 
 // requireVerifications makes the job's copies due on the hosts that include selects.
@@ -121,8 +120,8 @@ func (j *job) requireVerifications(include func(name string) bool) {
 }
 
 // resumeVerifications repeats those that an earlier leader has not finished.
-func (c *Core) resumeVerifications() {
-	for _, j := range c.jobs {
-		j.requireVerifications(func(name string) bool { return c.hostsByName[name].record.GetNeedsVerification() })
+func (r *repairer) resumeVerifications() {
+	for _, j := range r.jobs {
+		j.requireVerifications(func(name string) bool { return r.hostsByName[name].record.GetNeedsVerification() })
 	}
 }
