@@ -29,7 +29,7 @@ var defects = []defect{
 		{File: "internal/host/worker/cut.go", Old: "write(ctx, address)", New: `write(ctx, "")`},
 		{File: "internal/host/worker/cut.go", Old: "if replicaStoreID, err = image.Replicate(", New: "if generation.Incarnation > 0 { return nil }; if replicaStoreID, err = image.Replicate("},
 		{File: "internal/host/worker/cut.go", Old: "StoreId: replicaStoreID}},", New: "StoreId: replicaStoreID}}[:1+min(len(replicaStoreID), 1)],"},
-		{File: "internal/control/leader/commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
+		{File: "internal/control/leader/commit.go", Old: "if len($hosts) < s.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < s.countRequiredCopies("},
 		{File: "internal/app/agent/agent_service.go", Old: "func (s *agentService) CopyImage(", New: "func (s *agentService) UnusedCopyImage("},
 	}, func(i *injection) {
 		i.requestOperation(OperationCheckpoint)

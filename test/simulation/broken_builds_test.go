@@ -25,12 +25,12 @@ var brokenBuilds = []struct {
 	substitutions []mutation.Substitution
 }{
 	{"commit with one replica", "P1: .* fewer than two hosts", []mutation.Substitution{
-		{File: leaderDirectory + "commit.go", Old: "if len($hosts) < c.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < c.countRequiredCopies("},
+		{File: leaderDirectory + "commit.go", Old: "if len($hosts) < s.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < s.countRequiredCopies("},
 		{File: coordinatorDirectory + "save.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
 			New: "checkpoint.Ranks[image.Rank], image.Image.Holders = image.Image, image.Image.Holders[:1]"},
 	}},
 	{"commit to a wiped store", "P1: .* wiped store", []mutation.Substitution{
-		{File: leaderDirectory + "commit.go", Old: "if !c.isCurrentStore(holder) {", New: "if false {"},
+		{File: leaderDirectory + "commit.go", Old: "if !s.isCurrentStore(holder) {", New: "if false {"},
 	}},
 	{"skip incarnation fencing", "P1: .* that is over", []mutation.Substitution{
 		{File: leaderDirectory + "job.go", Old: " || j.GetIncarnation() != incarnation.GetIncarnation()", New: ""},
