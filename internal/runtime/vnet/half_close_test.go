@@ -187,3 +187,17 @@ func TestUrgentByteBehindFullWindowKeepsItsMark(t *testing.T) {
 		}
 	})
 }
+
+func TestResetByClosedListenerSurvives(t *testing.T) {
+	runAcrossTransitions(t, func(_ *testing.T, c *cluster) func() {
+		listener := c.guests[1].listen(testPort, 0)
+		idle, writing := &end{cluster: c, descriptor: c.guests[0].connect(1, testPort)}, &end{cluster: c, descriptor: c.guests[0].connect(1, testPort)}
+		writing.write(100)
+		writing.shutDown(unix.SHUT_WR)
+		c.guests[1].mustCall(unix.SYS_CLOSE, listener)
+		return func() {
+			idle.expectEnd(unix.ECONNRESET)
+			writing.expectEnd(unix.ECONNRESET)
+		}
+	})
+}

@@ -143,6 +143,12 @@ func (e *Endpoint) shutDownListener(l *listener, how int) {
 
 func (e *Endpoint) shutDownListenerLocked(l *listener) {
 	for _, s := range l.backlog {
+		// Linux resets these connections. That clears the socket's counters, so its final report must not count.
+		e.job.host.monitor.remove(s.connection)
+		if descriptor, err := e.sockets.take(s.fileID); err == nil {
+			_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // Every socket has the option.
+			closeDescriptors(descriptor)
+		}
 		e.removeStreamLocked(s)
 	}
 	l.backlog, l.isShutDown = nil, true

@@ -88,7 +88,7 @@ func TestClosedListenerRefusesAndFreesItsPort(t *testing.T) {
 		pending := &end{cluster: c, rank: 0, descriptor: client.connect(1, testPort)}
 		server.mustCall(unix.SYS_CLOSE, listener)
 		client.expectErrno(unix.ECONNREFUSED, unix.SYS_CONNECT, client.createSocket(0), formatRankSockaddr(1, testPort), unix.SizeofSockaddrInet4)
-		pending.expectEnd(nil)
+		pending.expectEnd(unix.ECONNRESET)
 		server.listen(testPort, 0)
 		client.connect(1, testPort)
 		checkNoError(t, c.checkStreams())
