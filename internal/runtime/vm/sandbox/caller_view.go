@@ -94,7 +94,7 @@ func (s *Sandbox) refreshUntilExit() {
 				s.FindLostMount() // The init gets no event when the host renames a mount point.
 			}
 		}
-		s.replaceStaleFiles(directories)
+		s.replaceStaleFiles(directories, hiddenPaths)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
@@ -39,10 +41,13 @@ func (h hiddenPath) isStale() bool {
 func (s *sources) addHiddenPaths() {
 	add := func(paths []string, isMountable bool) {
 		for _, path := range paths {
-			for _, alias := range listAliases(resolveLastExisting(path), s.hostMounts) {
-				if hidden := (hiddenPath{path: alias, isMountable: isMountable}); !slices.Contains(s.hiddenPaths, hidden) {
-					s.hiddenPaths = append(s.hiddenPaths, hidden)
-				}
+			if s.isResolved[hiddenPath{path: path, isMountable: isMountable}] {
+				continue
+			}
+			resolved, isKnown := s.resolveHiddenPath(path)
+			s.isResolved[hiddenPath{path: path, isMountable: isMountable}] = isKnown
+			for _, alias := range listAliases(resolved, s.hostMounts) {
+				s.hiddenPaths = append(s.hiddenPaths, hiddenPath{path: alias, isMountable: isMountable})
 			}
 		}
 	}
@@ -51,17 +56,26 @@ func (s *sources) addHiddenPaths() {
 	if s.hidesRuntimeDirectory {
 		add([]string{runtimeDirectory}, true)
 	}
+	isListed := map[hiddenPath]bool{}
+	s.hiddenPaths = slices.DeleteFunc(s.hiddenPaths, func(hidden hiddenPath) (isRepeated bool) {
+		isRepeated, isListed[hidden] = isListed[hidden], true
+		return isRepeated
+	})
 }
 
-// resolveLastExisting returns the canonical form of path, whose last component may be missing, or "".
-func resolveLastExisting(path string) string {
-	resolved, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
+// resolveHiddenPath returns the canonical form of path, or "" if there is nothing to hide. Only the overlay of the
+// home directory can hide a path before it exists. isKnown is false if another identity may get another result.
+func (s *sources) resolveHiddenPath(path string) (resolved string, isKnown bool) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer unix.Close(descriptor)
+		resolved, err = os.Readlink(formatDescriptorPath(descriptor))
+	} else if home := filepath.Clean(s.config.HomeDirectory); errors.Is(err, unix.ENOENT) && pathname.IsWithin(path, home) {
 		if parent, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
-			return filepath.Join(parent, filepath.Base(path))
+			resolved = filepath.Join(parent, filepath.Base(path))
 		}
 	}
-	return resolved
+	return resolved, err == nil || errors.Is(err, unix.ENOENT)
 }
 
 // listAliases returns the canonical path, and those at which other mounts of its file system show it or a part of it.

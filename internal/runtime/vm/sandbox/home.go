@@ -42,10 +42,7 @@ type homeSource struct {
 	layer tree
 	mode  fs.FileMode
 	// readOnly are the entries and submounts that cover the overlay.
-	readOnly []tree
-	// others and symlinks are the remaining entries, which stand in for an overlay that cannot be created.
-	others      []tree
-	symlinks    []PathEntry
+	readOnly    []tree
 	hiddenPaths []string
 }
 
@@ -69,14 +66,10 @@ func (s *sources) openHome(callerMounts []*os.File) error {
 	}
 	entries, _ := os.ReadDir(home) // The guest may lack the permission.
 	for _, entry := range entries {
-		trees := &s.home.others
 		if isReadOnlyHomeEntry(entry) {
-			trees = &s.home.readOnly
-		} else if entry.Name() == cacheDirectory {
-			continue
-		}
-		if err := s.openEntry(home+"/"+entry.Name(), entry.Type(), trees, &s.home.symlinks); err != nil {
-			return err
+			if err := s.openEntry(home+"/"+entry.Name(), entry.Type(), &s.home.readOnly, nil); err != nil {
+				return err
+			}
 		}
 	}
 	for _, path := range s.config.NamedPaths {
@@ -124,9 +117,6 @@ func (v *view) mountHome(m *mounter, opened *sources) error {
 	if source != nil && source.layer.descriptor >= 0 {
 		// The kernel may lack overlays, or refuse the host's file system as a layer.
 		if overlay, err := v.createHomeOverlay(m, opened); err == nil {
-			for _, unused := range source.others {
-				unix.Close(unused.descriptor)
-			}
 			return errors.Join(m.attach(overlay), v.attachHostTrees(m, source.readOnly))
 		}
 	}
@@ -134,10 +124,21 @@ func (v *view) mountHome(m *mounter, opened *sources) error {
 	if err != nil {
 		return err
 	}
-	if err := m.attach(private); err != nil || source == nil {
+	if source == nil {
+		return m.attach(private)
+	}
+	// Without an overlay, each entry that the guest would see there becomes a read-only mount.
+	trees, targetsByPath, err := cloneEntries(home)
+	if err != nil && !isUnreachable(err) {
 		return err
 	}
-	return errors.Join(v.attachHostTrees(m, slices.Concat(source.others, source.readOnly)), createPathEntries(m, source.symlinks, opened.config.IsRestored))
+	trees = slices.DeleteFunc(trees, func(entry tree) bool {
+		return entry.target == home+"/"+cacheDirectory || slices.ContainsFunc(source.readOnly, func(other tree) bool { return other.target == entry.target })
+	})
+	if opened.config.IsRestored {
+		clear(targetsByPath)
+	}
+	return errors.Join(m.attach(private), v.attachHostTrees(m, slices.Concat(trees, source.readOnly)), createSymlinks(targetsByPath))
 }
 
 // createHomeOverlay also sets homeLayer, hostHome and callerFiles.

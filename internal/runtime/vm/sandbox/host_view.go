@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,7 @@ var kernelDirectories = []string{"/proc", "/sys", "/dev", generatedDirectory}
 type hostMount struct {
 	Path          string
 	Device, Inode uint64
-	// HasSubmounts says that the sandbox has mounted something below it, which a replacement would lack.
+	// HasSubmounts says that the sandbox has mounted something on or below it, which a replacement would lack.
 	HasSubmounts bool
 }
 
@@ -62,7 +63,7 @@ func (v *view) addToReply(message *reply, attached *attachments) {
 func (v *view) attachHostTrees(m *mounter, trees []tree) error {
 	for _, source := range trees {
 		if isWithinAny(source.target, m.temporaryDirectories) && !slices.Contains(m.writableTargets, source.target) {
-			hasSubmounts := len(source.hiddenPaths) > 0 || containsAny(source.target, v.config.listWritablePaths())
+			hasSubmounts := len(source.hiddenPaths) > 0 || containsAny(source.target, slices.AppendSeq(v.config.listWritablePaths(), maps.Keys(m.covers)))
 			v.hostMounts = append(v.hostMounts, hostMount{Path: source.target, Device: source.device, Inode: source.inode, HasSubmounts: hasSubmounts})
 		}
 	}

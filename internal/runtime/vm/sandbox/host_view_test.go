@@ -323,6 +323,18 @@ func TestWritableFileIsMountedAgainWhenTheHostReplacesIt(t *testing.T) {
 	})
 }
 
+func TestHomeIsReadableWhereItCannotBeAnOverlay(t *testing.T) {
+	runWithHostDirectory(t, func(host string) {
+		// The kernel stacks at most two file systems.
+		runOnHost(t, host, `mkdir -p empty first second base/home/data base/home/.cache base/home/.ssh; cd base/home
+			echo host | tee .modelrc data/grid .cache/font .ssh/key; ln -s data link; cd ../..
+			mount -t overlay -o lowerdir=base:empty overlay first; mount -t overlay -o lowerdir=first:empty overlay second`)
+		config := newConfig(0)
+		config.HomeDirectory, config.SecretPaths = host+"/second/home", []string{host + "/second/home/.ssh"}
+		expectOutput(t, config, "cd /mnt/second/home; stat -fc %T .; cat .modelrc link/grid; ls .ssh; mkdir .cache; touch new .cache/font", "tmpfs host host")
+	})
+}
+
 func TestHostIDIsThatOfTheAddress(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
 		config := newConfig(0)

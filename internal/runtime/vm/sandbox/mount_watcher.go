@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
 // The init maintains the mounts of a running guest on other threads than the main one, which may not change them.
@@ -37,7 +39,7 @@ func (v *view) startWatching() error {
 			v.writableMounts[mountSource{mount.Device, mount.Root}] = true
 		}
 	}
-	v.repairMounts()
+	v.repairListedMounts(mounts)
 	go func() {
 		for {
 			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); count > 0 {
@@ -61,10 +63,12 @@ func (v *view) startWatching() error {
 func (v *view) repairMounts() {
 	v.repairMu.Lock()
 	defer v.repairMu.Unlock()
-	mounts, err := readOwnMounts()
-	if err != nil {
-		return
+	if mounts, err := readOwnMounts(); err == nil {
+		v.repairListedMounts(mounts)
 	}
+}
+
+func (v *view) repairListedMounts(mounts []procfs.Mount) {
 	writablePaths, isMountPoint := v.config.listWritablePaths(), map[string]bool{}
 	for _, mount := range mounts {
 		isMountPoint[mount.Path] = true

@@ -217,12 +217,23 @@ func createEntry(path string, isDirectory bool) error {
 // replaceWithScaffold makes room for a new entry in a read-only directory: it covers the directory
 // and mounts each of its entries again.
 func (m *mounter) replaceWithScaffold(directory string) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
+	trees, symlinks, err := cloneEntries(directory)
+	if err != nil {
 		return err
 	}
-	var trees []tree
-	symlinks := map[string]string{}
+	if err := m.coverDirectory(directory); err != nil {
+		return err
+	}
+	return errors.Join(m.attach(trees...), createSymlinks(symlinks))
+}
+
+// cloneEntries returns a mount of each entry of directory, and the targets of its links by path.
+func cloneEntries(directory string) (trees []tree, symlinks map[string]string, err error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, nil, err
+	}
+	symlinks = map[string]string{}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		if target, err := os.Readlink(path); err == nil {
@@ -230,13 +241,10 @@ func (m *mounter) replaceWithScaffold(directory string) error {
 		} else if cloned, err := cloneTree(path, path, writableAttributes); err == nil { // A clone stays read-only if it was.
 			trees = append(trees, cloned)
 		} else if !isUnreachable(err) {
-			return err
+			return nil, nil, err
 		}
 	}
-	if err := m.coverDirectory(directory); err != nil {
-		return err
-	}
-	return errors.Join(m.attach(trees...), createSymlinks(symlinks))
+	return trees, symlinks, nil
 }
 
 func createSymlinks(targetsByPath map[string]string) error {

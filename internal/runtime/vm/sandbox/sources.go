@@ -41,6 +41,7 @@ type sources struct {
 	config                *Config
 	hostMounts            []procfs.Mount
 	hiddenPaths           []hiddenPath
+	isResolved            map[hiddenPath]bool // By configured path.
 	hidesRuntimeDirectory bool
 	// requestTrustedOverlay is set if the caller creates the overlay of the home directory.
 	requestTrustedOverlay func() (tree, error)
@@ -59,7 +60,7 @@ func openSourcesAndAssumeIdentity(setup *setupRequest, homeMounts []*os.File) (s
 	if err := configurePropagation(); err != nil {
 		return nil, fmt.Errorf("set the propagation of mounts: %w", err)
 	}
-	s = &sources{config: &setup.Config, hidesRuntimeDirectory: getLandlockVersion() < unixSocketLandlockVersion}
+	s = &sources{config: &setup.Config, isResolved: map[hiddenPath]bool{}, hidesRuntimeDirectory: getLandlockVersion() < unixSocketLandlockVersion}
 	if s.hostMounts, err = readOwnMounts(); err != nil {
 		return nil, err
 	}

@@ -44,8 +44,9 @@ func (w directoryWatcher) hasChanged(directory string) bool {
 	return true
 }
 
-// replaceStaleFiles mounts the host's new version of each file whose old one the guest still finds.
-func (s *Sandbox) replaceStaleFiles(directories directoryWatcher) {
+// replaceStaleFiles mounts the host's new version of each file whose old one the guest still finds, unless
+// that would uncover one of hiddenPaths, which may have been added since the start.
+func (s *Sandbox) replaceStaleFiles(directories directoryWatcher, hiddenPaths []string) {
 	isChanged := map[string]bool{}
 	if home, layer := s.GetHomeLayer(); layer != nil {
 		if isChanged[home] = directories.hasChanged(home); isChanged[home] {
@@ -57,7 +58,7 @@ func (s *Sandbox) replaceStaleFiles(directories directoryWatcher) {
 		if _, isExamined := isChanged[parent]; !isExamined && !mount.HasSubmounts {
 			isChanged[parent] = directories.hasChanged(parent)
 		}
-		if isChanged[parent] && !mount.HasSubmounts {
+		if isChanged[parent] && !mount.HasSubmounts && !containsAny(mount.Path, hiddenPaths) {
 			s.replaceIfStale(mount)
 		}
 	}
