@@ -50,6 +50,9 @@ Linux refuses `rename` and `link` between two mounts before it asks the file sys
 | Repeat the call in the guest library | Misses static programs and batch jobs |
 | **A seccomp notification, only for a job with two roots on one file system** | The agent resolves both directories with the guest's root and credentials, and renames in its own mount of the whole tree. Any other call continues in the kernel |
 
+The first version resolved with `RESOLVE_IN_ROOT`, and repeated that 100 times. It gives `EAGAIN` at `..` if anything on the host was renamed during the walk, and a busy host exhausted the attempts. The thread
+now changes its own root directory instead.
+
 `/proc` shows `/` as the path of an open file that was renamed out of its mount. The capture took that for a host file and opened it, and the agent deadlocked on its own mount. The random test found
 this in its first run. Such a file is now recognized by its device. A current directory that is renamed so stays attached to the old mount, which only a `chdir` in that process could repair.
 
@@ -80,6 +83,20 @@ every link would have made a linked directory in a mounted archive read-only. On
 
 An inode has an optional group, so stored images mean the owner's. The sandbox maps every group of its host, because the kernel refuses `chgrp` to one that is not mapped. A mount must
 never report a group that the agent's own user namespace lacks: the kernel would refuse every change of that file.
+
+## Costs
+
+Against the third release, alternately, on four CPUs of a machine with a load above 100. The times are therefore several times those of an idle one.
+
+| Case | Before | After |
+|---|---|---|
+| `rename` within a directory, in a job with a linked directory | 367, 419, 555 µs | 516, 533, 990 µs |
+| Between two directories of one root | 361, 389, 817 µs | 719, 772, 1,751 µs |
+| Between two roots | 393, 389, 624 µs | 952, 859, 2,147 µs |
+| `gang run -n 2 cat` with 500 links to files | 298, 299, 327 ms | 1,448, 1,360, 1,445 ms |
+
+A job without a second root has no notification and no further mount. I took the last row for the eight lookups of each root's path. Keeping the parent open leaves one, and
+gained nothing that this load let me see: 1,188 to 1,710 ms before that change. The cause is not yet known. A move's preparation takes as much longer, and its blackout does not.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 package crossroot
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"os"
 	"path"
@@ -11,9 +11,6 @@ import (
 
 	"github.com/gang-cluster/gang/internal/base/idmap"
 )
-
-// maxAttemptCount bounds the repetitions of a resolution that a rename or mount anywhere on the host has disturbed.
-const maxAttemptCount = 100
 
 // guestView resolves paths as a guest's thread does.
 type guestView struct {
@@ -34,19 +31,19 @@ func useGuestView(threadID int, jobDevice uint64, use func(guestView)) error {
 
 // findJobFile returns the guest's path of o without symbolic links, or "" unless that is in the job directory.
 func (v guestView) findJobFile(o operand, flags uint64) string {
-	name := o.path
-	if !path.IsAbs(name) {
+	start := v.root
+	if !path.IsAbs(o.path) {
 		link := fmt.Sprintf("/proc/%d/fd/%d", v.threadID, o.directory)
 		if o.directory == unix.AT_FDCWD {
 			link = fmt.Sprintf("/proc/%d/cwd", v.threadID)
 		}
-		start := readPathLink(link)
-		if start == "" {
+		var err error
+		if start, err = unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 			return ""
 		}
-		name = start + "/" + name
+		defer unix.Close(start)
 	}
-	descriptor, err := v.openAsGuest(name, flags)
+	descriptor, err := v.openAsGuest(start, cmp.Or(o.path, "."), flags)
 	if err != nil {
 		return ""
 	}
@@ -68,23 +65,52 @@ func readPathLink(link string) string {
 }
 
 // openAsGuest has the guest's permissions, so that the result reveals nothing about a directory that it may not search.
-func (v guestView) openAsGuest(name string, flags uint64) (descriptor int, err error) {
+func (v guestView) openAsGuest(start int, name string, flags uint64) (descriptor int, err error) {
 	guest, err := idmap.ReadCredentials(v.threadID)
 	if err != nil {
 		return -1, err
 	}
+	leaveRoot, err := enterRoot(v.root)
+	if err != nil {
+		return -1, err
+	}
+	defer leaveRoot()
 	restore, err := assumeCredentials(guest)
 	if err != nil {
 		return -1, err
 	}
 	defer restore()
-	how := &unix.OpenHow{Flags: flags | unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS}
-	for range maxAttemptCount {
-		if descriptor, err = unix.Openat2(v.root, name, how); !errors.Is(err, unix.EAGAIN) {
-			break
+	return unix.Openat2(start, name, &unix.OpenHow{Flags: flags | unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+}
+
+// enterRoot changes the root directory of the calling thread alone, and leaves it in "/" afterwards. RESOLVE_IN_ROOT is no
+// substitute: it fails at ".." whenever any process of the host has renamed or mounted something meanwhile.
+func enterRoot(root int) (leave func(), err error) {
+	if err := unix.Unshare(unix.CLONE_FS); err != nil {
+		return nil, err
+	}
+	ownRoot, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	leave = func() {
+		defer unix.Close(ownRoot)
+		if err := changeRoot(ownRoot); err != nil {
+			panic(fmt.Errorf("leave a guest's root directory: %w", err)) // The thread's next task would use the guest's paths.
 		}
 	}
-	return descriptor, err
+	if err := changeRoot(root); err != nil {
+		_, _ = unix.Fchdir(ownRoot), unix.Close(ownRoot)
+		return nil, err
+	}
+	return leave, nil
+}
+
+func changeRoot(directory int) error {
+	if err := unix.Fchdir(directory); err != nil {
+		return err
+	}
+	return unix.Chroot(".")
 }
 
 // assumeCredentials changes the file system credentials of the calling thread alone.
