@@ -17,7 +17,7 @@ Each entry of the host's `/` is cloned recursively and made read-only, onto a tm
   What remains is a search of those trees at the start, bounded to 4,096 entries. Reading a pipe cannot be refused apart from reading files.
 - **Sockets.** Version 9 of Landlock refuses them exactly. Older kernels keep the covers over the sockets that exist at the start, and hide `/run`, which was not visible before either.
 - **Mount points are the host's now.** With a scaffold as the parent, `../wind` stayed old. With the live parent, the kernel detaches the job's mount when the host removes the directory, and moves it
-  on a rename. Nothing prevents that, and a detached mount cannot be attached again, so each freeze and the exit check the mount table and restart the job. My first version did the same for
+  on a rename. Nothing prevents that, and a detached mount cannot be attached again, so each freeze and the exit check the mount table and restart the job; a batch job fails by name. My first version did the same for
   roots that are files. A `latest.nc` that is replaced more often than the checkpoint interval would then never let the job advance, so files are mounted again from a spare mount.
 - **Temporary directories** show the entries that hold a root or a path that the command line or environment names. Showing only those with roots would have broken `gang run /tmp/build/model`.
   At first every variable counted. That made an existing `SCRATCH=/tmp/ada` read-only, so now only search paths do.
@@ -56,6 +56,9 @@ Importing numpy with three subpackages, 15 times in a job, alternating three tim
 | `~/.local/env` (the overlay) | 121, 93, 99 | 103, 95, 125 |
 
 Starting a sandbox takes 42 ms of CPU time instead of 26 with a large home directory, where most of the added calls are the search for pipes. `gang batch true` took 132 to 153 ms instead of 118 to 135.
+
+On an idle machine with 32 cores, 128 ranks of `true` on two hosts take 1.55 to 1.56 s, against 0.87 to 0.93 s just before this design. Other changes lie between those commits. A first profile showed `filepath.Rel` and the
+resolution of hidden paths, which are now cheap, and the rest is flat. My guess, not tested, is the kernel's global mount lock: each VM keeps a copy of the other VMs' hidden FUSE mounts, which a user namespace may not detach.
 
 ## Hosts that lack a directory
 
