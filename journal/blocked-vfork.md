@@ -29,3 +29,6 @@ A freeze no longer waits for such a child, so ordinary spawns now reach this pat
 in two runs, without an aborted cut.
 
 Programs without the library keep the named failure: `test/regression/leads/static-blocked-vfork-fails-job`.
+
+The first version assumed that only the kernel looks at `CLONE_VFORK`. But gdb takes a child without it for a copy and removes the breakpoints from what is the parent's memory, and Valgrind
+aborts. Under either, the library now keeps the kernel's call. That costs a read of `/proc/thread-self/status` for each child.

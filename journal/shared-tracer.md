@@ -40,6 +40,13 @@ What went wrong on the way, or would have:
 The tracer's thread waits in `wait4`, and a real-time signal wakes it for a request. With `SIGCHLD`, every event would wake the tracers of all VMs. The thread exits when it has no tracee.
 As a stress test, a build that supervised every process passed the reproducers about signals, timers, stops, `vfork` and `execve`.
 
+## Debuggers
+
+A comparison with b55ae3e showed what supervision had broken: a program with `-fsanitize=address` and a `SIGUSR1` handler exited with 1 and lost its buffered output, because
+LeakSanitizer could not attach, and `env -i strace` failed. Exempting programs that map a sanitizer would have left `gdb -p` broken, and a wrapper in the guest library misses
+LeakSanitizer's inline calls. So seccomp notifies the three requests that attach, and the agent detaches from their target first. The caller repeats its call meanwhile:
+if it waited in the notification while a freeze held the target, neither could go on.
+
 ## The library's patches of write and lseek
 
 The patch of `lseek` is gone. `SEEK_END` sends a `GETATTR` with a handle, and the agent repeats the call only if the kernel's size differs from the answer.

@@ -27,6 +27,11 @@ func (r *Rank) delegateSyscalls() {
 			machine.ServeProgramStart(call)
 		}
 	})
+	r.endpoint.Delegate([]int{vm.AttachSyscall}, func(call vnet.DelegatedCall) {
+		if machine := r.waitForMachine(); machine != nil {
+			machine.ServeAttach(call)
+		}
+	})
 }
 
 // waitForMachine serves the calls that a guest makes before its launch has returned. It returns nil once the rank is disconnected.

@@ -2,12 +2,15 @@ package vm
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/internal/base/proctree"
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
@@ -21,6 +24,9 @@ const (
 	// ProgramStartSyscall is the call for ServeProgramStart, and enables supervision if it is in Sandbox.NotifySyscalls.
 	// Each program sets its thread pointer with it once its libraries are loaded, and before it can have a signal handler.
 	ProgramStartSyscall = unix.SYS_ARCH_PRCTL
+	// AttachSyscall is the call for ServeAttach. The sandbox notifies it together with ProgramStartSyscall.
+	AttachSyscall    = unix.SYS_PTRACE
+	attachRetryDelay = time.Millisecond
 
 	guestLibraryName = "libgang.so"
 	// guest/src/signal_handlers.c mirrors these two. With the mark as its third argument, ProgramStartSyscall announces such a handler.
@@ -41,6 +47,39 @@ func (vm *VM) ServeProgramStart(call fileview.Call) {
 		_ = vm.superviseProcess(threadID) // The thread was killed, or a debugger traces it.
 	}
 	call.RunNatively()
+}
+
+// ServeAttach answers a ptrace call that makes a guest the tracer of a thread, as debuggers and LeakSanitizer do. A thread has
+// only one tracer, so the call is repeated until the agent has detached. Waiting inside the call would block a freeze.
+func (vm *VM) ServeAttach(call fileview.Call) {
+	callerID, _, arguments := call.GetRequest()
+	targetID := callerID
+	if arguments[0] != unix.PTRACE_TRACEME {
+		targetID = vm.findThread(int(int32(arguments[1])))
+	}
+	if targetID == 0 || !vm.tracer.EndSupervision(targetID) {
+		call.RunNatively()
+		return
+	}
+	time.Sleep(attachRetryDelay)
+	restart := func() { call.Respond(0, errRestartSyscall) }
+	if err := vm.intercept(callerID, restart, func(*ptrace.Thread) {}); errors.Is(err, ptrace.ErrHeld) {
+		restart()
+	} else if err != nil {
+		call.RunNatively() // The caller was killed, or a debugger traces it too.
+	}
+}
+
+// findThread returns the host's ID of a guest thread, or 0.
+func (vm *VM) findThread(guestTID int) int {
+	for _, pid := range proctree.ListTree(vm.sandbox.GetInitPID()) {
+		for _, tid := range proctree.ListThreads(pid) {
+			if status, err := procfs.ReadStatus(tid); err == nil && status.GuestTID == guestTID {
+				return tid
+			}
+		}
+	}
+	return 0
 }
 
 func (vm *VM) superviseProcess(threadID int) error {

@@ -73,7 +73,7 @@ func (t *Thread) isNotifiedCallReady() bool {
 	case unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_SHUTDOWN, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT,
 		unix.SYS_MMAP, unix.SYS_MADVISE, unix.SYS_PROCESS_MADVISE, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_PKEY_MPROTECT,
 		unix.SYS_MAP_SHADOW_STACK, unix.SYS_STAT, unix.SYS_FSTAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_GETDENTS,
-		unix.SYS_GETDENTS64, unix.SYS_GETRUSAGE, unix.SYS_TIMES, unix.SYS_CLOCK_GETTIME, unix.SYS_ARCH_PRCTL,
+		unix.SYS_GETDENTS64, unix.SYS_GETRUSAGE, unix.SYS_TIMES, unix.SYS_CLOCK_GETTIME, unix.SYS_ARCH_PRCTL, unix.SYS_PTRACE,
 		unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINK, unix.SYS_LINKAT,
 		unix.SYS_COPY_FILE_RANGE, unix.SYS_IOCTL: // A VM has no terminal, or other device whose ioctl waits.
 		return true

@@ -62,6 +62,22 @@ func (t *Tracer) SuperviseProcess(tid int) error {
 	})
 }
 
+// EndSupervision makes the tracer detach from thread tid at its next stop, and reports whether it is still attached.
+// It is called like Intercept.
+func (t *Tracer) EndSupervision(tid int) (isAttached bool) {
+	_ = t.run(&t.queue.urgent, func() error { // A closed tracer has no tracees.
+		status, _ := procfs.ReadStatus(tid)
+		isAttached = status.TracerTID == unix.Gettid() && !status.IsZombie
+		if thread := t.threads[tid]; isAttached && thread != nil && thread.isSupervised {
+			if thread.isSupervised = false; !thread.isHeld && !thread.hasEvent {
+				_ = unix.PtraceInterrupt(tid) // It fails only for a thread that was killed.
+			}
+		}
+		return nil
+	})
+	return isAttached
+}
+
 // holdAndCorrect handles the stop that was requested.
 func (t *Thread) holdAndCorrect() error {
 	t.IsGroupStopped = t.event.StopSignal() != unix.SIGTRAP

@@ -77,6 +77,9 @@ func listRules(config *Config) []rule {
 	if slices.Contains(config.NotifySyscalls, unix.SYS_ARCH_PRCTL) {
 		const setThreadPointer = 0x1002 // ARCH_SET_FS
 		rules = append(rules, rule{number: unix.SYS_ARCH_PRCTL, action: unix.SECCOMP_RET_ALLOW, conditions: []condition{{0, bpf.JumpNotEqual, setThreadPointer}}})
+		// The supervision that this call starts must yield to a debugger.
+		rules = append(rules, notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_TRACEME}, condition{3, bpf.JumpNotEqual, translatedCallMark}),
+			notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_ATTACH}), notify(unix.SYS_PTRACE, condition{0, bpf.JumpEqual, unix.PTRACE_SEIZE}))
 	}
 	if config.NotifiesExclusiveLocks {
 		isExclusive, isUnmarked := condition{1, bpf.JumpBitsSet, unix.LOCK_EX}, condition{5, bpf.JumpNotEqual, translatedCallMark}
