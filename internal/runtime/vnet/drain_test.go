@@ -11,6 +11,18 @@ func (e *end) countUnreadBytes() (count int) {
 	return count
 }
 
+// pauseDrains keeps the unsent bytes of closed sockets unsent, until resume is called. No cut can run meanwhile.
+func (c *cluster) pauseDrains() (resume func()) {
+	for _, g := range c.guests {
+		g.endpoint.peekMu.Lock()
+	}
+	return func() {
+		for _, g := range c.guests {
+			g.endpoint.peekMu.Unlock()
+		}
+	}
+}
+
 func TestLastBytesOfClosedPeerArriveWithoutRead(t *testing.T) {
 	t.Parallel()
 	for name, closeWriter := range map[string]func(writer, reader *end){

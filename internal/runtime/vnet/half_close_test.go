@@ -40,6 +40,7 @@ func TestResetOfHalfClosedStreamIsReportedAfterBothGuestsExited(t *testing.T) {
 		},
 		"with unsent bytes after both shut down": func(c *cluster) (_, _ *end) {
 			a, b := c.connectHalfClosed()
+			c.t.Cleanup(c.pauseDrains())
 			b.fill()
 			b.shutDown(unix.SHUT_WR)
 			return a, b
@@ -89,6 +90,7 @@ func TestEndOfHalfClosedStreamByGuestIsNotStreamFailure(t *testing.T) {
 func TestResetAfterFullShutdownFailsJobWhileSenderIsOpen(t *testing.T) {
 	c := newCluster(t, 2, 0, 1)
 	sender, reader := c.connectRanks(0, 1)
+	defer c.pauseDrains()()
 	sender.fill()
 	sender.shutDown(unix.SHUT_RDWR)
 	sender.getGuest().useSocket(sender.descriptor, func(descriptor int) {

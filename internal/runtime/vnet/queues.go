@@ -150,7 +150,7 @@ func (p bufferPolicy) drainClosedPeer(ctx context.Context, descriptor int) error
 				return fmt.Errorf("enlarge the receive buffer: %w", err)
 			}
 		}
-		if counters.Bytes_received != receivedBytes {
+		if progressTime.IsZero() || counters.Bytes_received != receivedBytes {
 			progressTime, receivedBytes = time.Now(), counters.Bytes_received
 		} else if time.Since(progressTime) > drainTimeout {
 			return fmt.Errorf("the peer closed the stream, but its last bytes did not arrive within %s: %w", drainTimeout, ErrTransient)

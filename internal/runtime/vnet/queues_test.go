@@ -1,6 +1,7 @@
 package vnet
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -60,5 +61,15 @@ func TestPeekSendQueueThatIsLongerThanItsUnacknowledgedBytes(t *testing.T) {
 	checkNoError(t, unix.Sendto(sender, []byte(queued), 0, nil))
 	if data, err := peekSendQueue(sender, uint64(len("unacknowledged"))); string(data) != queued || err != nil {
 		t.Errorf("peekSendQueue returned %q and %v, expected %q", data, err, queued)
+	}
+}
+
+func TestDrainWaitsForPeerThatHasSentNothing(t *testing.T) {
+	pair := must(newNetwork(t, 1, 0).hosts[0].createLocalPair())
+	defer closeDescriptors(pair[0].descriptor, pair[1].descriptor)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := (bufferPolicy{}).drainClosedPeer(ctx, pair[0].descriptor); !errors.Is(err, context.Canceled) {
+		t.Errorf("drainClosedPeer returned %v, expected it to wait until its context ends", err)
 	}
 }

@@ -17,6 +17,7 @@ func (e *end) getHostAddresses() (local, remote netip.AddrPort) {
 
 // closeWithTimeout closes the end with a connection timeout, and returns once the kernel has discarded its send queue.
 func (e *end) closeWithTimeout() {
+	defer e.cluster.pauseDrains()()
 	local, remote := e.getHostAddresses()
 	e.getGuest().useSocket(e.descriptor, func(descriptor int) {
 		checkNoError(e.cluster.t, unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 500))
