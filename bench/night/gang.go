@@ -63,7 +63,7 @@ func (g *gangNode) runJobs(ctx context.Context, result *runResult) (err error) {
 		return err
 	}
 	result.origin = s.Origin
-	running := g.startNoise(ctx, g.run.noise, s, g.runLoad)
+	running := g.startNoise(ctx, g.run.mode, s, g.runLoad)
 	if g.run.hasFailure {
 		if result.failure, err = g.injectFailure(ctx, s.Origin); err != nil {
 			return err

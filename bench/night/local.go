@@ -86,7 +86,7 @@ func runLocalNodes(ctx context.Context, o options) error {
 
 func createBridge(o options) error {
 	err := runCommands("ip link set lo up", "ip link add name bridge0 type bridge", "ip address add "+getLocalAddress(0)+"/24 dev bridge0", "ip link set bridge0 up")
-	if err != nil || o.sharedLinkRate == "none" {
+	if err != nil || !isLimited(o.sharedLinkRate) {
 		return err
 	}
 	return runCommands("ip link add name shared0 txqueuelen 10000 type ifb", "ip link set shared0 up",
@@ -107,10 +107,10 @@ func startLocalHost(ctx context.Context, o options, hosts *errgroup.Group, nodeI
 		fmt.Sprintf("ip link add name %s type veth peer name eth0 netns %d", port, command.Process.Pid),
 		"ip link set " + port + " master bridge0 up",
 	}
-	if o.sharedLinkRate != "none" {
+	if isLimited(o.sharedLinkRate) {
 		lines = append(lines, "tc qdisc add dev "+port+" ingress", "tc filter add dev "+port+" ingress u32 match u32 0 0 action mirred egress redirect dev shared0")
 	}
-	if o.linkRate != "none" {
+	if isLimited(o.linkRate) {
 		limit := fmt.Sprintf(" root tbf rate %s %s", o.linkRate, queueSettings)
 		lines = append(lines, "tc qdisc add dev "+port+limit, inHost+"tc qdisc add dev eth0"+limit)
 	}

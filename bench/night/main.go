@@ -24,6 +24,9 @@ import (
 // options are the same on all nodes.
 type options struct {
 	shape
+	workload workload
+	// noiseKinds is empty for all kinds.
+	noiseKinds             []string
 	runs                   []runSpec
 	model, mpiexec         string
 	dataDirectory, results string
@@ -39,8 +42,6 @@ type options struct {
 	nodeIndex      int
 	controlAddress string
 	sharesCPUs     bool
-	// linkRate and sharedLinkRate are in the syntax of tc.
-	linkRate, sharedLinkRate string
 }
 
 func main() {
@@ -69,8 +70,10 @@ func runInstance(ctx context.Context, o options) error {
 
 func parseOptions(arguments []string) (o options, err error) {
 	flags := flag.NewFlagSet("night", flag.ContinueOnError)
-	shapeName := flags.String("shape", "local", "local, small, wide or deep; it sets the defaults of the flags that describe jobs and hosts")
+	shapeName := flags.String("shape", "local", "local, dense, small, wide or deep; it sets the defaults of the flags that describe jobs and hosts")
 	o.addFlags(flags)
+	workloadName := flags.String("workload", "mixed", "what bounds a step: mixed, memory or latency")
+	noiseKinds := flags.String("noise-kinds", "", "keep only the episodes of this comma-separated `list` of kinds, as the report names them")
 	gang := flags.String("gang", "bin/gang", "`path` of the binary under test")
 	runList := flags.String("runs", "night,mpirun", runsUsage)
 	flags.StringVar(&o.model, "model", "build/examples/shallow_water", "`path` of the model")
@@ -87,8 +90,6 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringVar(&o.controlAddress, "control", "", "on separate machines: the name or `address` of node 0")
 	flags.IntVar(&o.nodeIndex, "node", 0, "on separate machines: this machine's `index`, from 0 to the number of hosts and spares")
 	flags.BoolVar(&o.sharesCPUs, "shared-cpus", false, "this node shares its CPUs with others, so its figures mean little")
-	flags.StringVar(&o.sharedLinkRate, "shared-link", "2gbit", "on one machine: `rate` of the one FIFO queue that all traffic passes, or none")
-	flags.StringVar(&o.linkRate, "link", "none", "on one machine: `rate` of each host's own link in each direction, or none")
 
 	// The second pass lets flags override the shape, wherever they stand.
 	if err := flags.Parse(arguments); err != nil {
@@ -96,10 +97,19 @@ func parseOptions(arguments []string) (o options, err error) {
 	}
 	var isKnown bool
 	if o.shape, isKnown = shapes[*shapeName]; !isKnown {
-		return o, fmt.Errorf("--shape is %q, expected local, small, wide or deep", *shapeName)
+		return o, fmt.Errorf("--shape is %q, expected local, dense, small, wide or deep", *shapeName)
 	}
 	if err := errors.Join(flags.Parse(arguments), o.validate()); err != nil {
 		return o, err
+	}
+	if o.workload, isKnown = workloads[*workloadName]; !isKnown {
+		return o, fmt.Errorf("--workload is %q, expected mixed, memory or latency", *workloadName)
+	}
+	o.noiseKinds = harness.SplitList(*noiseKinds)
+	for _, kind := range o.noiseKinds {
+		if !harness.IsKnownKind(kind) {
+			return o, fmt.Errorf("--noise-kinds has the unknown kind %q", kind)
+		}
 	}
 	o.agentFlags, o.runFlags = strings.Fields(*agentFlags), strings.Fields(*runFlags)
 	if o.runs, err = parseRuns(*runList, *gang); err != nil {

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
+	"github.com/gang-cluster/gang/bench/internal/nightplan"
 )
 
-const runsUsage = "comma-separated `list`" + ` of MODE or MODE@BINARY, after a first run in the mode quiet:
+const runsUsage = "comma-separated `list`" + ` of MODE[:LEVEL][@BINARY], after a first run in the mode quiet:
   quiet     plain MPI without noise, for --reference-duration
   complete  plain MPI without noise, to the end
   mpirun    plain MPI under the night's noise
+  cpusets   the same, with the batch jobs confined to the CPUs that have no slot for a rank
   night     gang under noise and a host failure
   noise     gang under noise
   failure   gang under a host failure
@@ -20,7 +23,8 @@ const runsUsage = "comma-separated `list`" + ` of MODE or MODE@BINARY, after a f
   zones     gang under noise, with neither remedies nor periodic checkpoints
   episodes  gang under each kind of noise in turn, from outside and from a batch job
   moves     gang under real-time load on all CPUs of one host after the other
-  files     gang running file_speed, from the model's directory, in place of the model`
+  files     gang running file_speed, from the model's directory, in place of the model
+LEVEL replaces the night's noise with calibrated noise: light, heavy, or a coverage from 0.01 to 1`
 
 type noisePattern int
 
@@ -29,6 +33,7 @@ const (
 	nightNoise
 	episodeSeries
 	moveSeries
+	calibratedNoise
 )
 
 // mode is what a run has of the night.
@@ -37,12 +42,19 @@ type mode struct {
 	noise                    noisePattern
 	hasFailure, hasOnlyZones bool
 	measuresFiles            bool
+	hasStaticCPUSets         bool
+	// noiseCoverage is that of calibratedNoise.
+	noiseCoverage float64
 }
+
+// isReference excludes calibrated noise, which leaves too few quiet steps to average a moving imbalance.
+func (m mode) isReference() bool { return m.isPlainMPI && m.noise != calibratedNoise }
 
 var modes = map[string]mode{
 	"quiet":    {isPlainMPI: true, isTruncated: true},
 	"complete": {isPlainMPI: true},
 	"mpirun":   {isPlainMPI: true, noise: nightNoise},
+	"cpusets":  {isPlainMPI: true, noise: nightNoise, hasStaticCPUSets: true},
 	"night":    {noise: nightNoise, hasFailure: true},
 	"noise":    {noise: nightNoise},
 	"failure":  {hasFailure: true},
@@ -51,6 +63,31 @@ var modes = map[string]mode{
 	"files":    {measuresFiles: true},
 	"episodes": {noise: episodeSeries},
 	"moves":    {noise: moveSeries},
+}
+
+var noiseCoverages = map[string]float64{"light": nightplan.LightCoverage, "heavy": nightplan.HeavyCoverage}
+
+// parseMode parses MODE[:LEVEL].
+func parseMode(text string) (mode, error) {
+	name, level, hasLevel := strings.Cut(text, ":")
+	selected, isKnown := modes[name]
+	switch {
+	case !isKnown:
+		return mode{}, fmt.Errorf("--runs has the mode %q, expected one of those in --help", name)
+	case !hasLevel:
+		return selected, nil
+	case selected.noise != nightNoise:
+		return mode{}, fmt.Errorf("--runs has %q, but the mode %s takes no noise level", text, name)
+	}
+	coverage, isKnown := noiseCoverages[level]
+	if !isKnown {
+		coverage, _ = strconv.ParseFloat(level, 64) // The range check rejects the result of an error.
+	}
+	if isInRange := coverage >= 0.01 && coverage <= 1; !isInRange {
+		return mode{}, fmt.Errorf("--runs has the noise level %q, expected light, heavy or a number from 0.01 to 1", level)
+	}
+	selected.noise, selected.noiseCoverage = calibratedNoise, coverage
+	return selected, nil
 }
 
 // runSpec is one run of all jobs.
@@ -64,11 +101,11 @@ type runSpec struct {
 func parseRuns(list, defaultBinary string) (runs []runSpec, err error) {
 	for index, word := range append([]string{"quiet"}, harness.SplitList(list)...) {
 		modeName, binary, _ := strings.Cut(word, "@")
-		selected, isKnown := modes[modeName]
-		if !isKnown {
-			return nil, fmt.Errorf("--runs has the mode %q, expected one of those in --help", modeName)
+		selected, err := parseMode(modeName)
+		if err != nil {
+			return nil, err
 		}
-		run := runSpec{mode: selected, name: fmt.Sprintf("%d-%s", index, modeName)}
+		run := runSpec{mode: selected, name: fmt.Sprintf("%d-%s", index, strings.Replace(modeName, ":", "-", 1))}
 		if binary != "" {
 			run.name += "-" + filepath.Base(binary)
 		}

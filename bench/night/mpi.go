@@ -55,7 +55,7 @@ type plainJob struct {
 	submit time.Time
 }
 
-// runUnderMPI has no zones, so batch jobs run like all other noise.
+// runUnderMPI runs batch jobs like all other noise, unless the mode has static cpusets.
 func (n *node) runUnderMPI(ctx context.Context, run runSpec) (result runResult, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -81,7 +81,11 @@ func (n *node) runUnderMPI(ctx context.Context, run runSpec) (result runResult, 
 	if s, err = broadcastValue(n.peers, s); err != nil {
 		return result, err
 	}
-	running := n.startNoise(ctx, run.noise, s, runOutsideLoad)
+	runLoad := runOutsideLoad
+	if run.hasStaticCPUSets {
+		runLoad = n.runLoadInStaticCPUSets
+	}
+	running := n.startNoise(ctx, run.mode, s, runLoad)
 	result = runResult{runSpec: run, origin: s.Origin}
 	if result.jobs, err = n.waitForPlainJobs(ctx, run, jobs); err != nil {
 		return result, err

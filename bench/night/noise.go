@@ -44,6 +44,15 @@ func runOutsideLoad(ctx context.Context, _ episode, load harness.Load) (harness.
 	return load.Run(ctx)
 }
 
+// runLoadInStaticCPUSets confines a batch job to the CPUs after the ranks' slots, or to the last CPU if there are none.
+func (n *node) runLoadInStaticCPUSets(ctx context.Context, e episode, load harness.Load) (harness.LoadResult, error) {
+	if e.IsCommodity {
+		cpus := n.cpus[min(n.countRanksPerHost(), len(n.cpus)-1):]
+		load.CPU, load.OtherCPUs, load.AllowedCPUs = cpus[0], cpus, cpus
+	}
+	return load.Run(ctx)
+}
+
 // noise runs the episodes of this node.
 type noise struct {
 	cancel context.CancelFunc
@@ -53,10 +62,10 @@ type noise struct {
 	results []episodeResult
 }
 
-func (n *node) startNoise(ctx context.Context, pattern noisePattern, s schedule, runLoad loadRunner) *noise {
+func (n *node) startNoise(ctx context.Context, m mode, s schedule, runLoad loadRunner) *noise {
 	ctx, cancel := context.WithCancel(ctx)
 	started := &noise{cancel: cancel}
-	for index, e := range n.listEpisodes(pattern) {
+	for index, e := range n.listEpisodes(m) {
 		if s.NodeIndexes[e.HostIndex] != n.nodeIndex {
 			continue
 		}
@@ -67,6 +76,7 @@ func (n *node) startNoise(ctx context.Context, pattern noisePattern, s schedule,
 			}
 			rankCPUs := n.listRankCPUs()
 			load.CPU, load.OtherCPUs = n.selectNoiseCPUs(rankCPUs, index)
+			load.WorkerCount = max(1, len(n.cpus)/2)
 			outcome, err := runLoad(ctx, e, load)
 			started.mu.Lock()
 			defer started.mu.Unlock()

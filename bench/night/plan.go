@@ -13,6 +13,8 @@ const (
 	episodeGapPerJob = time.Minute
 	// horizonFactor times the duration bounds the episodes. Noise can make a run several times longer.
 	horizonFactor = 4
+	// medianEpisodesPerDuration scales calibrated noise with the job, so that one calibration serves every --duration.
+	medianEpisodesPerDuration = 16
 )
 
 type episode = nightplan.Episode
@@ -25,8 +27,14 @@ func (o options) newNight() nightplan.Night {
 }
 
 // listEpisodes returns episodes that do not overlap within one zone of one host.
-func (o options) listEpisodes(pattern noisePattern) []episode {
-	switch pattern {
+func (o options) listEpisodes(m mode) []episode {
+	return slices.DeleteFunc(o.planEpisodes(m), func(e episode) bool { return len(o.noiseKinds) > 0 && !slices.Contains(o.noiseKinds, e.Kind) })
+}
+
+func (o options) planEpisodes(m mode) []episode {
+	switch m.noise {
+	case calibratedNoise:
+		return o.newNight().DrawCalibratedEpisodes(m.noiseCoverage, o.duration/medianEpisodesPerDuration, horizonFactor*o.duration)
 	case nightNoise:
 		return removeOverlaps(o.newNight().DrawEpisodes(horizonFactor * o.duration))
 	case episodeSeries:

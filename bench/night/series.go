@@ -76,7 +76,7 @@ func (s *series) getReferenceSeconds(runIndex int) float64 {
 			for _, job := range s.runs[index].jobs {
 				seconds = append(seconds, s.runs[index].listQuietSeconds(job)...)
 			}
-			if s.runs[index].isPlainMPI && (len(seconds) >= minQuietStepCount || index == 0) {
+			if s.runs[index].isReference() && (len(seconds) >= minQuietStepCount || index == 0) {
 				means = append(means, computeMean(seconds))
 				break
 			}
@@ -93,7 +93,7 @@ func (s *series) printSummary() {
 		referenceSeconds := s.getReferenceSeconds(runIndex)
 		for _, job := range run.jobs {
 			quiet := s.getQuietSeconds(runIndex, job)
-			if run.isPlainMPI {
+			if run.isReference() {
 				referenceSeconds = quiet
 			}
 			quietSeconds, reported = append(quietSeconds, quiet), append(reported, job.status.Goodput)

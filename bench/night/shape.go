@@ -3,7 +3,6 @@ package main
 import (
 	"flag"
 	"fmt"
-	"strconv"
 	"time"
 )
 
@@ -21,11 +20,15 @@ type shape struct {
 	interval time.Duration
 	// reservedMemory, if not empty, is what a host offers to ranks.
 	reservedMemory string
+	// linkRate and sharedLinkRate apply on one machine. They are in the syntax of tc, or "none" or empty for no limit.
+	linkRate, sharedLinkRate string
 }
 
 var shapes = map[string]shape{
 	"local": {jobCount: 1, rankCount: 6, ranksPerVM: 1, hostCount: 2, spareCount: 1, rankMebibytes: 128, dirtyPercent: 100,
-		arithmeticMilliseconds: 20, duration: 2 * time.Minute, interval: time.Minute, reservedMemory: "4GiB"},
+		arithmeticMilliseconds: 20, duration: 2 * time.Minute, interval: time.Minute, reservedMemory: "4GiB", sharedLinkRate: "2gbit"},
+	"dense": {jobCount: 1, rankCount: 18, ranksPerVM: 1, hostCount: 3, spareCount: 1, rankMebibytes: 768, dirtyPercent: 40,
+		arithmeticMilliseconds: 20, duration: 12 * time.Minute, reservedMemory: "8GiB", linkRate: "10gbit"},
 	"small": {jobCount: 1, rankCount: 24, ranksPerVM: 1, hostCount: 4, spareCount: 2, rankMebibytes: 128, dirtyPercent: 100,
 		arithmeticMilliseconds: 20, duration: 15 * time.Minute, interval: time.Minute},
 	"wide": {jobCount: 1, rankCount: 256, ranksPerVM: 1, hostCount: 43, spareCount: 5, rankMebibytes: 128, dirtyPercent: 100,
@@ -42,10 +45,12 @@ func (s *shape) addFlags(flags *flag.FlagSet) {
 	flags.IntVar(&s.spareCount, "spares", 0, "`number` of further hosts")
 	flags.IntVar(&s.rankMebibytes, "rank-mib", 0, "memory of each rank in `MiB`")
 	flags.IntVar(&s.dirtyPercent, "dirty-percent", 0, "`percentage` of that memory that keeps changing")
-	flags.IntVar(&s.arithmeticMilliseconds, "step-ms", 0, "`milliseconds` of arithmetic in a step, besides a sweep over up to 128 MiB")
+	flags.IntVar(&s.arithmeticMilliseconds, "step-ms", 0, "`milliseconds` of arithmetic in a step of the workload mixed; the others have a quarter")
 	flags.DurationVar(&s.duration, "duration", 0, "length of a job on quiet hosts")
 	flags.DurationVar(&s.interval, "interval", 0, "checkpoint interval; 0 selects the product's default")
 	flags.StringVar(&s.reservedMemory, "reserved-memory", "", "the agents' flag of that name")
+	flags.StringVar(&s.sharedLinkRate, "shared-link", "", "on one machine: `rate` of the one FIFO queue that all traffic passes, or none")
+	flags.StringVar(&s.linkRate, "link", "", "on one machine: `rate` of each host's own link in each direction, or none")
 }
 
 func (s shape) validate() error {
@@ -54,6 +59,8 @@ func (s shape) validate() error {
 	}
 	return nil
 }
+
+func isLimited(rate string) bool { return rate != "" && rate != "none" }
 
 // countNodes includes node 0, which is no host.
 func (s shape) countNodes() int { return 1 + s.hostCount + s.spareCount }
@@ -64,13 +71,4 @@ func (s shape) countRanksPerHost() int {
 
 func (s shape) getMemoryLimit() string {
 	return fmt.Sprintf("%dMiB", s.rankMebibytes+max(384, s.rankMebibytes/7))
-}
-
-// listModelArguments gives a step 8 Allreduces, 8 halo exchanges and a sweep over memory.
-func (s shape) listModelArguments(stepCount int) []string {
-	return []string{
-		"--steps", strconv.Itoa(stepCount), "--step-ms", strconv.Itoa(s.arithmeticMilliseconds), "--solver-iterations", "4",
-		"--memory-mib", strconv.Itoa(s.rankMebibytes), "--dirty-percent", strconv.Itoa(s.dirtyPercent), "--sweep-mib", "128",
-		"--history-interval", "0", "--timestamps",
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,11 @@ var (
 	Slowdowns = []float64{0.2, 0.5, 1}
 )
 
+// IsKnownKind reports whether kind is a value of Load.Kind.
+func IsKnownKind(kind string) bool {
+	return slices.Contains(Kinds, kind) || kind == KindAllCPUs || Load{Kind: kind}.isProgram()
+}
+
 const (
 	// dutyPeriod is far below a step, so that all steps are slowed alike.
 	dutyPeriod   = 4 * time.Millisecond
@@ -42,18 +48,27 @@ const (
 // Slowdown. The other kinds have a thread of normal priority on each of OtherCPUs, where no rank runs.
 // They ask for twice that share, and slow a rank by whatever the contention costs on the machine.
 // The commodity zone refuses both the CPUs and the priority.
+//
+// The kinds that run a real program use only WorkerCount and AllowedCPUs, and ask for a whole CPU for each worker.
 type Load struct {
 	Kind       string
 	Slowdown   float64
 	CPU        int
 	OtherCPUs  []int
 	Start, End time.Time
+
+	WorkerCount int
+	// AllowedCPUs is empty for all CPUs of the process.
+	AllowedCPUs []int
 }
 
 func (l Load) isRealTime() bool { return l.Kind == KindCPU || l.Kind == KindAllCPUs }
 
 // GetShare returns the share of a CPU, or of diskBytesPerSecond, that each of the load's threads asks for.
 func (l Load) GetShare() float64 {
+	if l.isProgram() {
+		return 1
+	}
 	if l.isRealTime() {
 		return l.Slowdown / (1 + l.Slowdown)
 	}
@@ -71,6 +86,8 @@ type LoadResult struct {
 func (l Load) Run(ctx context.Context) (result LoadResult, err error) {
 	cpus := l.OtherCPUs
 	switch {
+	case l.isProgram():
+		return l.runProgram(ctx)
 	case l.Kind == KindCPU:
 		cpus = []int{l.CPU}
 	case l.Kind == KindAllCPUs:

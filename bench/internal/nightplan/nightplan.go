@@ -36,7 +36,7 @@ type Night struct {
 type Episode struct {
 	HostIndex   int
 	IsCommodity bool
-	// Kind is one of harness.Kinds.
+	// Kind is a value of harness.Load.Kind.
 	Kind       string
 	Slowdown   float64
 	Start, End time.Duration
@@ -53,15 +53,20 @@ func CountHotHosts(hostCount int) int {
 	return max(1, int(math.Round(HotHostShare*float64(hostCount))))
 }
 
+// shuffleHosts returns the hot hosts first. They are among those that start with a rank, which is the harder case.
+func (n Night) shuffleHosts(random *rand.Rand) []int {
+	hosts := random.Perm(n.BusyHostCount)
+	for index := len(hosts); index < n.HostCount; index++ {
+		hosts = append(hosts, index)
+	}
+	return hosts
+}
+
 // DrawEpisodes returns the episodes that start before horizon, in that order. They can overlap. For
 // an earlier horizon, the result is a prefix.
 func (n Night) DrawEpisodes(horizon time.Duration) (episodes []Episode) {
 	random := rand.New(rand.NewPCG(n.Seed, 0))
-	// Hot hosts are among those that start with a rank, which is the harder case.
-	hosts, hotHostCount := random.Perm(n.BusyHostCount), CountHotHosts(n.HostCount)
-	for index := len(hosts); index < n.HostCount; index++ {
-		hosts = append(hosts, index)
-	}
+	hosts, hotHostCount := n.shuffleHosts(random), CountHotHosts(n.HostCount)
 	drawGap := func() time.Duration {
 		return time.Duration(random.ExpFloat64() * float64(n.EpisodeGap) / float64(n.JobCount))
 	}

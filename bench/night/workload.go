@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// workload selects what bounds a step of the model.
+type workload struct {
+	// arithmeticShare scales the shape's arithmeticMilliseconds.
+	arithmeticShare float64
+	// Each solver iteration has two Allreduces and a halo exchange.
+	solverIterationCount int
+	// sweepMebibytes is the most memory that a step rewrites.
+	sweepMebibytes int
+	// imbalancePercent is extra arithmetic that moves across the ranks.
+	imbalancePercent int
+}
+
+var workloads = map[string]workload{
+	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128},
+	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100},
+	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50},
+}
+
+func (o options) listModelArguments(stepCount int) []string {
+	w := o.workload
+	return []string{
+		"--steps", strconv.Itoa(stepCount), "--step-ms", fmt.Sprintf("%.2f", w.arithmeticShare*float64(o.arithmeticMilliseconds)),
+		"--solver-iterations", strconv.Itoa(w.solverIterationCount), "--imbalance-percent", strconv.Itoa(w.imbalancePercent),
+		"--memory-mib", strconv.Itoa(o.rankMebibytes), "--dirty-percent", strconv.Itoa(o.dirtyPercent), "--sweep-mib", strconv.Itoa(w.sweepMebibytes),
+		"--history-interval", "0", "--timestamps",
+	}
+}
