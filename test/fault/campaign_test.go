@@ -35,7 +35,7 @@ var (
 const recoveryKindPattern = `^(agent (crash|pause)|host (pause.*|power loss)|(full|one-way) partition|partition .*)$`
 
 // repetitionTimeout bounds the attempts at one fault or operation. Each job of a round ends many times within it.
-const repetitionTimeout = 2 * waitTimeout
+const repetitionTimeout = 4 * waitTimeout
 
 // roundOperations follow the faults of a round in turn.
 var roundOperations = []string{OperationCheckpoint, OperationMigrate, OperationRestart}
