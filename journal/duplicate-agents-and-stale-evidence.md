@@ -11,7 +11,11 @@ An agent on a cloned disk has the same name, certificate and store ID, so the tw
 | Compare addresses or machine IDs | A clone usually has the same host name and machine ID |
 | Refuse a new agent while the host is up | A rebooted host would wait for the whole failure timeout |
 | Ping the old agent | With one advertised address, the ping may reach either |
-| Wait for the old agent's next reports | Chosen. A closed session or 1.5 s of silence admits the new agent. A report 1 s after its first attempt proves a duplicate, which is stored, so a failover or a short outage does not reopen the question |
+| Wait for the old agent's next reports | Chosen first. A closed session or 1.5 s of silence admits the new agent. A report 1 s after its first attempt proves a duplicate, which is stored, so a failover or a short outage does not reopen the question |
+
+That proof was wrong. A report may arrive any time after its sender has died, as behind a paused leader, and the simulation's seeds 14227 and 29790 then refused a
+rebooted host as a clone. A longer delay would only make that rarer. Now the proof is a ping that the leader sends after the new agent's attempt, and that the connected instance answers.
+If it reaches the clone instead, nothing is stored, and the clone keeps waiting for as long as the original reports.
 
 A clone that first connects while the original is silent, or between two leaders, still wins once. The original is then the duplicate, and the eviction does not repeat.
 

@@ -39,6 +39,8 @@ const (
 	EventHostStopped   = "host_stopped"
 	EventHostDrained   = "host_drained"
 	EventLeaderElected = "leader_elected"
+	// EventLeaderResigned is recorded by a leader that hears few hosts. It has the label manager.
+	EventLeaderResigned = "leader_resigned"
 
 	EventCredentialsRevoked = "credentials_revoked"
 	EventClusterRestored    = "cluster_restored"

@@ -25,6 +25,8 @@ type storage struct {
 	clusterID string
 	hosts     map[string]*statepb.HostRecord
 	jobs      map[string]*statepb.JobRecord
+	// termEvents are the only events that a leader acts on.
+	termEvents []*gangpb.Event
 }
 
 // term models the driver of package manager for one period of leadership.
@@ -39,12 +41,13 @@ func (s *simulation) startLeader() {
 	// The records are in map order, which the core must not depend on.
 	snapshot := &statepb.Snapshot{
 		ClusterId: s.stored.clusterID,
+		Events:    s.stored.termEvents,
 		Hosts:     slices.Collect(maps.Values(s.stored.hosts)),
 		Jobs:      slices.Collect(maps.Values(s.stored.jobs)),
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.random.Uint64()))
-	t := &term{simulation: s, process: s.leaderNode.startProcess(), core: leader.New(leader.Config{Name: "manager"}, snapshot, seed, s.getTime())}
+	t := &term{simulation: s, process: s.leaderNode.startProcess(), core: leader.New(leader.Config{Name: "manager", HasOtherManagers: true}, snapshot, seed, s.getTime())}
 	s.term = t
 	s.repeat(t.process, tickPeriod, func() bool {
 		t.apply(func() {})
@@ -57,7 +60,10 @@ func (s *simulation) crashLeader(downtime time.Duration) {
 		return
 	}
 	s.recordFault("leader crash", "no leader for %v", downtime)
-	isPowerLoss := s.drawBool(0.3)
+	s.stopLeader(s.drawBool(0.3), downtime)
+}
+
+func (s *simulation) stopLeader(isPowerLoss bool, downtime time.Duration) {
 	for _, open := range s.term.sessions {
 		open.isClosed = open.isClosed || !isPowerLoss
 	}
@@ -81,6 +87,10 @@ func (t *term) apply(input func()) bool {
 		return false
 	}
 	t.storeChanges(effects.Changes)
+	if effects.HasResigned {
+		t.transferLeadership()
+		return false
+	}
 	for _, directive := range effects.Directives {
 		if index := slices.IndexFunc(t.sessions, func(open *session) bool { return open.id == directive.Session }); index >= 0 {
 			t.sessions[index].sendDirective(directive.Message)
@@ -97,6 +107,9 @@ func (s *simulation) storeChanges(changes []*statepb.Change) {
 		s.stored.clusterID = cmp.Or(change.GetClusterId(), s.stored.clusterID)
 		for _, event := range change.GetEvents() {
 			s.recordEvent("leader", event)
+			if event.Type == gangpb.EventLeaderElected || event.Type == gangpb.EventLeaderResigned {
+				s.stored.termEvents = append(s.stored.termEvents, event)
+			}
 		}
 		if record := change.GetHost(); record != nil {
 			s.stored.hosts[record.GetDescription().GetName()] = record

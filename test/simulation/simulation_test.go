@@ -109,6 +109,12 @@ func (s *simulation) scheduleRandomly(count int, action func()) {
 
 // runSchedule runs the schedule that seed determines.
 func runSchedule(seed uint64, isTracing bool) *simulation {
+	s := newSchedule(seed, isTracing)
+	s.runToCompletion()
+	return s
+}
+
+func newSchedule(seed uint64, isTracing bool) *simulation {
 	s := newSimulation(seed, 3, isTracing)
 	for _, h := range s.hosts {
 		h.lacksStaging = s.drawBool(0.1)
@@ -128,7 +134,6 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 	} else {
 		s.scheduleRandomly(s.drawInteger(1, 6), func() { s.injectFault(drawElement(&s.engine, s.hosts)) })
 	}
-	s.runToCompletion()
 	return s
 }
 

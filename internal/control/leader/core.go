@@ -56,6 +56,8 @@ type Effects struct {
 	ChangedJobs []string
 	// InvalidTransitions are changes of state that no table permits, and thus defects of this package. The driver logs them.
 	InvalidTransitions []error
+	// HasResigned makes the driver end the term once Changes are stored, and have another manager lead. Changes is not empty.
+	HasResigned bool
 }
 
 // IsEmpty reports whether there is nothing to do.
@@ -76,6 +78,7 @@ type Core struct {
 	delivery *deliverer
 	repair   *repairer
 
+	managerName      string
 	preemptingUsers  []string
 	clusterID        string
 	isRestorePending bool
@@ -85,6 +88,7 @@ type Core struct {
 
 	lastSession SessionID
 	detector    failureDetector
+	isolation   isolation
 	// hostFailureCount counts the failures of this term.
 	hostFailureCount int
 	// staleHosts need a new directive.
@@ -104,6 +108,8 @@ type Core struct {
 // Config holds the settings of the manager that leads.
 type Config struct {
 	Name string
+	// HasOtherManagers lets the leader resign when it hears few hosts.
+	HasOtherManagers bool
 	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
 	FailureTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
@@ -124,6 +130,8 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		hostSet:              hostSet{hostsByName: map[string]*host{}},
 		jobSet:               jobSet{jobsByID: map[string]*job{}},
 		detector:             newFailureDetector(config.FailureTimeout),
+		isolation:            isolation{hasOtherManagers: config.HasOtherManagers, followsResignation: endsWithResignation(snapshot.GetEvents())},
+		managerName:          config.Name,
 		preemptingUsers:      config.PreemptingUsers,
 		staleHosts:           map[string]bool{},
 		inputs:               inputIndex{},

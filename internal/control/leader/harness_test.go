@@ -65,8 +65,9 @@ type harness struct {
 	// calls are outstanding. Pings to agents that are not paused complete at the next step.
 	calls   []leader.Call
 	counter uint64
-	// failureTimeout applies from the next failOver.
-	failureTimeout time.Duration
+	// failureTimeout and hasOtherManagers apply from the next failOver.
+	failureTimeout   time.Duration
+	hasOtherManagers bool
 	// trace digests every effect.
 	trace hash.Hash
 }
@@ -102,7 +103,7 @@ func (h *harness) generateID() string {
 
 // failOver replaces the Core with one that knows only what is stored.
 func (h *harness) failOver() {
-	h.core = leader.New(leader.Config{Name: "manager", FailureTimeout: h.failureTimeout, PreemptingUsers: []string{dutyUser.Name}}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
+	h.core = leader.New(leader.Config{Name: "manager", HasOtherManagers: h.hasOtherManagers, FailureTimeout: h.failureTimeout, PreemptingUsers: []string{dutyUser.Name}}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
 	h.calls = nil
 	for _, a := range h.agents {
 		a.session = 0
@@ -126,6 +127,9 @@ func (h *harness) flush() {
 		h.addToTrace(call.Request)
 	}
 	h.calls = slices.DeleteFunc(append(h.calls, effects.Calls...), func(call leader.Call) bool { return slices.Contains(effects.CanceledCalls, call.ID) })
+	if effects.HasResigned {
+		h.failOver()
+	}
 }
 
 func (h *harness) store(changes []*statepb.Change) {

@@ -34,6 +34,8 @@ type hostLiveness struct {
 	heardAt time.Duration
 	ping    CallID
 	pingAt  time.Duration
+	// hasRefusedPing is set if the newest ping found no process at the address.
+	hasRefusedPing bool
 }
 
 type failureDetector struct {
@@ -151,6 +153,7 @@ func (c *Core) detectFailures() {
 		}
 	}
 	c.detector.recordSilence(c.uptime, len(suspects), memberCount)
+	c.updateIsolation(suspects, memberCount)
 	for _, h := range suspects {
 		c.checkSuspect(h)
 	}
@@ -162,7 +165,7 @@ func (c *Core) checkSuspect(h *host) {
 	case c.uptime-h.liveness.heardAt >= limits.Failure && !isInGracePeriod:
 		c.failHost(h, fmt.Sprintf("no answer for %v", limits.Failure))
 	case c.uptime-h.liveness.reportedAt >= limits.Session:
-		c.failHost(h, fmt.Sprintf("no report for %v", limits.Session.Round(time.Second)))
+		c.evictOrResign(h)
 	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= startupPeriod):
 		c.pingHost(h)
 	}
@@ -175,7 +178,7 @@ func (c *Core) pingHost(h *host) {
 }
 
 func (c *Core) completePing(h *host, result CallResult) {
-	h.liveness.ping = 0
+	h.liveness.ping, h.liveness.hasRefusedPing = 0, result.Refused
 	// A dying process may close its session before its listener, so the first pings follow quickly.
 	h.liveness.pingAt = c.uptime + min((c.uptime-h.liveness.reportedAt)/10, maxPingInterval)
 	switch {

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ import (
 
 // maxBatchSize bounds the inputs that share one commit, and those that wait for the next.
 const maxBatchSize = 4096
+
+var errResigned = errors.New("this manager hears few hosts, and resigns")
 
 // term is the storage of one period of leadership: a *state.Term.
 type term interface {
@@ -117,6 +120,9 @@ func (d *driver) processBatch(batch []input) error {
 			in.reply <- results[index]
 		}
 	}
+	if effects.HasResigned {
+		return errResigned
+	}
 	return nil
 }
 
@@ -152,7 +158,7 @@ func (d *driver) release(effects leader.Effects) {
 func (d *driver) logEvent(event *gangpb.Event) {
 	level := slog.LevelDebug
 	switch event.GetType() {
-	case gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventCredentialsRevoked:
+	case gangpb.EventHostFailed, gangpb.EventJobRestarted, gangpb.EventCredentialsRevoked, gangpb.EventLeaderResigned:
 		level = slog.LevelWarn
 	case gangpb.EventLeaderElected, gangpb.EventHostJoined, gangpb.EventHostDrained, gangpb.EventJobStarted, gangpb.EventJobEnded:
 		level = slog.LevelInfo

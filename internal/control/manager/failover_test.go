@@ -37,6 +37,29 @@ func TestLosingTheLeaderRestartsNoJob(t *testing.T) {
 	c.expectEventCount(gangpb.EventHostFailed, 0)
 }
 
+func TestLeaderThatHearsNoHostTransfersTheLeadership(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.startHosts(4)
+	job := c.runJob(4)
+	setPaused := func(isPaused bool) {
+		for index := range 4 {
+			c.getAgent(fmt.Sprintf("host-%d", index)).isPaused.Store(isPaused)
+		}
+	}
+	setPaused(true)
+	var resignations []*gangpb.Event
+	c.waitUntil("a leader has resigned", func() bool {
+		resignations = c.listEvents(gangpb.EventLeaderResigned)
+		return len(resignations) > 0
+	})
+	setPaused(false)
+	c.waitUntil("another manager leads", func() bool { return c.findLeader().config.Name != resignations[0].GetLabels()["manager"] })
+	c.saveCheckpoint(job.GetId(), 2)
+	c.waitForIncarnation(job.GetId(), 1)
+	c.expectEventCount(gangpb.EventHostFailed, 0)
+}
+
 func TestStalledLeaderFailsNoHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

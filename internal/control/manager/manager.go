@@ -163,6 +163,11 @@ func (m *manager) campaign(ctx context.Context) error {
 			return err
 		}
 		m.config.Logger.Warn("leadership ended", "error", err)
+		if errors.Is(err, errResigned) {
+			if err := store.TransferLeadership(); err != nil {
+				m.config.Logger.Warn("no other manager took the leadership", "error", err)
+			}
+		}
 		time.Sleep(campaignRetryDelay)
 	}
 }
@@ -181,6 +186,7 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, PreemptingUsers: m.config.PreemptingUsers}
+	leaderConfig.HasOtherManagers = len(m.config.Peers) > 1 || len(m.config.EtcdEndpoints) > 0
 	leaderConfig.AuthorityFingerprint = m.config.Credentials.GetAuthorityFingerprint()
 	d := newDriver(leader.New(leaderConfig, snapshot, seed, time.Now()), term, m.agents, m.config.Logger)
 	d.recordsCheck = &recordsCheck{term: term, termID: cryptorand.Text()}

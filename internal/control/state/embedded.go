@@ -126,6 +126,11 @@ func (e *embedded) awaitLeadership(ctx context.Context, resign func()) error {
 	return e.clearQuotaAlarms(ctx)
 }
 
+// transferLeadership selects the voting member that has been connected longest. Despite its name, etcd's method stops nothing.
+func (e *embedded) transferLeadership() error {
+	return e.server.TryTransferLeadershipOnShutdown()
+}
+
 func (e *embedded) stopMember() {
 	if e.server == nil {
 		return

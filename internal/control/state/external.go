@@ -86,6 +86,9 @@ func (e *external) awaitLeadership(ctx context.Context, resign func()) error {
 	return concurrency.NewElection(session, electionPrefix).Campaign(ctx, e.name)
 }
 
+// transferLeadership has nothing to do: the term's end revokes its lease, and the next campaign queues behind the other managers'.
+func (e *external) transferLeadership() error { return nil }
+
 func (e *external) close() {
 	_ = e.client.Close()
 }

@@ -63,6 +63,7 @@ type backend interface {
 	// awaitLeadership returns when this manager should lead. It calls resign, perhaps later, when the
 	// manager should stop, and gives up the leadership when ctx ends. A wrong answer is not unsafe.
 	awaitLeadership(ctx context.Context, resign func()) error
+	transferLeadership() error
 	close()
 }
 
@@ -88,6 +89,11 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 // Close stops the embedded member, which first hands its leadership to another.
 func (s *Store) Close() {
 	s.backend.close()
+}
+
+// TransferLeadership has another manager win the next campaign, if one can. It follows Term.Resign.
+func (s *Store) TransferLeadership() error {
+	return s.backend.transferLeadership()
 }
 
 // Campaign returns when this manager is the leader. The term lasts at most as long as ctx. An error
