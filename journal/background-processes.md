@@ -36,8 +36,12 @@ One run each, with a checkpoint every 3 s except in the batch job:
 | A Python server in `poll` | 21 s | |
 | A loop with `sleep 1`, or `time.sleep(2)` | 61 s | |
 
+The first version counted a wait for the agent as idle. A static program that only called `stat` was then killed as a monitor after 60 s, and the job succeeded without its file.
+Such waits and the tracer's stops now count as work, except in calls such as `accept`, which wait for a peer.
+
 ## What remains
 
+- A process that waits without a timeout for its own timer, as in `alarm(30); pause()`, counts as idle. It is killed after 10 s, with a warning.
 - A loop that mostly sleeps and would end after more than 60 s cannot be told from a monitor. It is killed, with a warning, and the job succeeds. Failing instead would fail every script with a monitor.
 - A daemon that computes without end holds the job until its time limit. A monitor delays the end by 60 s, where one without an open output file took 10 s.
 - An idle server is killed even if ranks in other VMs still run and would call it later, as before.

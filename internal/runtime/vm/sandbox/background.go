@@ -24,6 +24,8 @@ const (
 	// activityBlocked waits without a timeout.
 	activityBlocked activity = iota
 	activitySleeping
+	// activityTraced is a ptrace stop: a short one for the agent, or the group stop of a supervised process.
+	activityTraced
 	activityBusy
 )
 
@@ -81,6 +83,11 @@ func (w *backgroundWatch) recordSamples(interval time.Duration, samples []proces
 	w.processes = make(map[int]processHistory, len(samples))
 	for _, sample := range samples {
 		history, isKnown := previous[sample.pid]
+		if sample.activity == activityTraced {
+			if sample.activity = activityBlocked; sample.switchCount != history.switchCount && !history.isInterrupted {
+				sample.activity = activityBusy
+			}
+		}
 		if !isKnown || !history.isInterrupted && sample.switchCount != history.switchCount {
 			history.wakeTime, w.period.hasWoken = w.now, w.period.hasWoken || previous != nil
 		}

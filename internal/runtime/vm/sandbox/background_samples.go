@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 )
 
@@ -43,15 +45,25 @@ func readActivity(tid int, state string) activity {
 	if strings.HasPrefix(state, "R") || strings.HasPrefix(state, "D") {
 		return activityBusy
 	}
+	if strings.HasPrefix(state, "t") {
+		return activityTraced
+	}
 	if !strings.HasPrefix(state, "S") {
 		return activityBlocked
 	}
-	// A request to the job directory is I/O, although its wait is interruptible.
-	if function, _ := procfs.ReadFile(tid, "wchan"); function == "request_wait_answer" {
+	// A request to the job directory or to the agent is work, although its wait is interruptible.
+	function, _ := procfs.ReadFile(tid, "wchan")
+	call, isWaiting := procfs.ReadWaitingCall(tid)
+	if function == "request_wait_answer" || strings.Contains(function, "seccomp") && !isWaitingForPeer(call) {
 		return activityBusy
 	}
-	if call, isWaiting := procfs.ReadWaitingCall(tid); isWaiting && call.HasTimeout() {
+	if isWaiting && call.HasTimeout() {
 		return activitySleeping
 	}
 	return activityBlocked
+}
+
+// isWaitingForPeer reports whether the agent may hold call for an unlimited time.
+func isWaitingForPeer(call procfs.WaitingCall) bool {
+	return call.Number == unix.SYS_ACCEPT || call.Number == unix.SYS_ACCEPT4 || call.Number == unix.SYS_CONNECT || call.Number == unix.SYS_RECVMSG
 }

@@ -17,6 +17,9 @@ func TestBackgroundVerdicts(t *testing.T) {
 	keep := func(pid int, constant activity) func(time.Duration) processSample {
 		return func(time.Duration) processSample { return processSample{pid: pid, activity: constant} }
 	}
+	stopRepeatedly := func(now time.Duration) processSample {
+		return processSample{pid: 1, activity: activityTraced, switchCount: uint64(now)}
+	}
 	type processes = []func(time.Duration) processSample
 	for name, test := range map[string]struct {
 		processes       processes
@@ -26,6 +29,8 @@ func TestBackgroundVerdicts(t *testing.T) {
 		expectedTime    time.Duration
 	}{
 		"blocked server":              {processes: processes{keep(1, activityBlocked)}, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
+		"stopped by a signal":         {processes: processes{keep(1, activityTraced)}, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
+		"corrected by the tracer":     {processes: processes{stopRepeatedly}, expectedTime: observationLimit},
 		"monitor":                     {processes: processes{sleepInLoop(1, time.Second)}, expectedVerdict: verdictDaemon, expectedTime: pollingTimeout},
 		"slow monitor":                {processes: processes{sleepInLoop(1, 5*time.Minute)}, expectedVerdict: verdictDaemon, expectedTime: 15 * time.Minute},
 		"computation":                 {processes: processes{keep(1, activityBusy), sleepInLoop(2, time.Second)}, expectedTime: observationLimit},
