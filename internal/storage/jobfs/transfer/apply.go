@@ -14,6 +14,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
@@ -277,7 +279,7 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 			return err
 		}
 		defer a.startSync(file)
-		if err = a.writeFile(entry, file, temporaryPath); err == nil && existing != nil {
+		if err = a.writeFile(entry, file, temporaryPath, a.readACL(localPath, existing)); err == nil && existing != nil {
 			// A power loss must leave the old or the new version.
 			err = a.lease.runLongCall(file.Sync)
 		}
@@ -377,7 +379,8 @@ func (a *applier) discardContents(entry *jobfspb.Entry) error {
 	return a.stream.ReadContents(entry, func([]byte, uint64) error { return nil })
 }
 
-func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath string) error {
+// writeFile also sets acl, which may be nil.
+func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath string, acl []byte) error {
 	err := a.stream.ReadContents(entry, func(data []byte, offset uint64) error {
 		_, err := file.WriteAt(data, int64(offset))
 		return err
@@ -394,5 +397,11 @@ func (a *applier) writeFile(entry *jobfspb.Entry, file *os.File, temporaryPath s
 	}
 	a.summary.WrittenBytes += entry.Size
 	a.setGroup(temporaryPath, entry)
+	if acl != nil {
+		if err := unix.Fsetxattr(int(file.Fd()), aclAttribute, acl, 0); err != nil {
+			a.appendWarning(fmt.Sprintf("%q cannot keep its ACL, so its group has no permissions: %v", entry.Path, err))
+			entry.Mode &^= unix.S_IRWXG
+		}
+	}
 	return file.Chmod(a.getPermissions(entry.Mode))
 }

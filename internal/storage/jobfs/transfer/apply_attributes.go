@@ -13,6 +13,21 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
+const (
+	aclAttribute = "system.posix_acl_access"
+	// maxACLBytes is the XATTR_SIZE_MAX of Linux.
+	maxACLBytes = 64 << 10
+)
+
+// readACL returns the access ACL of the file that a new version replaces, or nil. The group bits of such a
+// file's mode are the ACL's mask, so without the ACL they would admit the group. existing may be nil.
+func (a *applier) readACL(localPath string, existing fs.FileInfo) (acl []byte) {
+	if existing != nil && existing.Mode().IsRegular() {
+		acl, _ = a.root.getAttribute(localPath, aclAttribute, maxACLBytes) // Most files have none.
+	}
+	return acl
+}
+
 func (a *applier) getPermissions(mode uint32) fs.FileMode {
 	if !dirformat.IsDirectory(mode) && !a.options.IsOwner {
 		mode &^= unix.S_ISUID | unix.S_ISGID

@@ -105,5 +105,5 @@ func (a *applier) skipEntry(entry *jobfspb.Entry) error {
 	}
 	defer a.startSync(file)
 	a.localPaths[string(entry.Path)], a.temporaryPaths = temporaryPath, append(a.temporaryPaths, temporaryPath)
-	return a.writeFile(entry, file, temporaryPath)
+	return a.writeFile(entry, file, temporaryPath, nil)
 }
