@@ -112,7 +112,7 @@ func parseOptions(arguments []string) (o options, err error) {
 		}
 	}
 	o.agentFlags, o.runFlags = strings.Fields(*agentFlags), strings.Fields(*runFlags)
-	if o.runs, err = parseRuns(*runList, *gang); err != nil {
+	if o.runs, err = parseRuns(*runList, *gang, o.workload); err != nil {
 		return o, err
 	}
 	for _, path := range []*string{&o.model, &o.dataDirectory, &o.results} {

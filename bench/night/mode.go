@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/gang-cluster/gang/bench/internal/harness"
-	"github.com/gang-cluster/gang/bench/internal/nightplan"
 )
 
 const runsUsage = "comma-separated `list`" + ` of MODE[:LEVEL][@BINARY], after a first run in the mode quiet:
@@ -65,10 +64,8 @@ var modes = map[string]mode{
 	"moves":    {noise: moveSeries},
 }
 
-var noiseCoverages = map[string]float64{"light": nightplan.LightCoverage, "heavy": nightplan.HeavyCoverage}
-
 // parseMode parses MODE[:LEVEL].
-func parseMode(text string) (mode, error) {
+func parseMode(text string, w workload) (mode, error) {
 	name, level, hasLevel := strings.Cut(text, ":")
 	selected, isKnown := modes[name]
 	switch {
@@ -79,7 +76,7 @@ func parseMode(text string) (mode, error) {
 	case selected.noise != nightNoise:
 		return mode{}, fmt.Errorf("--runs has %q, but the mode %s takes no noise level", text, name)
 	}
-	coverage, isKnown := noiseCoverages[level]
+	coverage, isKnown := map[string]float64{"light": w.lightCoverage, "heavy": w.heavyCoverage}[level]
 	if !isKnown {
 		coverage, _ = strconv.ParseFloat(level, 64) // The range check rejects the result of an error.
 	}
@@ -98,10 +95,10 @@ type runSpec struct {
 	binary string
 }
 
-func parseRuns(list, defaultBinary string) (runs []runSpec, err error) {
+func parseRuns(list, defaultBinary string, w workload) (runs []runSpec, err error) {
 	for index, word := range append([]string{"quiet"}, harness.SplitList(list)...) {
 		modeName, binary, _ := strings.Cut(word, "@")
-		selected, err := parseMode(modeName)
+		selected, err := parseMode(modeName, w)
 		if err != nil {
 			return nil, err
 		}

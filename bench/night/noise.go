@@ -76,7 +76,7 @@ func (n *node) startNoise(ctx context.Context, m mode, s schedule, runLoad loadR
 			}
 			rankCPUs := n.listRankCPUs()
 			load.CPU, load.OtherCPUs = n.selectNoiseCPUs(rankCPUs, index)
-			load.WorkerCount = max(1, len(n.cpus)/2)
+			load.WorkerCount = len(n.cpus) // Fewer workers would crowd onto the CPUs without a rank, and harm none.
 			outcome, err := runLoad(ctx, e, load)
 			started.mu.Lock()
 			defer started.mu.Unlock()

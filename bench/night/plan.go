@@ -14,7 +14,7 @@ const (
 	// horizonFactor times the duration bounds the episodes. Noise can make a run several times longer.
 	horizonFactor = 4
 	// medianEpisodesPerDuration scales calibrated noise with the job, so that one calibration serves every --duration.
-	medianEpisodesPerDuration = 16
+	medianEpisodesPerDuration = 24
 )
 
 type episode = nightplan.Episode

@@ -15,12 +15,15 @@ type workload struct {
 	sweepMebibytes int
 	// imbalancePercent is extra arithmetic that moves across the ranks.
 	imbalancePercent int
+	// lightCoverage and heavyCoverage leave plain MPI a goodput of 0.75 to 0.85 and of 0.45 to 0.55 in
+	// the shape dense. journal/noise-benchmark.md has the calibration.
+	lightCoverage, heavyCoverage float64
 }
 
 var workloads = map[string]workload{
-	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128},
-	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100},
-	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50},
+	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.25, heavyCoverage: 0.8},
+	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.3, heavyCoverage: 0.9},
+	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.15, heavyCoverage: 0.5},
 }
 
 func (o options) listModelArguments(stepCount int) []string {

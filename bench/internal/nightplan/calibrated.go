@@ -10,13 +10,6 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// LightCoverage and HeavyCoverage are calibrated on plain MPI alone, for a goodput of 0.75 to 0.85
-// and of 0.45 to 0.55 in the shape `dense`. journal/noise-benchmark.md has the runs.
-const (
-	LightCoverage = 0.25
-	HeavyCoverage = 0.8
-)
-
 const (
 	// blockEpisodeCount consecutive episodes of one origin have the stated distributions exactly. With
 	// independent draws, a run's goodput would depend more on its seed than on the coverage.
@@ -25,6 +18,8 @@ const (
 	blockHotEpisodeCount = 4
 	// durationSigma is the standard deviation of the logarithm of a duration.
 	durationSigma = 0.7
+	// realTimeSlowdown takes two thirds of a CPU. With half, no coverage would halve the speed of a memory-bound model.
+	realTimeSlowdown = 2
 )
 
 // Only a move cures harness.KindAllCPUs, which is a third of all episodes.
@@ -51,7 +46,7 @@ func (n Night) DrawCalibratedEpisodes(coverage float64, medianDuration, horizon 
 				idleTime := time.Duration(float64(duration) * (1/coverage - 1))
 				start := periodStart + time.Duration(random.Float64()*float64(idleTime))
 				episodes = append(episodes, Episode{
-					HostIndex: hostIndexes[index], IsCommodity: kinds == batchKinds, Kind: kinds[kindIndex], Slowdown: 1, Start: start, End: start + duration,
+					HostIndex: hostIndexes[index], IsCommodity: kinds == batchKinds, Kind: kinds[kindIndex], Slowdown: realTimeSlowdown, Start: start, End: start + duration,
 				})
 				periodStart += duration + idleTime
 			}
