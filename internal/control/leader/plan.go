@@ -68,7 +68,7 @@ func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, e
 			previous.ReplicaCount--
 		}
 	}
-	replicas := make([]string, len(sources))
+	requests := make([]scheduler.ReplicaRequest, len(sources))
 	for index, source := range sources {
 		name := imageName(index)
 		if index == len(sources)-1 {
@@ -79,15 +79,19 @@ func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, e
 		if len(j.replicas) == len(sources) {
 			preferred = append(preferred, j.replicas[index])
 		}
-		replica := cluster.SelectReplica(scheduler.ReplicaRequest{
+		requests[index] = scheduler.ReplicaRequest{
 			SourceRack:     c.getRack(source),
 			SizeBytes:      image.GetSizeBytes(),
 			ExcludedHosts:  []string{source},
 			AvoidHosts:     append(slices.Clip(avoidHosts), j.listUnreachablePeers(source)...),
 			PreferredHosts: preferred,
-		})
+		}
+	}
+	// The directory comes last, so that it does not count as a host's share of the ranks' images.
+	replicas, rankCount := make([]string, len(sources)), len(sources)-1
+	for index, replica := range append(cluster.SelectReplicas(requests[:rankCount]), cluster.SelectReplica(requests[rankCount])) {
 		if replica == nil {
-			return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: no host other than %s is up to hold a second copy", j.GetId(), source)
+			return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: no host other than %s is up to hold a second copy", j.GetId(), sources[index])
 		}
 		replicas[index] = replica.Name
 	}

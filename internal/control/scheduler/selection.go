@@ -147,6 +147,28 @@ func (c *Cluster) SelectReplica(request ReplicaRequest) *Host {
 	return host
 }
 
+// SelectReplicas is SelectReplica for the images of one checkpoint. The result for a request that no host can serve is nil.
+func (c *Cluster) SelectReplicas(requests []ReplicaRequest) []*Host {
+	hosts := make([]*Host, len(requests))
+	for index, request := range requests {
+		hosts[index] = c.SelectReplica(request)
+	}
+	// The host with the fewest copies may be the source of the last requests. It then takes earlier ones,
+	// because the disk of another host has no space for more than its share.
+	for index, request := range requests {
+		if previous := hosts[index]; previous != nil && len(request.PreferredHosts) == 0 {
+			previous.ReplicaCount--
+			if other := c.SelectReplica(request); other.ReplicaCount <= previous.ReplicaCount {
+				hosts[index] = other
+			} else {
+				other.ReplicaCount--
+				previous.ReplicaCount++
+			}
+		}
+	}
+	return hosts
+}
+
 func (c *Cluster) findPreferredReplica(request ReplicaRequest) *Host {
 	var best *Host
 	for _, name := range request.PreferredHosts {
