@@ -24,3 +24,33 @@ The other edits to existing tests that this review saw follow new signatures, ex
 
 A second review (model-labelled) read the later changes to `test/e2e/overlap_test.go`, `test/fault` and the reproducers. One was looser, and is repaired:
 `moved-shared-pages-escape-limit` accepted a failed move with one rank too. The overlap test still assumes that the first cut comes within 4 s.
+
+## Since b55ae3e
+
+An independent review (model-labelled) compared each changed or deleted test with its version in b55ae3e.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKnownIssuesNameEachExpectedFailure` | Deleted with `expected-failures.txt` | **Looser**: nothing compared the README with the open bugs. It must return with the README's new table |
+| `runtime/background-killed-during-hold` | None, but the product's limit rose from 10 s to 60 s | **Asserted nothing** with its pause of 15 s. Repaired: 70 s |
+| `checkpoints/crash-in-save-blocks-checkpoints` | An attempt that misses the pin is repeated | **Looser**: five misses passed without a crash. Repaired |
+| `TestRunningReaderReceivesLastBytesOfClosedLocalPeer` | Replaced by `TestClosedLocalSocketKeepsUnsentBytes` | Stricter, but **skipped before Linux 6.15**. Repaired: only the wait for probes is omitted there |
+| The reproducers' harness | Gates replace sleeps; timeouts of 5 to 100 s mostly become 60 or 120 s | As strict on results, because the bugs hang without end. They no longer bound durations, which belong in benchmarks. See the runs below |
+| The reproducers' verdicts | Exit code 2, an unexpected pass and another message fail | Stricter |
+| Test clusters and QEMU guests | The failure timeout is 60 s | Stricter on restarts: the exemption after a host failure is gone, and a failure without a fault fails a Go test or reproducer. Only tests that set 3 s still show that a healthy host meets the default |
+| `test/qemu/emulate`, `check-zones` | One attempt; `check-unit-tests` also runs the event counter tests | Stricter |
+| `test/fault` | 18 faults a round instead of 8, each repeated until it takes place; a promise of recovery; required operations | Stricter. The seeds select other faults. A missed attempt exempts only the hosts that it disturbed |
+| `TestRestoreOfAnOlderBackup` | All three jobs must resume | Stricter. The deletion of an unknown job is still asserted |
+| Leader's `storage_test.go` | No transition check for a backup's import or a `record_restored` change | As strict. Neither is a transition, and the harness now also fails on the core's own check |
+| `TestRetentionFollowsCommitsAndRemoval`, `TestHeartbeatsStoreNothing` | One more tick | As strict. The tick is the confirmation of the record copies |
+| Simulation | Accepts `Aborted` from `Connect`; two crashes must now keep the output | As strict, and stricter. `expectUnsavedOutput` keeps a scenario |
+| `mounts_test.go`, `restore_mounts_test.go`, script cases of `TestProgramsAreResolvedWithTheirMounts` | Deleted | They tested the deleted scanner and `needsMount`. The reproducers of the same bugs remain |
+| `TestMountsAreReadOnlyAndOpenedAsTheOwner` | Asserts `MountedPaths`, for one user | As strict. Mounts no longer depend on the user, and the sandbox's test has the permissions |
+| `TestInputSymlinks`, the tests in `copied_links_test.go` | Links stay links; the old assertions run on images in b55ae3e's format | As strict |
+| `TestLargeOpenFileNeedsItsDigestOrItsChangeTime` | Two acceptances become refusals | Stricter. The acceptances were the bug |
+| `TestOutOfBandByteSurvives`, `TestLastBytesOfClosedPeerArriveWithoutRead`, `random_files.c` | Fewer exemptions, more cases | Stricter |
+| `TestClosedListenerRefusesAndFreesItsPort` | Expects `ECONNRESET` instead of the end of file | As strict, and what Linux does |
+| The scheduler's property tests | `make` sets their seed | As strict. A plain `go test` draws a random seed, as in the other packages |
+
+36 converted reproducers whose timing or workload had changed ran once against 2bbe24b, and 34 failed. `campaign/migrate-repeated-after-failover` passed because the
+command returned an error, which it allows, and showed its bug in two further runs. `operator/reconnection-counts-suspended-time` passed, because its bug is newer than 2bbe24b.

@@ -22,15 +22,15 @@ func TestClosedLocalSocketKeepsUnsentBytes(t *testing.T) {
 	c := newCluster(t, 1, 0, 0)
 	writer, reader := c.connectRanks(0, 1)
 	// By default, Linux discards a closed socket at the first window probe whose interval is the maximum.
+	probeCount := uint32(7)
 	writer.getGuest().useSocket(writer.descriptor, func(descriptor int) {
 		if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, optionMaxRetransmitTimeout, 1000) != nil {
-			t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+			probeCount = 0 // Before Linux 6.15, that probe comes after minutes.
 		}
 	})
 	writer.fill()
 	writer.close()
 	reader.getGuest().useSocket(reader.descriptor, func(descriptor int) {
-		const probeCount = 7
 		initialCount := must(readTCPCounters(descriptor)).Segs_in
 		waitUntil(t, "the writer has probed the window", func() bool { return must(readTCPCounters(descriptor)).Segs_in >= initialCount+probeCount })
 	})
