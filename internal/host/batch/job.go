@@ -227,7 +227,7 @@ func (j *job) runInSandbox(config sandbox.Config, mount *jobfs.Mount) (status sa
 	default:
 	}
 	if path := box.GetLeftovers().LostMount; path != "" {
-		err = cmp.Or(err, fmt.Errorf("%w may have read other files than its own, because %s was renamed or removed on the host", errCommandFailed, path))
+		err = cmp.Or(err, fmt.Errorf("%w may have read other files than its own, because %s was renamed, replaced or removed on the host", errCommandFailed, path))
 	}
 	if failure := box.GetLeftovers().Failure; failure != "" {
 		err = cmp.Or(err, fmt.Errorf("%w %s", errCommandFailed, failure))

@@ -40,7 +40,7 @@ func (r *Rank) checkLostMount(path string) error {
 	if path == "" {
 		return nil
 	}
-	err := fmt.Errorf("%s was renamed or removed on the host, which detached the job's version", path)
+	err := fmt.Errorf("%s was renamed, replaced or removed on the host, which detached the job's version", path)
 	r.group.reportBroken(err)
 	return stepfailure.New(workerpb.Broken, err)
 }

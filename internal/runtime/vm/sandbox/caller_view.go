@@ -76,7 +76,6 @@ func (s *Sandbox) refreshUntilExit() {
 	refreshedSandboxCount.Add(1)
 	defer refreshedSandboxCount.Add(-1)
 	hiddenPaths, directories := slices.Clone(v.config.HiddenPaths), directoryWatcher{}
-	hasSubpaths := slices.ContainsFunc(v.config.Mounts, func(mount Mount) bool { return mount.Subpath != "" })
 	for rescanTime := time.Now(); ; {
 		// Common deadlines let one wake-up of the process serve all sandboxes.
 		interval := max(minRefreshInterval, time.Duration(refreshedSandboxCount.Load())*refreshSpacing)
@@ -90,7 +89,7 @@ func (s *Sandbox) refreshUntilExit() {
 		}
 		if time.Since(rescanTime) > rescanInterval {
 			hiddenPaths, rescanTime = s.hideNewPaths(hiddenPaths), time.Now()
-			if hasSubpaths {
+			if v.config.hasSubpaths() && findLostMount(&v.config, s.GetInitPID()) != "" {
 				s.FindLostMount() // The init gets no event when the host renames a mount point.
 			}
 		}

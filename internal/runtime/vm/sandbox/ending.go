@@ -132,7 +132,7 @@ func (e *ending) hasTerminatingProcess() bool {
 
 // buildReply returns the last message of the init.
 func (e *ending) buildReply() reply {
-	leftovers := Leftovers{Failure: readFailure(), LostMount: e.view.findLostMountAtExit()}
+	leftovers := Leftovers{Failure: readFailure(), LostMount: e.view.repairAndFindLostMount()}
 	if e.hasSucceeded() {
 		leftovers.Processes = listBackgroundProcesses(e.config.MainPID)
 	}

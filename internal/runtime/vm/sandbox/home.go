@@ -1,11 +1,8 @@
 package sandbox
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -191,19 +188,12 @@ func (v *view) isUnchangedCopy(relative string) bool {
 
 // haveSameContents is needed because a store to a shared mapping need not change a file's time.
 func haveSameContents(firstPath, secondPath string) bool {
-	var digests [2][]byte
-	for index, path := range []string{firstPath, secondPath} {
-		file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-		if err != nil {
-			return false
-		}
-		hash := sha256.New()
-		if _, err := io.Copy(hash, file); errors.Join(err, file.Close()) != nil {
-			return false
-		}
-		digests[index] = hash.Sum(nil)
+	first, err := openForComparison(firstPath)
+	if err != nil {
+		return false
 	}
-	return bytes.Equal(digests[0], digests[1])
+	defer first.Close()
+	return hasContentsOf(first, secondPath)
 }
 
 // createOverlay joins the layers. The overlay keeps the credentials of the calling thread, and copies files with them.

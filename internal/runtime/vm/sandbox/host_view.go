@@ -42,7 +42,10 @@ type view struct {
 	writableMounts map[mountSource]bool
 	// spareMounts maps the target of each writable mount of a file to a guest path that has the same file.
 	spareMounts map[string]string
-	repairMu    sync.Mutex
+	// replacedFile is the first of those targets at which the host had other contents than the guest, or none.
+	replacedFile string
+	// repairMu guards replacedFile.
+	repairMu sync.Mutex
 	// hideRequests has the paths of viewRequest.HiddenPaths that wait to be hidden.
 	hideRequests chan []string
 	// homeLayer is the upper layer of the home directory, or nil if that is no overlay.

@@ -305,21 +305,30 @@ func TestLostMountIsReported(t *testing.T) {
 	})
 }
 
-func TestWritableFileIsMountedAgainWhenTheHostReplacesIt(t *testing.T) {
+func TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents(t *testing.T) {
 	runWithHostDirectory(t, func(host string) {
-		runOnHost(t, host, "echo host >latest")
-		config := newConfig(unprivilegedID)
-		config.Mounts = []Mount{{Source: createFiles(t, "job"), Subpath: "job", Target: host + "/latest", Writable: true}}
-		guest, expected := startShell(t, config), "job"
-		for _, script := range []string{"echo host >next; mv next latest", "mv latest previous; echo host >latest", "rm latest; echo host >latest"} {
-			runOnHost(t, host, script)
-			if path := guest.FindLostMount(); path != "" {
-				t.Errorf("the mount %s is lost after %q, expected it to be restored", path, script)
+		for script, expectedPath := range map[string]string{
+			"cp ../job next; mv next latest":        "",
+			"echo host >next; mv next latest":       host + "/data/latest",
+			"tr j J <../job >next; mv next latest":  host + "/data/latest",
+			"mv latest previous; echo host >latest": host + "/data/latest",
+			"rm latest; echo host >latest":          host + "/data/latest",
+		} {
+			source := createFiles(t, "job")
+			runOnHost(t, host, "mkdir -p data; echo host >data/latest; rm -f job; cp "+source+"/job job; chmod 644 job")
+			config := newConfig(unprivilegedID)
+			config.Mounts = []Mount{{Source: source, Subpath: "job", Target: host + "/data/latest", Writable: true}}
+			guest := startShell(t, config)
+			runOnHost(t, host+"/data", script)
+			path := guest.FindLostMount()
+			guest.expectOutput("echo line >>/mnt/data/latest; cat /mnt/data/latest", "job line")
+			guest.expectOutput(formatError("ls "+spareDirectory), "Permission denied")
+			check(t, guest.input.Close())
+			if atExit := guest.GetLeftovers().LostMount; path != expectedPath || atExit != expectedPath {
+				t.Errorf("the lost mount is %q after %q and %q at the exit, expected %q", path, script, atExit, expectedPath)
 			}
-			expected += " line"
-			guest.expectOutput("echo line >>/mnt/latest; cat /mnt/latest", expected)
+			runOnHost(t, host, "rm -r data")
 		}
-		guest.expectOutput(formatError("ls "+spareDirectory), "Permission denied")
 	})
 }
 

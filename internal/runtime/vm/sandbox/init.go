@@ -84,6 +84,10 @@ func runInit() error {
 			if received.Setup != nil && err == nil {
 				process.view.addToReply(&message, &attached)
 			}
+			if received.View != nil && received.View.RepairsMounts {
+				message.Leftovers.LostMount = process.view.repairAndFindLostMount()
+				go runtime.GC() // The init has no automatic collection.
+			}
 			if err := process.sendReply(message, attached); err != nil {
 				return err
 			}
@@ -186,7 +190,7 @@ func (p *initProcess) setUp(setup *setupRequest, homeMounts []*os.File) ([]*os.F
 		return nil, err
 	}
 	p.ending.view = p.view
-	if err := errors.Join(p.view.startWatching(), forbidPrivilegeGain(), restrictWrites(config)); err != nil {
+	if err := errors.Join(p.view.startWatching(), forbidPrivilegeGain(), restrictWrites(config, p.view.listStableWritablePaths())); err != nil {
 		return nil, err
 	}
 	if err := ignoreSignals(); err != nil {

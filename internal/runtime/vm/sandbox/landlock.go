@@ -36,9 +36,9 @@ func (c *Config) listWritablePaths() []string {
 	return slices.Concat([]string{"/proc"}, devices, c.ListTemporaryDirectories(), c.listWritableTargets())
 }
 
-// restrictWrites confines the calling thread and its descendants to Config.listWritablePaths. Read-only mounts
+// restrictWrites confines the calling thread and its descendants to writablePaths. Read-only mounts
 // do not protect named pipes and sockets, and a mount that the host adds arrives writable.
-func restrictWrites(config *Config) error {
+func restrictWrites(config *Config, writablePaths []string) error {
 	version := getLandlockVersion()
 	if version < minLandlockVersion {
 		return nil
@@ -60,7 +60,7 @@ func restrictWrites(config *Config) error {
 		return fmt.Errorf("create a Landlock ruleset for access %#x: %w", handledAccess, errno)
 	}
 	defer unix.Close(int(ruleset))
-	for _, path := range config.listWritablePaths() {
+	for _, path := range writablePaths {
 		if err := addLandlockRule(ruleset, path, allowedAccess); err != nil {
 			return fmt.Errorf("allow writes to %s: %w", path, err)
 		}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,28 +15,39 @@ import (
 )
 
 // The kernel detaches a mount when the host removes or replaces the mount point, and moves it when the host
-// renames that or an ancestor. A file is mounted again, because a host may replace one every minute. A
-// directory is not, because working directories would stay in the detached mount.
+// renames that or an ancestor. The guest then finds the host's version, so the mount counts as lost. The exception is
+// a file that the host replaces by one with the guest's contents, as the output of a job's predecessor does.
 
 // spareDirectory has a second mount of each writable file. The guest may not enter it.
 const spareDirectory = generatedDirectory + "/spare"
 
-// FindLostMount returns the path of a writable mount that is no longer there and cannot be restored, or "".
+// FindLostMount returns the path of a writable mount at which the guest may have found other contents than its own, or "".
 func (s *Sandbox) FindLostMount() string {
-	if path := findLostMount(&s.view.config, s.GetInitPID()); path == "" {
-		return ""
+	if !s.view.config.hasSubpaths() {
+		return findLostMount(&s.view.config, s.GetInitPID())
 	}
-	_, _ = s.call(context.Background(), request{View: &viewRequest{RepairsMounts: true}}, nil) // It fails only after the exit.
-	return findLostMount(&s.view.config, s.GetInitPID())
+	received, _ := s.call(context.Background(), request{View: &viewRequest{RepairsMounts: true}}, nil) // It fails only after the exit.
+	return received.Leftovers.LostMount
 }
 
-// findLostMountAtExit is Sandbox.FindLostMount in the init.
-func (v *view) findLostMountAtExit() string {
-	if findLostMount(v.config, os.Getpid()) == "" {
-		return ""
-	}
-	_ = v.handleRequest(&viewRequest{RepairsMounts: true}, nil) // It has no error.
-	return findLostMount(v.config, os.Getpid())
+func (c *Config) hasSubpaths() bool {
+	return slices.ContainsFunc(c.Mounts, func(mount Mount) bool { return mount.Subpath != "" })
+}
+
+// repairAndFindLostMount is Sandbox.FindLostMount in the init.
+func (v *view) repairAndFindLostMount() string {
+	result := make(chan string)
+	go func() {
+		v.repairMu.Lock()
+		defer v.repairMu.Unlock()
+		path := findLostMount(v.config, os.Getpid())
+		if path != "" {
+			v.repairMounts()
+			path = findLostMount(v.config, os.Getpid())
+		}
+		result <- cmp.Or(v.replacedFile, path)
+	}()
+	return <-result
 }
 
 func findLostMount(config *Config, initPID int) string {
@@ -57,39 +69,61 @@ func findLostMount(config *Config, initPID int) string {
 	return ""
 }
 
-// createSpareMounts sets spareMounts, after trees have been attached.
+// createSpareMounts sets spareMounts, and replaces each of those trees by a clone. It precedes their attachment,
+// after which the host can put its own file at a target.
 func (v *view) createSpareMounts(m *mounter, trees []tree) error {
 	v.spareMounts = map[string]string{}
 	if err := m.createPath(spareDirectory, true); err != nil {
 		return err
 	}
+	isRoot := map[string]bool{}
+	for _, mount := range v.config.Mounts {
+		isRoot[filepath.Clean(mount.Target)] = mount.Writable && mount.Subpath != ""
+	}
 	for index, source := range trees {
-		isRoot := func(mount Mount) bool {
-			return mount.Writable && mount.Subpath != "" && filepath.Clean(mount.Target) == source.target
-		}
-		if source.isDirectory || !slices.ContainsFunc(v.config.Mounts, isRoot) {
+		if source.isDirectory || !isRoot[source.target] {
 			continue
 		}
-		spare, err := cloneTree(source.target, spareDirectory+"/"+strconv.Itoa(index), writableAttributes)
-		if err != nil {
-			return err
-		}
-		v.spareMounts[source.target] = spare.target
+		spare := tree{descriptor: source.descriptor, target: spareDirectory + "/" + strconv.Itoa(index)}
 		if err := errors.Join(createEntry(spare.target, false), moveTree(spare), unix.Close(spare.descriptor)); err != nil {
 			return err
 		}
+		cloned, err := cloneTree(spare.target, source.target, writableAttributes)
+		if err != nil {
+			return err
+		}
+		v.spareMounts[source.target], trees[index].descriptor = spare.target, cloned.descriptor
 	}
 	return os.Chmod(spareDirectory, 0)
 }
 
-// restoreFileMounts mounts each lost file again, if the host has one at its path.
+// listStableWritablePaths is Config.listWritablePaths with the spare mount of each file, which the host cannot detach.
+func (v *view) listStableWritablePaths() (paths []string) {
+	for _, path := range v.config.listWritablePaths() {
+		paths = append(paths, cmp.Or(v.spareMounts[path], path))
+	}
+	return paths
+}
+
+// restoreFileMounts mounts each lost file again, if the host has one at its path, and sets replacedFile.
 func (v *view) restoreFileMounts(isMountPoint map[string]bool) {
+	hostFiles := map[string]*os.File{}
 	for target, spare := range v.spareMounts {
-		if !isMountPoint[target] {
-			if descriptor, _, err := openWithoutSymlinks(unix.AT_FDCWD, target, 0); err == nil {
-				unix.Close(descriptor)
-				coverPath(spare, target, writableAttributes)
-			}
+		if isMountPoint[target] {
+			continue
 		}
+		hostFiles[target] = nil
+		if descriptor, _, err := openWithoutSymlinks(unix.AT_FDCWD, target, 0); err == nil {
+			unix.Close(descriptor)
+			hostFiles[target], _ = openForComparison(target) // A nil file differs from any other.
+			coverPath(spare, target, writableAttributes)
+		}
+	}
+	// The comparisons are last, because they read whole files.
+	for target, hostFile := range hostFiles {
+		if v.replacedFile == "" && !isWithinAny(filepath.Dir(target), v.config.listWritableTargets()) && !hasContentsOf(hostFile, v.spareMounts[target]) {
+			v.replacedFile = target
+		}
+		hostFile.Close()
 	}
 }

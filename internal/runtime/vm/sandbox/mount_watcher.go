@@ -32,7 +32,7 @@ func (v *view) startWatching() error {
 	if err != nil {
 		return err
 	}
-	writablePaths := v.config.listWritablePaths()
+	writablePaths := v.listStableWritablePaths()
 	v.writableMounts = map[mountSource]bool{}
 	for _, mount := range mounts {
 		if slices.Contains(writablePaths, mount.Path) {
@@ -40,10 +40,13 @@ func (v *view) startWatching() error {
 		}
 	}
 	v.repairListedMounts(mounts)
+	v.replacedFile = "" // No guest has run yet.
 	go func() {
 		for {
 			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); count > 0 {
+				v.repairMu.Lock()
 				v.repairMounts()
+				v.repairMu.Unlock()
 				runtime.GC() // The init has no automatic collection.
 				time.Sleep(minRepairInterval)
 			}
@@ -59,10 +62,8 @@ func (v *view) startWatching() error {
 	return nil
 }
 
-// repairMounts ignores errors, which occur for paths that the guest cannot reach either.
+// repairMounts ignores errors, which occur for paths that the guest cannot reach either. The caller holds repairMu.
 func (v *view) repairMounts() {
-	v.repairMu.Lock()
-	defer v.repairMu.Unlock()
 	if mounts, err := readOwnMounts(); err == nil {
 		v.repairListedMounts(mounts)
 	}
@@ -128,10 +129,7 @@ func (v *view) handleRequest(request *viewRequest, files []*os.File) error {
 	case request.ReplacedPath != "":
 		go func() { result <- attachReplacement(int(files[0].Fd()), request.ReplacedPath) }()
 	case request.RepairsMounts:
-		go func() {
-			v.repairMounts()
-			result <- nil
-		}()
+		return nil // The reply has the result.
 	case request.RemovedPath != "" && containsAny(request.RemovedPath, v.config.listWritablePaths()):
 		return fmt.Errorf("unmount %s: it contains a writable mount", request.RemovedPath)
 	case request.RemovedPath != "":

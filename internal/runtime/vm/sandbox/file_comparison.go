@@ -1,0 +1,41 @@
+package sandbox
+
+import (
+	"bytes"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const comparisonBlockBytes = 128 << 10
+
+// openForComparison does not block if path is a named pipe.
+func openForComparison(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+}
+
+// hasContentsOf reports whether file, which may be nil, is a regular file with the contents of the one at path.
+func hasContentsOf(file *os.File, path string) bool {
+	other, err := openForComparison(path)
+	if err != nil {
+		return false
+	}
+	defer other.Close()
+	info, err := file.Stat()
+	otherInfo, otherError := other.Stat()
+	if err != nil || otherError != nil || !info.Mode().IsRegular() || info.Size() != otherInfo.Size() {
+		return false
+	}
+	blockBytes := min(info.Size(), comparisonBlockBytes)
+	block, otherBlock := make([]byte, blockBytes), make([]byte, blockBytes)
+	for remainingBytes := info.Size(); remainingBytes > 0; remainingBytes -= blockBytes {
+		length := min(remainingBytes, blockBytes)
+		_, err := io.ReadFull(file, block[:length])
+		_, otherError := io.ReadFull(other, otherBlock[:length])
+		if err != nil || otherError != nil || !bytes.Equal(block[:length], otherBlock[:length]) {
+			return false
+		}
+	}
+	return true
+}
