@@ -163,13 +163,13 @@ func (m *mounter) createPath(path string, isDirectory bool) error {
 		return err
 	}
 	info, err := os.Lstat(path)
-	isReplaceable := !isWithinAny(parent, m.writableTargets)
+	isReplaceable := func() bool { return !isWithinAny(parent, m.writableTargets) } // There may be hundreds.
 	switch {
-	case err == nil && info.Mode().Type() == fs.ModeSymlink && isReplaceable:
+	case err == nil && info.Mode().Type() == fs.ModeSymlink && isReplaceable():
 		return m.replaceSymlink(path, isDirectory)
 	case err == nil && (info.IsDir() != isDirectory || info.Mode().Type() == fs.ModeSymlink):
 		return fmt.Errorf("%s exists with mode %s, which is the wrong file type", path, info.Mode())
-	case errors.Is(err, fs.ErrPermission) && isReplaceable:
+	case errors.Is(err, fs.ErrPermission) && isReplaceable():
 		if err := m.coverDirectory(parent); err != nil {
 			return err
 		}
