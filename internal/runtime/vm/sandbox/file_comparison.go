@@ -15,9 +15,14 @@ func openForComparison(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 }
 
-// hasContentsOf reports whether file, which may be nil, is a regular file with the contents of the one at path.
-func hasContentsOf(file *os.File, path string) bool {
-	other, err := openForComparison(path)
+// haveSameContents reports whether path is a regular file with the contents of otherPath.
+func haveSameContents(path, otherPath string) bool {
+	file, err := openForComparison(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	other, err := openForComparison(otherPath)
 	if err != nil {
 		return false
 	}

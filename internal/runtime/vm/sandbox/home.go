@@ -178,22 +178,13 @@ func (v *view) createHomeOverlay(m *mounter, opened *sources) (overlay tree, err
 }
 
 // isUnchangedCopy reports whether the guest has only opened the file at that path below the home directory for writing.
+// It compares the contents, because a store to a shared mapping need not change a file's time.
 func (v *view) isUnchangedCopy(relative string) bool {
 	var host, private unix.Stat_t
 	return v.homeLayer != nil && unix.Fstatat(int(v.hostHome.Fd()), relative, &host, unix.AT_SYMLINK_NOFOLLOW) == nil &&
 		unix.Fstatat(int(v.homeLayer.Fd()), relative, &private, unix.AT_SYMLINK_NOFOLLOW) == nil &&
 		host.Size == private.Size && host.Mtim == private.Mtim && host.Mode == private.Mode &&
 		haveSameContents(formatDescriptorPath(int(v.hostHome.Fd()))+"/"+relative, formatDescriptorPath(int(v.homeLayer.Fd()))+"/"+relative)
-}
-
-// haveSameContents is needed because a store to a shared mapping need not change a file's time.
-func haveSameContents(firstPath, secondPath string) bool {
-	first, err := openForComparison(firstPath)
-	if err != nil {
-		return false
-	}
-	defer first.Close()
-	return hasContentsOf(first, secondPath)
 }
 
 // createOverlay joins the layers. The overlay keeps the credentials of the calling thread, and copies files with them.

@@ -21,6 +21,9 @@ import (
 // spareDirectory has a second mount of each writable file. The guest may not enter it.
 const spareDirectory = generatedDirectory + "/spare"
 
+// maxComparisonCount bounds the comparisons of a file that the host keeps replacing.
+const maxComparisonCount = 3
+
 // FindLostMount returns the path of a writable mount at which the guest may have found other contents than its own, or "".
 func (s *Sandbox) FindLostMount() string {
 	if !s.view.config.hasSubpaths() {
@@ -107,23 +110,31 @@ func (v *view) listStableWritablePaths() (paths []string) {
 
 // restoreFileMounts mounts each lost file again, if the host has one at its path, and sets replacedFile.
 func (v *view) restoreFileMounts(isMountPoint map[string]bool) {
-	hostFiles := map[string]*os.File{}
 	for target, spare := range v.spareMounts {
 		if isMountPoint[target] {
 			continue
 		}
-		hostFiles[target] = nil
+		// The comparison is first, because the guest may change its file as soon as that is mounted.
+		if v.replacedFile == "" && !isWithinAny(filepath.Dir(target), v.config.listWritableTargets()) && !hasGuestContents(target, spare) {
+			v.replacedFile = target
+		}
 		if descriptor, _, err := openWithoutSymlinks(unix.AT_FDCWD, target, 0); err == nil {
 			unix.Close(descriptor)
-			hostFiles[target], _ = openForComparison(target) // A nil file differs from any other.
 			coverPath(spare, target, writableAttributes)
 		}
 	}
-	// The comparisons are last, because they read whole files.
-	for target, hostFile := range hostFiles {
-		if v.replacedFile == "" && !isWithinAny(filepath.Dir(target), v.config.listWritableTargets()) && !hasContentsOf(hostFile, v.spareMounts[target]) {
-			v.replacedFile = target
+}
+
+// hasGuestContents compares the host's file at target with spare, and again if the host has replaced it meanwhile.
+func hasGuestContents(target, spare string) bool {
+	for range maxComparisonCount {
+		before, err := os.Lstat(target)
+		if err != nil || !haveSameContents(target, spare) {
+			return false
 		}
-		hostFile.Close()
+		if after, err := os.Lstat(target); err == nil && os.SameFile(before, after) {
+			return true
+		}
 	}
+	return false
 }
