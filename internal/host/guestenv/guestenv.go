@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/base/nodepaths"
 	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
 )
@@ -25,7 +25,7 @@ const (
 // BuildSandboxConfig returns the part of a sandbox's configuration that every job has: its owner,
 // its view of the host, and the host directory source mounted writable as its working directory.
 func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (sandbox.Config, error) {
-	hiddenPaths = slices.Concat(hiddenPaths, nodepaths.List())
+	hiddenPaths = slices.Concat(hiddenPaths, listNodePaths(time.Now()))
 	config := sandbox.Config{
 		UID: job.Owner.GetUid(), GID: job.Owner.GetGid(),
 		WorkingDirectory: job.Spec.WorkingDirectory,
@@ -38,7 +38,7 @@ func BuildSandboxConfig(job *gangpb.Job, source string, hiddenPaths []string) (s
 		TemporaryBytes:    job.Spec.MemoryBytesPerRank,
 		Mounts:            listRootMounts(job.Spec, source),
 	}
-	config.ListHiddenPaths = listNodePaths
+	config.ListHiddenPaths = func() []string { return listNodePaths(time.Now().Add(-nodePathsLifetime)) }
 	config.SecretPaths = slices.Concat(job.Spec.SecretPaths, listHomeSecrets(config.HomeDirectory, config.UserEntry))
 	for _, entry := range job.Spec.PathEntries {
 		config.PathEntries = append(config.PathEntries, sandbox.PathEntry{Path: entry.GetPath(), SymlinkTarget: entry.GetSymlinkTarget()})

@@ -20,11 +20,13 @@ var nodePaths struct {
 }
 
 // listNodePaths returns the keys and data of the nodes on this machine, which may start after a job.
-func listNodePaths() []string {
+// The result includes every node that had registered at minTime.
+func listNodePaths(minTime time.Time) []string {
 	nodePaths.Lock()
 	defer nodePaths.Unlock()
-	if time.Since(nodePaths.listTime) > nodePathsLifetime {
-		nodePaths.paths, nodePaths.listTime = nodepaths.List(), time.Now()
+	if !nodePaths.listTime.After(minTime) {
+		nodePaths.listTime = time.Now()
+		nodePaths.paths = nodepaths.List()
 	}
 	return nodePaths.paths
 }
