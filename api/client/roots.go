@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ const maxPathEntryCount = 512
 
 // addRoots returns a copy of spec with all roots of the job, and adds them to packOptions.
 func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options SubmitOptions, packOptions *transfer.PackOptions) (*gangpb.JobSpec, error) {
-	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
+	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), UsedPaths: spec.GetUsedPaths(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
 	for _, entry := range spec.GetEnvironment() {
 		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
 			request.PrivateDirectories = append(request.PrivateDirectories, home)
@@ -33,13 +34,20 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 		if err != nil {
 			return nil, err
 		}
-		request.InheritedPaths = response.GetDependencyRoots()
+		request.InheritedPaths, request.DependencyOutputs = response.GetDependencyRoots(), response.GetDependencyOutputDirectories()
 	}
 	layout, err := transfer.FindRoots(ctx, options.InputDirectory, request, *packOptions)
 	if err != nil {
 		return nil, err
 	}
-	spec, packOptions.Roots, packOptions.IncludedPaths = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths
+	if paths := layout.ReadOnlyPaths; len(paths) > 0 && options.OnWarning != nil {
+		others := ""
+		if len(paths) > 1 {
+			others = fmt.Sprintf(" (1 of %d link targets)", len(paths))
+		}
+		options.OnWarning(fmt.Sprintf("the link target %s%s is in a --mount, so the job reads it from its host and cannot write it; --write uploads a writable copy", paths[0], others))
+	}
+	spec, packOptions.Roots, packOptions.IncludedPaths, packOptions.OutputOnly = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths, layout.OutputOnly
 	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
 		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path]})

@@ -46,6 +46,8 @@ type SubmitOptions struct {
 	IsUnattended bool
 	// OnProgress receives the number of input bytes read so far.
 	OnProgress func(byteCount int64)
+	// OnWarning receives a message about links whose writable targets are read-only for the job.
+	OnWarning func(message string)
 	// DryRun validates the job and tests admission without recording it.
 	DryRun bool
 }

@@ -282,8 +282,10 @@ type CreateJobResponse struct {
 	UploadHosts []string `protobuf:"bytes,2,rep,name=upload_hosts,json=uploadHosts" json:"upload_hosts,omitempty"`
 	// For a dry run: the paths of the roots of the dependencies whose output has not been fetched.
 	DependencyRoots []string `protobuf:"bytes,20,rep,name=dependency_roots,json=dependencyRoots" json:"dependency_roots,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a dry run: the output directories of those dependencies.
+	DependencyOutputDirectories []string `protobuf:"bytes,21,rep,name=dependency_output_directories,json=dependencyOutputDirectories" json:"dependency_output_directories,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *CreateJobResponse) Reset() {
@@ -333,6 +335,13 @@ func (x *CreateJobResponse) GetUploadHosts() []string {
 func (x *CreateJobResponse) GetDependencyRoots() []string {
 	if x != nil {
 		return x.DependencyRoots
+	}
+	return nil
+}
+
+func (x *CreateJobResponse) GetDependencyOutputDirectories() []string {
+	if x != nil {
+		return x.DependencyOutputDirectories
 	}
 	return nil
 }
@@ -1002,11 +1011,12 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x122\n" +
 	"\vjoint_specs\x18\xd8\x04 \x03(\v2\x10.gang.v1.JobSpecR\n" +
-	"jointSpecs\"\x81\x01\n" +
+	"jointSpecs\"\xc5\x01\n" +
 	"\x11CreateJobResponse\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12!\n" +
 	"\fupload_hosts\x18\x02 \x03(\tR\vuploadHosts\x12)\n" +
-	"\x10dependency_roots\x18\x14 \x03(\tR\x0fdependencyRoots\"]\n" +
+	"\x10dependency_roots\x18\x14 \x03(\tR\x0fdependencyRoots\x12B\n" +
+	"\x1ddependency_output_directories\x18\x15 \x03(\tR\x1bdependencyOutputDirectories\"]\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12=\n" +

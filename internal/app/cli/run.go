@@ -22,6 +22,8 @@ type launchOptions struct {
 	detach, dryRun, label, isSavedOnly bool
 	// outputOnly is config.Job.OutputOnly.
 	outputOnly []string
+	// onWarning is client.SubmitOptions.OnWarning.
+	onWarning func(message string)
 	// completeInput is the standard input if it is uploaded with the job, and otherwise nil.
 	completeInput *io.SectionReader
 }
@@ -159,6 +161,7 @@ func (a *application) newBatchCommand() *cobra.Command {
 }
 
 func (a *application) launchJob(ctx context.Context, cluster *client.Client, spec *gangpb.JobSpec, options launchOptions) error {
+	options.onWarning = func(message string) { a.printMessage("warning: %s", message) }
 	if !options.detach && !options.dryRun {
 		spec.LogFiles = listLogFiles(spec.GetWorkingDirectory(), a.stdout, a.stderr)
 	}
@@ -179,6 +182,7 @@ func (a *application) submitJob(ctx context.Context, cluster *client.Client, spe
 	defer progress.stop()
 	return cluster.SubmitJob(ctx, spec, client.SubmitOptions{
 		OnProgress: progress.setByteCount, DryRun: options.dryRun, Stdin: options.completeInput, OutputOnly: options.outputOnly, IsUnattended: options.detach,
+		OnWarning: options.onWarning,
 	})
 }
 

@@ -86,11 +86,17 @@ func (a *application) validateJobFile(ctx context.Context, cluster *client.Clien
 	if err != nil {
 		return nil, err
 	}
-	jobCounts := map[string]int{}
+	jobCounts, isPrinted := map[string]int{}, map[string]bool{}
+	printWarningOnce := func(message string) {
+		if !isPrinted[message] {
+			isPrinted[message] = true
+			a.printMessage("warning: %s", message)
+		}
+	}
 	for index, job := range jobs {
 		spec, err := omitDependenciesInFile(jobs, index)
 		if err == nil {
-			_, err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, OutputOnly: job.settings.OutputOnly})
+			_, err = cluster.SubmitJob(ctx, spec, client.SubmitOptions{DryRun: true, OutputOnly: job.settings.OutputOnly, OnWarning: printWarningOnce})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: line %d: %w", path, job.settings.Line, err)

@@ -27,18 +27,21 @@ func validateRoots(spec *gangpb.JobSpec) error {
 	return nil
 }
 
-// listDependencyRoots returns the value of CreateJobResponse.DependencyRoots. A fetched output is at its true
+// listDependencyPaths returns DependencyRoots and DependencyOutputDirectories of a CreateJobResponse. A fetched output is at its true
 // paths already, so the roots of a chain that is extended every day do not accumulate.
-func (c *Core) listDependencyRoots(spec *gangpb.JobSpec) []string {
-	isRoot := map[string]bool{}
+func (c *Core) listDependencyPaths(spec *gangpb.JobSpec) (roots, outputDirectories []string) {
+	isRoot, isOutputDirectory := map[string]bool{}, map[string]bool{}
 	for _, dependency := range spec.GetAfter() {
 		if earlier := c.jobsByID[dependency.GetJob()]; earlier.GetState() != stateSucceeded || earlier.GetHasUnfetchedOutput() {
 			for _, root := range earlier.GetSpec().GetRoots() {
 				isRoot[root.GetPath()] = true
 			}
+			if directory := getRealOutputDirectory(earlier.GetSpec()); directory != "" {
+				isOutputDirectory[directory] = true
+			}
 		}
 	}
-	return slices.Sorted(maps.Keys(isRoot))
+	return slices.Sorted(maps.Keys(isRoot)), slices.Sorted(maps.Keys(isOutputDirectory))
 }
 
 // getRealOutputDirectory returns the output directory without symbolic links, if the submitter has recorded that.

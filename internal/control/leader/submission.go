@@ -74,7 +74,9 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 		return nil, err
 	}
 	if request.GetDryRun() {
-		return &gangpb.CreateJobResponse{Job: record.GetJob(), DependencyRoots: c.listDependencyRoots(spec)}, c.checkJointAdmission(request.GetJointSpecs())
+		response := &gangpb.CreateJobResponse{Job: record.GetJob()}
+		response.DependencyRoots, response.DependencyOutputDirectories = c.listDependencyPaths(spec)
+		return response, c.checkJointAdmission(request.GetJointSpecs())
 	}
 	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)

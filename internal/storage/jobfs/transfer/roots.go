@@ -39,8 +39,12 @@ type RootRequest struct {
 	WrittenPaths []string
 	// InheritedPaths are roots of the jobs that this one runs after. Those that this machine lacks are left out.
 	InheritedPaths []string
+	// DependencyOutputs are the output directories of those jobs, whose changes the job sees only in a root.
+	DependencyOutputs []string
 	// MountedPaths have no symbolic links. The job reads their current contents from its host, except in a root.
 	MountedPaths []string
+	// UsedPaths have no symbolic links. The job's command names them, so an output-only directory must not hide them.
+	UsedPaths []string
 	// PrivateDirectories are those of which each VM has its own. No root may contain one.
 	PrivateDirectories []string
 }
@@ -49,8 +53,12 @@ type RootRequest struct {
 type Layout struct {
 	// Roots is sorted. None lies in another or in the input directory, but one may contain the input directory.
 	Roots []Root
-	// IncludedPaths has what is linked, written or mounted in the directories of PackOptions.OutputOnly.
+	// OutputOnly is PackOptions.OutputOnly without the directories that are uploaded because a mount contains them.
+	OutputOnly []string
+	// IncludedPaths has what is linked, written, mounted or used in those directories.
 	IncludedPaths []string
+	// ReadOnlyPaths has the link targets, sorted, that the submitter may write, and that are no roots because of a mount.
+	ReadOnlyPaths []string
 	// FileSystems numbers the mounts that hold the roots, by root. That of the input directory is 0.
 	FileSystems map[string]uint32
 	// PathEntries has the links outside the roots by way of which a root is reached, with their targets, and
@@ -68,8 +76,13 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 	}
 	f := &rootFinder{
 		input: input, mountedPaths: request.MountedPaths, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
-		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{},
+		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{}, isReadOnly: map[string]bool{},
+		outputPaths: input.outputOnlyPaths,
 	}
+	for _, name := range request.DependencyOutputs {
+		f.dependencyOutputs = append(f.dependencyOutputs, pathname.ResolveOutside(name, "/proc"))
+	}
+	input.outputOnlyPaths = slices.DeleteFunc(slices.Clone(f.outputPaths), f.hidesMountedFiles)
 	for _, name := range request.WrittenPaths {
 		if err := f.addWrittenPath(name); err != nil {
 			return Layout{}, fmt.Errorf("make %s writable: %w", name, err)
@@ -87,7 +100,7 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 		if err := f.followLinks(); err != nil {
 			return Layout{}, err
 		}
-		for _, name := range f.mountedPaths {
+		for _, name := range slices.Concat(f.mountedPaths, request.UsedPaths) {
 			if f.isCovered(name) {
 				f.includePath(name)
 			}
@@ -119,6 +132,10 @@ type rootFinder struct {
 	pendingLinks       []string
 	// isRejected has the directories that addOptionalDirectory could not add.
 	isRejected map[string]bool
+	// isReadOnly has the candidates for Layout.ReadOnlyPaths.
+	isReadOnly map[string]bool
+	// outputPaths is PackOptions.OutputOnly, and dependencyOutputs is that of the request. Both are resolved.
+	outputPaths, dependencyOutputs []string
 }
 
 func (f *rootFinder) isCovered(truePath string) bool {
@@ -169,10 +186,6 @@ func (f *rootFinder) includePath(truePath string) {
 	}
 }
 
-func (f *rootFinder) isMounted(truePath string) bool {
-	return slices.ContainsFunc(f.mountedPaths, func(mount string) bool { return pathname.IsWithin(truePath, mount) })
-}
-
 func (f *rootFinder) addWrittenPath(name string) error {
 	info, err := os.Stat(name)
 	switch target := f.resolveTarget(name); {
@@ -204,14 +217,12 @@ func (f *rootFinder) followLinks() error {
 		}
 		switch info, err := os.Lstat(target); {
 		case errors.Is(err, fs.ErrNotExist):
-			// In a mount, the link may wait for a file that arrives later.
-			isAboveMount := slices.ContainsFunc(f.mountedPaths, func(mount string) bool { return pathname.IsWithin(mount, path.Dir(target)) })
-			if unix.Access(path.Dir(target), unix.W_OK|unix.X_OK) == nil && !f.isMounted(target) && !isAboveMount {
+			if unix.Access(path.Dir(target), unix.W_OK|unix.X_OK) == nil {
 				directories = append(directories, path.Dir(target))
 			}
 		case f.isMounted(target) && unix.Access(target, unix.W_OK) != nil:
 		case err == nil && (info.IsDir() || info.Mode().IsRegular()):
-			if err := f.addRoot(Root{Path: target, IsFile: !info.IsDir()}); err != nil {
+			if err := f.addLinkTarget(Root{Path: target, IsFile: !info.IsDir()}); err != nil {
 				return fmt.Errorf("follow the symbolic link %s to %s: %w", link, target, err)
 			}
 		}
@@ -219,8 +230,11 @@ func (f *rootFinder) followLinks() error {
 	return nil
 }
 
-// addOptionalDirectory leaves a directory that does not fit read-only.
+// addOptionalDirectory leaves a directory read-only if it does not fit, or would hide the files that arrive in a mount.
 func (f *rootFinder) addOptionalDirectory(directory string) {
+	if f.isMounted(directory) || len(listPathsWithin(f.mountedPaths, directory)) > 0 {
+		return
+	}
 	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}) != nil {
 		f.isRejected[directory] = true
 	}
@@ -284,6 +298,7 @@ func (f *rootFinder) mergeFileRoots() bool {
 
 func (f *rootFinder) buildLayout() Layout {
 	layout := Layout{IncludedPaths: slices.Sorted(maps.Keys(f.input.included.isIncluded)), PathEntries: f.pathEntries, FileSystems: map[string]uint32{}}
+	layout.OutputOnly, layout.ReadOnlyPaths = f.input.outputOnlyPaths, slices.DeleteFunc(slices.Sorted(maps.Keys(f.isReadOnly)), f.isCovered)
 	mounts := []mountIdentity{identifyMount(f.input.root)}
 	names := slices.Sorted(maps.Keys(f.roots))
 	for _, name := range names {
