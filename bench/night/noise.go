@@ -16,6 +16,9 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
+// workersPerCPU leaves a rank a third of its CPU. With half, a memory-bound model would hardly slow down.
+const workersPerCPU = 2
+
 // schedule is what node 0 announces once all jobs have taken their first step.
 type schedule struct {
 	Origin time.Time
@@ -76,7 +79,7 @@ func (n *node) startNoise(ctx context.Context, m mode, s schedule, runLoad loadR
 			}
 			rankCPUs := n.listRankCPUs()
 			load.CPU, load.OtherCPUs = n.selectNoiseCPUs(rankCPUs, index)
-			load.WorkerCount = len(n.cpus) // Fewer workers would crowd onto the CPUs without a rank, and harm none.
+			load.WorkerCount = workersPerCPU * len(n.cpus)
 			outcome, err := runLoad(ctx, e, load)
 			started.mu.Lock()
 			defer started.mu.Unlock()

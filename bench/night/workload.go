@@ -21,9 +21,9 @@ type workload struct {
 }
 
 var workloads = map[string]workload{
-	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.25, heavyCoverage: 0.8},
-	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.3, heavyCoverage: 0.9},
-	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.15, heavyCoverage: 0.5},
+	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.22, heavyCoverage: 0.62},
+	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.26, heavyCoverage: 0.72},
+	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.15, heavyCoverage: 0.42},
 }
 
 func (o options) listModelArguments(stepCount int) []string {

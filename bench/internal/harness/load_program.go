@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
 // The values of Load.Kind that run a real program, at normal priority.
@@ -25,7 +25,10 @@ const (
 
 const (
 	programInputBytes = 16 << 20
-	groupingQuery     = `WITH RECURSIVE events(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM events WHERE id < 1000000)
+	// pinScript spreads the workers at once, so that their effect does not depend on the kernel's load
+	// balancer. taskset can fail, because the commodity zone can lose the CPU meanwhile.
+	pinScript     = `taskset --pid --cpu-list "$0" $$; exec "$@"`
+	groupingQuery = `WITH RECURSIVE events(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM events WHERE id < 1000000)
 		SELECT id * 2654435761 % 100003 AS account, count(*), sum(id) FROM events GROUP BY account ORDER BY 3 LIMIT 10`
 )
 
@@ -54,7 +57,7 @@ func (l Load) runProgram(ctx context.Context) (result LoadResult, err error) {
 	cpuTimes := make([]time.Duration, l.WorkerCount)
 	for index := range cpuTimes {
 		workers.Go(func() (err error) {
-			cpuTimes[index], err = l.runWorker(ctx, input)
+			cpuTimes[index], err = l.runWorker(ctx, index, input)
 			return err
 		})
 	}
@@ -67,14 +70,17 @@ func (l Load) runProgram(ctx context.Context) (result LoadResult, err error) {
 }
 
 // runWorker returns the CPU time of its processes, including the one that the end of ctx kills.
-func (l Load) runWorker(ctx context.Context, input []byte) (cpuTime time.Duration, err error) {
-	words := programCommands[l.Kind]
-	if len(l.AllowedCPUs) > 0 {
-		words = slices.Concat([]string{"taskset", "--cpu-list", config.CPUList(l.AllowedCPUs).String()}, words)
-	}
+func (l Load) runWorker(ctx context.Context, workerIndex int, input []byte) (cpuTime time.Duration, err error) {
 	for ctx.Err() == nil {
+		cpus := l.AllowedCPUs
+		if len(cpus) == 0 {
+			if cpus, err = machine.ListCPUs(); err != nil {
+				return 0, err
+			}
+		}
+		arguments := slices.Concat([]string{"-c", pinScript, strconv.Itoa(cpus[workerIndex%len(cpus)])}, programCommands[l.Kind])
 		var stderr bytes.Buffer
-		command := exec.CommandContext(ctx, words[0], words[1:]...)
+		command := exec.CommandContext(ctx, "sh", arguments...)
 		command.Stdin, command.Stderr = bytes.NewReader(input), &stderr
 		if err := command.Run(); err != nil && ctx.Err() == nil {
 			return 0, fmt.Errorf("generate %s load: %w: %s", l.Kind, err, GetTail(stderr.Bytes()))

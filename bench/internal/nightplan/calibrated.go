@@ -18,8 +18,8 @@ const (
 	blockHotEpisodeCount = 4
 	// durationSigma is the standard deviation of the logarithm of a duration.
 	durationSigma = 0.7
-	// realTimeSlowdown takes two thirds of a CPU. With half, no coverage would halve the speed of a memory-bound model.
-	realTimeSlowdown = 2
+	// realTimeSlowdown takes 80% of a CPU. With 67%, no coverage would halve the speed of a memory-bound model.
+	realTimeSlowdown = 4
 )
 
 // Only a move cures harness.KindAllCPUs, which is a third of all episodes.
