@@ -18,7 +18,7 @@ Each entry of the host's `/` is cloned recursively and made read-only, onto a tm
 - **Sockets.** Version 9 of Landlock refuses them exactly. Older kernels keep the covers over the sockets that exist at the start, and hide `/run`, which was not visible before either.
 - **Mount points are the host's now.** With a scaffold as the parent, `../wind` stayed old. With the live parent, the kernel detaches the job's mount when the host removes the directory, and moves it
   on a rename. Nothing prevents that, and a detached mount cannot be attached again, so each freeze and the exit check the mount table and restart the job; a batch job fails by name. My first version did the same for
-  roots that are files. A `latest.nc` that is replaced more often than the checkpoint interval would then never let the job advance, so files are mounted again from a spare mount.
+  roots that are files. A `latest.nc` that is replaced more often than the checkpoint interval would then never let the job advance, so files are mounted again from a spare mount. That alone was a silent wrong answer: see [below](#a-linked-file-that-the-host-replaces).
 - **Temporary directories** show the entries that hold a root or a path that the command line or environment names. Showing only those with roots would have broken `gang run /tmp/build/model`.
   At first every variable counted. That made an existing `SCRATCH=/tmp/ada` read-only, so now only search paths do.
 
@@ -59,6 +59,34 @@ Starting a sandbox takes 42 ms of CPU time instead of 26 with a large home direc
 
 On an idle machine with 32 cores, 128 ranks of `true` on two hosts take 1.55 to 1.56 s, against 0.87 to 0.93 s just before this design. Other changes lie between those commits. A first profile showed `filepath.Rel` and the
 resolution of hidden paths, which are now cheap, and the rest is flat. My guess, not tested, is the kernel's global mount lock: each VM keeps a copy of the other VMs' hidden FUSE mounts, which a user namespace may not detach.
+
+A later profile of the agents and their children supports that guess only in part. On four loaded CPUs, a VM's processes take 49 to 56 ms of CPU time with 16 VMs on a host, and 50 to 62 ms with 64, so
+the quadratic term is small there. What grows with the mount count is about 9% of the samples: reading `mountinfo` 3.9%, `open_tree` 3.5% and copying the namespace 1.2%. The mount watcher's wake-ups are not visible.
+Listing the machine's nodes for each VM was 3.6%, so concurrent starts now share a listing. The gain is within the noise: 2.02, 2.53 and 2.67 s of the agents' CPU time for 128 ranks before, and 1.98, 2.17 and 2.34 s after.
+Four CPUs cannot show contention for the mount lock, and I have no profile from an idle machine with 32, so the 0.7 s remain unexplained. The next experiment is a launcher that detaches the
+other VMs' mounts in a namespace of its own before it creates the user namespace.
+
+## A linked file that the host replaces
+
+Until the file was mounted again, the job read the host's version or got `EROFS`, and succeeded. A chain needs no outside action for that, because a predecessor's output replaces the file.
+Only the last option was built; the others are reasoned.
+
+| Option | Result |
+|---|---|
+| A tmpfs as the parent, with a mount for each entry | The host cannot detach the root. But each sibling costs a mount in each VM, and a new or replaced one is late and briefly an empty mount point |
+| A read-only overlay as the parent, with the root's name in its top layer | No mount for each sibling, but those are 20 ms late, stay old while they are open, and get another device number |
+| jobfs serves the parent, with the host's directory as a live base | Right, and would also survive the removal of the parent. It needs a union in jobfs |
+| Write the output in place | Covers only gang's own replacements, is not atomic, and cannot fence a paused host |
+| Start a successor after the output is written | `gang wait` may write it at any later time |
+| Every replacement loses the mount | Each batch chain that changes a linked file would fail |
+| A replacement loses the mount only if the job has changed the file | The job still reads a foreign version of an unchanged file |
+| **A replacement loses the mount unless it has the job's contents** | Chosen. A lost mount restarts the job or fails a batch job by name. Otherwise every read in between was right |
+
+The price is a restart, or a failed batch job, whenever the host puts other contents there, even if the job never looked. A job whose linked file is replaced more often than it checkpoints does not advance.
+Until the init has compared the two, an open for writing gets `EROFS`. A file that the host renames away gives no event, so its name can be missing for a second.
+
+My first version mounted first and compared afterwards, to shorten that interval. The job then appended before the comparison, and a correct chain failed in 5 of 20 runs.
+The spare mount used to be cloned from the target, which the host could replace just before, and the job would then have kept the host's file. The target is now cloned from the spare.
 
 ## Hosts that lack a directory
 

@@ -96,7 +96,8 @@ Against the third release, alternately, on four CPUs of a machine with a load ab
 | `gang run -n 2 cat` with 500 links to files | 298, 299, 327 ms | 1,448, 1,360, 1,445 ms |
 
 A job without a second root has no notification and no further mount. I took the last row for the eight lookups of each root's path. Keeping the parent open leaves one, and
-gained nothing that this load let me see: 1,188 to 1,710 ms before that change. Under `strace`, the one remaining lookup takes 3.9 ms for each root; why is not yet known. A move's preparation takes as much longer, and its blackout does not.
+gained nothing that this load let me see: 1,188 to 1,710 ms before that change. Under `strace`, the one remaining lookup takes 3.9 ms for each root; a profile then showed a larger, quadratic cost. Each component of each mount point was compared with all writable mounts, which only a mount point that must be replaced needs.
+Without that, the CPU time of the two VMs fell from 570, 590 and 620 ms to 290, 350 and 360 ms, and the command from 730, 742 and 747 ms to 507, 580 and 600 ms. A move's preparation takes as much longer, and its blackout does not.
 
 ## Tests
 
