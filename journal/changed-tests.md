@@ -54,3 +54,13 @@ An independent review (model-labelled) compared each changed or deleted test wit
 
 36 converted reproducers whose timing or workload had changed ran once against 2bbe24b, and 34 failed. `campaign/migrate-repeated-after-failover` passed because the
 command returned an error, which it allows, and showed its bug in two further runs. `operator/reconnection-counts-suspended-time` passed, because its bug is newer than 2bbe24b.
+
+A second pass (model-labelled) read the changes up to e39e97d.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `directory/replaced-linked-file-is-inconsistent`, `TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents` | The job must restart once, after one replacement instead of 100 | As strict on the result. **Looser on time**: the fix turns a wrong answer into a restart, and the tests now require that restart |
+| Five `operator/restore-*` scripts | Wait for the record copies, and then as long as before | As strict for the bugs that they show. `operator/restore-loses-uncopied-command` has the window that they now avoid |
+| The resets of `vnet` and `runtime/reset-after-close` | Drains are paused, or window updates dropped | As strict. Otherwise the bytes arrive, and nothing is left to lose |
+| `repetitionTimeout` of `test/fault`, `guards/chain-input-exhausts-agent-memory` | Longer timeouts | As strict. They bound the set-up and the attempts, and no promise |
+| `clients/migration-counts-freed-memory`, `programs/removed-build-directory-restarts-job` | A destination without a copy; a checkpoint instead of a timeout | As strict |
