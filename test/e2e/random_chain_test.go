@@ -13,7 +13,9 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sys/unix"
 
+	"github.com/gang-cluster/gang/api/gangpb"
 	tc "github.com/gang-cluster/gang/internal/testsupport/testcluster"
 )
 
@@ -135,13 +137,21 @@ func checkRandomChain(t *testing.T, random *rand.Rand, isWrittenByClient bool) {
 	f.check(os.WriteFile(filepath.Join(parent, "chain.yaml"), tc.Must(json.Marshal(specs))(t), 0o644))
 	f.runIn(parent, "submit", "chain.yaml")
 	if isWrittenByClient {
-		// Hosts do not write into a copy of the directory.
-		runLocalScript(t, parent, "mv run submitted && cp -a submitted run || exit\n")
+		// Hosts do not write into a directory that lacks the submission's token.
+		f.check(unix.Removexattr(directory, "user.gang.directory"))
+		for _, job := range jobs {
+			for index := 0; job.isEnsemble && index < 2; index++ {
+				f.check(unix.Removexattr(filepath.Join(directory, fmt.Sprint(job.name, "-", index)), "user.gang.directory"))
+			}
+		}
 	}
 	g.open(t, "start")
 	random.Shuffle(len(names), func(first, second int) { names[first], names[second] = names[second], names[first] })
 	f.run("wait", names[0])
 	f.run(append([]string{"wait"}, names...)...)
+	if written := f.listEvents("", gangpb.EventOutputWritten); isWrittenByClient && len(written) > 0 {
+		t.Errorf("hosts wrote %+v, expected the client to write every output", written)
+	}
 	for name, expected := range expectedLogs {
 		if actual := f.run("logs", name); actual != expected {
 			t.Errorf("the input of %s (-expected +actual):\n%s", name, diffLines(expected, actual))
