@@ -63,6 +63,7 @@ func (c *Client) SubmitJob(ctx context.Context, spec *gangpb.JobSpec, options Su
 	if err := checkInputIsPublic(options.InputDirectory, packOptions.Exclude); err != nil {
 		return nil, err
 	}
+	packOptions.IsOutputDirectory = isSameDirectory(options.InputDirectory, spec.GetOutputDirectory())
 	privatePaths := packOptions.Exclude
 	packOptions.Exclude = slices.Concat(privatePaths, listSecretPaths(spec, options.InputDirectory))
 	var err error
@@ -141,6 +142,12 @@ func listOutputOnlyPaths(spec *gangpb.JobSpec, options SubmitOptions) (paths []s
 		paths = append(paths, output)
 	}
 	return paths, nil
+}
+
+func isSameDirectory(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }
 
 // createJobWithGracePeriod outlasts ctx by cleanupTimeout. The job may exist although the call was

@@ -17,7 +17,7 @@ const (
 )
 
 // A job's user owns every inode. These bits of a mode, which no guest sees, keep what the submitter may not do
-// outside the working directory. Either also forbids changes of the inode's attributes.
+// to a file that the output would replace. Either also forbids changes of the inode's attributes.
 const (
 	// ModeUnwritable marks another user's file or directory, or one on a read-only mount.
 	ModeUnwritable = 1 << 16

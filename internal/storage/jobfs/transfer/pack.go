@@ -35,6 +35,8 @@ type PackOptions struct {
 	Roots []Root
 	// WorkingDirectory is the path at which the job sees the directory. The default is the directory's true path.
 	WorkingDirectory string
+	// IsOutputDirectory says that the job's changes replace the directory's files.
+	IsOutputDirectory bool
 	// Stdin, if set, is stored beside the directory, for ReadStdin.
 	Stdin *io.SectionReader
 	// SharedInputs are left out, and named by their positions in this list.

@@ -50,12 +50,13 @@ func (i includedPaths) addPath(truePath string) {
 
 // inputScanner lists an input directory and its roots. A source path is absolute and has no symbolic links.
 type inputScanner struct {
-	ctx             context.Context
-	root            string
-	excludedPaths   []string
-	outputOnlyPaths []string
-	included        includedPaths
-	relocation      Relocation
+	ctx               context.Context
+	root              string
+	excludedPaths     []string
+	outputOnlyPaths   []string
+	included          includedPaths
+	relocation        Relocation
+	isOutputDirectory bool
 
 	entries     []*jobfspb.Entry
 	sourcePaths map[*jobfspb.Entry]string
@@ -107,7 +108,7 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 		return nil, unix.ENOTDIR
 	}
 	s := (&inputScanner{
-		ctx: ctx, root: root, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
+		ctx: ctx, root: root, isOutputDirectory: options.IsOutputDirectory, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
 		included: newIncludedPaths(options.IncludedPaths), relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
 	}).newEmptyScanner()
 	if err := s.scanPath(".", root, info, false); err != nil {
@@ -124,7 +125,7 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 // newEmptyScanner returns a scanner with the settings of s.
 func (s *inputScanner) newEmptyScanner() *inputScanner {
 	return &inputScanner{
-		ctx: s.ctx, root: s.root, excludedPaths: s.excludedPaths, outputOnlyPaths: s.outputOnlyPaths, included: s.included, relocation: s.relocation,
+		ctx: s.ctx, root: s.root, isOutputDirectory: s.isOutputDirectory, excludedPaths: s.excludedPaths, outputOnlyPaths: s.outputOnlyPaths, included: s.included, relocation: s.relocation,
 		sourcePaths: map[*jobfspb.Entry]string{}, firstPaths: map[fileIdentity]string{}, hasHardLink: map[string]bool{}, isAncestor: map[string]bool{},
 	}
 }
@@ -184,6 +185,8 @@ func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, is
 		if entry.Mode |= s.findRestrictions(sourcePath, info); entry.Mode&dirformat.ModeUnreadable != 0 {
 			return s.addEntry(entry)
 		}
+	} else if s.isOutputDirectory && info.Mode().IsRegular() && int(status.Uid) != os.Geteuid() && canReplaceEntries(path.Dir(sourcePath)) {
+		entry.Mode |= s.findRestrictions(sourcePath, info) & dirformat.ModeUnwritable
 	}
 	switch info.Mode().Type() {
 	case fs.ModeDir:
@@ -214,6 +217,12 @@ func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, is
 		return nil
 	}
 	return s.addEntry(entry)
+}
+
+// canReplaceEntries reports whether a write-back would replace another user's file in directory, instead of diverting the output.
+func canReplaceEntries(directory string) bool {
+	info, err := os.Stat(directory)
+	return err == nil && unix.Access(directory, unix.W_OK) == nil && (info.Mode()&fs.ModeSticky == 0 || int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid())
 }
 
 // findRestrictions returns the bits of dirformat.ModeRestrictions for a regular file or a directory.
