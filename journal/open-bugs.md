@@ -4,16 +4,18 @@ The README's known issues give each trigger, effect and test. K numbers are thos
 
 ## Tried
 
-| Bug | Attempt |
+| Bugs | Cause, and what was tried |
 |---|---|
-| computed-link-keeps-old-target, link-through-replaced-link-is-stale, recreated-directory-overwrites-link-target | A link to a directory is uploaded as a directory. [Reading shell scripts](bug-relinked-directory-keeps-old-target.md) finds only links that are replaced by name. A wider rule made output directories read-only, and was narrowed |
-| file-beside-input-stays-old | [Mounting the file's directory](bug-mounted-file-stays-old-after-replacement.md) would hide the private `$HOME` or `/tmp` there |
-| Read-only links, and refused patterns | Regressions of the fixes of relinked-directory-keeps-old-target and pattern-matches-only-mounted-files. Those stay, because the old bugs silently gave wrong data |
+| Writes in `$HOME`; files that arrive in a root | Both need roots with a live base, which is designed but not built: [the host view](host-view.md), [mounts and roots](mounts-and-roots.md) |
+| A root that the host renames, replaces or removes | Its mount point is the host's own directory entry, so the mount moves or detaches. That is detected, and not prevented: [roots](roots.md) |
+| Background processes | Whether one will end is undecidable: [the options](background-processes.md) |
 | [static-blocked-vfork-fails-job](blocked-vfork.md), named pipes between VMs (K28) | Each was a hang, and now fails by name. A named pipe that is only held open in two VMs fails too, although it used to work |
 
 ## Not tried
 
 - Every other expected failure.
+- Without a test: a static reader that exits can cause a false conflict of mappings for one round trip. Overlapping `PMIx_Fence_nb` calls that two ranks start in opposite orders hang. Without root, `SO_PEERCRED` of an accepted
+  connection names process 0. A background process that waits without end for a lock holds the job. A new leader forgets an extended failure timeout ([isolated leader](isolated-leader.md)).
 - Without a test: K19 (urgent pointers), K25 (AMX), K26 (reported goodput), K27, K30, K35, K36 and K40 (stalls seen under load),
   K49 to K53, K55 and K58 (false failures, missed stragglers and holds at scale), K63 (missing events), K85.
 - Tests that failed once under load (K64 to K68), and the holes in the fault checker (K69 to K77). That checker still exempts a checkpoint request across a restart.
