@@ -93,6 +93,7 @@ test-race: ## Run the packages' tests under the race detector
 	go test -count 1 -race -short -timeout 8m $(RACE_PACKAGES)
 
 night: setup build examples ## Run the night benchmark on this machine, in about 6 minutes; takes NIGHT_FLAGS
+	@scripts/setup-packages sqlite3
 	CGO_ENABLED=0 go build -o bin/night ./bench/night
 	$(SUDO) bin/night $(NIGHT_FLAGS)
 

@@ -16,7 +16,7 @@ import (
 	"github.com/gang-cluster/gang/bench/internal/harness"
 )
 
-// workersPerCPU leaves a rank a third of its CPU. With half, a memory-bound model would hardly slow down.
+// workersPerCPU leaves a rank a third of its CPU.
 const workersPerCPU = 2
 
 // schedule is what node 0 announces once all jobs have taken their first step.

@@ -18,7 +18,7 @@ const (
 	blockHotEpisodeCount = 4
 	// durationSigma is the standard deviation of the logarithm of a duration.
 	durationSigma = 0.7
-	// realTimeSlowdown takes 80% of a CPU. With 67%, no coverage would halve the speed of a memory-bound model.
+	// realTimeSlowdown takes 80% of a CPU. With 67%, a coverage of 0.9 cost a memory-bound model only 23%.
 	realTimeSlowdown = 4
 )
 

@@ -1,0 +1,46 @@
+# Noise that is defined by what it does to plain MPI
+
+**State: the mechanism works, and the calibration is unfinished.** No run of `gang` in the shape `dense` has been recorded with it.
+
+## Problem
+
+The night's noise cost plain MPI 0 to 6% with 18 ranks of 768 MiB, and no rank moved in six runs. Such a benchmark cannot show whether the remedies work.
+The goal is two levels, which leave plain MPI a goodput of 0.75 to 0.85 and of 0.45 to 0.55.
+
+## Design
+
+- One parameter, the coverage, sets the level. Each workload has its own, because their sensitivities differ by a factor of three.
+- Kinds, hosts and durations are shuffled in blocks of six. A run has only tens of episodes, so independent draws would let the seed decide its goodput. They were not tried.
+- Durations scale with `--duration`, so that short runs could calibrate long ones. That assumption is unverified, and doubtful: see below.
+- The static cpusets are affinity masks. The programs never change theirs, so a cgroup would add nothing.
+- The workloads are settings of `shallow_water`. Their quiet steps take 60 ms (`mixed`), 125 ms (`memory`) and 20 ms (`latency`).
+
+## Runs
+
+Plain MPI in `dense`, on 32 idle AMD EPYC CPUs, with `--duration` of 10 to 14 s. Each cell is a coverage and its goodputs, one seed each. All output was equal.
+
+| Commit | Real-time share | Workers | `mixed` | `memory` | `latency` |
+|---|---|---|---|---|---|
+| bd3f141 | 50% | 4, not pinned | 0.25: 1.09, 0.85, 0.93, 0.96; 0.8: 0.92, 0.77, 0.82, 0.82 | 0.25: 0.92; 0.8: 0.86 | 0.25: 0.92; 0.8: 0.54 |
+| 4462704 | 67% | 8, not pinned | 0.25: 0.96, 0.88; 0.8: 0.80, 0.77 | 0.3: 0.91, 0.90; 0.9: 0.78, 0.77 | 0.15: 0.94, 0.94; 0.5: 0.68, 0.75 |
+| e39e97d | 80% | 16, pinned | 0.22: 1.14, 0.99; 0.62: 0.76, 0.71 | 0.26: 0.97, 0.90; 0.72: 0.81, 0.83 | 0.15: 0.89, 0.87; 0.42: 0.67, 0.57 |
+
+Values above 1 come from the reference: it lasted 2 to 5 s, and the first run on a fresh machine was up to 29% slower than later quiet steps.
+
+The present coverages extrapolate the last row linearly: 0.45 and 1 for `mixed`, 0.72 and 1 for `memory`, 0.24 and 0.58 for `latency`. Only the light one of `memory` was measured in its range.
+By that extrapolation, a coverage of 1 leaves `memory` about 0.75, far from heavy.
+
+## Wrong guesses
+
+- Half of a CPU does not halve a memory-bound job's speed. Probably the slowed ranks get the bandwidth that the waiting ones leave, because all hosts share one memory bus.
+- Unpinned programs hardly harmed a rank: 8 workers got under 2 CPUs in most runs. The suspect was the kernel's load balancer, so the workers are now pinned.
+  But 16 pinned workers also got only about 2.2 CPUs, where fair shares would give 6. So that was not the cause, or not the only one.
+- A model with fair shares predicted 0.5 for all three higher coverages of the last row. The median episode lasted 0.4 s there, which is three steps of `memory`, and includes the start of 16 processes.
+
+## Next steps
+
+1. Calibrate with `--duration` of at least 2 minutes, a reference of 20 s before and after, and `--noise-kinds` for each kind alone. Longer episodes may need lower coverages. Confirm on new seeds.
+2. Find out why the programs get so little CPU time.
+3. If `memory` still cannot reach 0.5, add load on the memory bus, and judge it on separate machines.
+4. Record b55ae3e and both baselines. `cpusets` and `gang` have only been checked to work, with 2 small ranks on a loaded machine.
+5. Add a real ocean model, paired confidence intervals, and analytics as a ratio to the unthrottled run.
