@@ -28,7 +28,9 @@ Plain MPI in `dense`, on 32 idle AMD EPYC CPUs, with `--duration` of 10 to 14 s.
 Values above 1 come from the reference: it lasted 2 to 5 s, and the first run on a fresh machine was up to 29% slower than later quiet steps.
 
 The present coverages extrapolate the last row linearly: 0.45 and 1 for `mixed`, 0.72 and 1 for `memory`, 0.24 and 0.58 for `latency`. Only the light one of `memory` was measured in its range.
-By that extrapolation, a coverage of 1 leaves `memory` about 0.75, far from heavy.
+
+At fa3cfd5, one run each with `--duration 32s`, a new seed and a coverage of 1 gave **0.56 for `mixed` and 0.62 for `memory`** (0.46 and 0.55 against their own few quiet steps).
+The extrapolation had predicted 0.75 for `memory`, so longer episodes seem to cost more, and the light coverages may be too high for long runs.
 
 ## Wrong guesses
 
