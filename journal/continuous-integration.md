@@ -36,7 +36,7 @@ Workarounds for three such patches, a heartbeat and three attempts had not ended
 | `test-qemu-delegated` | 57 s | 151 s |
 | `test-qemu-systemd` | | 470 s; 735 s at a load of 200 |
 
-The guests' waits are three times as long for this reason: at a load of 160, a job's first checkpoint took 113 s of the 120 s that were allowed.
+The guests' waits are three times as long for this reason: a job's start and first checkpoint take 130 s on an idle machine, and 120 s were allowed. That failed one run.
 A guest now takes one core instead of four, so all run at once. 60 of 60 boots passed under that load. That is too few to show a rate of 1%; the argument is the construction.
 An earlier series of 40 boots "failed" 38 times, because the firmware's escape codes preceded the result on its line when the command printed nothing.
 
