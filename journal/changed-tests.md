@@ -31,7 +31,7 @@ An independent review (model-labelled) compared each changed or deleted test wit
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestKnownIssuesNameEachExpectedFailure` | Deleted with `expected-failures.txt` | **Looser**: nothing compared the README with the open bugs. It must return with the README's new table |
+| `TestKnownIssuesNameEachExpectedFailure` | Deleted with `expected-failures.txt`, and restored in cffc9d1a | As strict again. It now reads the `expected-failure` files, and requires a script and a README entry for each |
 | `runtime/background-killed-during-hold` | None, but the product's limit rose from 10 s to 60 s | **Asserted nothing** with its pause of 15 s. Repaired: 70 s |
 | `checkpoints/crash-in-save-blocks-checkpoints` | An attempt that misses the pin is repeated | **Looser**: five misses passed without a crash. Repaired |
 | `TestRunningReaderReceivesLastBytesOfClosedLocalPeer` | Replaced by `TestClosedLocalSocketKeepsUnsentBytes` | Stricter, but **skipped before Linux 6.15**. Repaired: only the wait for probes is omitted there |
@@ -59,8 +59,18 @@ A second pass (model-labelled) read the changes up to e39e97d.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `directory/replaced-linked-file-is-inconsistent`, `TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents` | The job must restart once, after one replacement instead of 100 | As strict on the result. **Looser on time**: the fix turns a wrong answer into a restart, and the tests now require that restart |
+| `directory/replaced-linked-file-is-inconsistent`, `TestWritableFileIsMountedAgainAndIsLostUnlessTheHostHasItsContents` | The job must restart once, after one replacement instead of 100 | **Looser**: the tests now require a restart, and the script reads a result file instead of the job's log. See the third pass |
 | Five `operator/restore-*` scripts | Wait for the record copies, and then as long as before | As strict for the bugs that they show. `operator/restore-loses-uncopied-command` has the window that they now avoid |
 | The resets of `vnet` and `runtime/reset-after-close` | Drains are paused, or window updates dropped | As strict. Otherwise the bytes arrive, and nothing is left to lose |
 | `repetitionTimeout` of `test/fault`, `guards/chain-input-exhausts-agent-memory` | Longer timeouts | As strict. They bound the set-up and the attempts, and no promise |
 | `clients/migration-counts-freed-memory`, `programs/removed-build-directory-restarts-job` | A destination without a copy; a checkpoint instead of a timeout | As strict |
+
+A third pass (model-labelled) read be4c3559, and ran the strict version of one script again.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRandomChainsMatchALocalDirectory` | Removes the token attribute instead of replacing the run directory by a copy | As strict on logs and outputs, and it now asserts that no host wrote. `programs/renamed-run-directory-fails-batch-job` has the regression that the rename showed. **Looser in one case**: a copy with the same token and another inode number. Repaired by `TestCopyOfAMarkedDirectoryHasAnotherIdentity` |
+| `test/qemu` | Waits are three times as long | As strict on results: no assertion changed, and a hang still fails. A slowdown of up to three times goes unnoticed. The factor of 2.6 is from [one run of one guest](continuous-integration.md#emulated-machines) |
+
+The version of `directory/replaced-linked-file-is-inconsistent` before 5bc8f14 failed in 2 of 20 runs, four at once, so it cannot be an expected failure. **Its bug is open and has no test.**
+Both times the job restarted and succeeded, but its log said that it had read the host's version or got an error. The probable cause, not confirmed, is that the log keeps a line of the discarded incarnation.
