@@ -63,3 +63,9 @@ and another at the confirmation. Now only the coordinator and the holders get th
 I did not profile the remainder. The pause and duration of cuts did not change measurably.
 
 `gang run -n 2 true` on three local hosts of a busy machine, medians of 31 runs: 133, 136 and 158 ms before, and 114, 166 and 165 ms with the first version.
+
+## A job that was missing from the first report
+
+`operator/restore-forgets-newer-job` failed once in CI, and then in 2 of 60 runs on an idle machine; under contention it had passed 64 of 64. A host refreshed its list of
+jobs once a second. A job that was younger than that was missing from a new session's first report, so `gang restore --finish` did not wait for its record. A host now refreshes
+the list as soon as it has copied a record that the list lacks, and 60 of 60 runs passed.

@@ -91,7 +91,18 @@ func (q *retentionQueue) run(ctx context.Context) error {
 			}
 			return err == nil
 		})
+		// Restored managers ask only for the records of the jobs that a session's first report lists.
+		if q.hasUnlistedRecord() {
+			q.refreshInventory()
+		}
 	}
+}
+
+func (q *retentionQueue) hasUnlistedRecord() bool {
+	return slices.ContainsFunc(q.records.listJobs(), func(jobID string) bool {
+		_, isListed := slices.BinarySearch(q.getInventory().jobIDs, jobID)
+		return !isListed
+	})
 }
 
 func (q *retentionQueue) releaseStorage(entry *gangpb.Retention) (err error) {
