@@ -264,7 +264,10 @@ type JobSpec struct {
 	Roots []*Root `protobuf:"bytes,160,rep,name=roots" json:"roots,omitempty"`
 	// For standard output and error: the path in the job directory of the input file to which the client writes that stream, or "".
 	// Ranks see their output arrive there, as under mpirun.
-	LogFiles      []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
+	LogFiles []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
+	// The one program runs once, in the first VM. Its rank_count is the number of slots, on which its
+	// mpirun, mpiexec and srun start steps.
+	RunsOnce      bool `protobuf:"varint,760,opt,name=runs_once,json=runsOnce" json:"runs_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +538,13 @@ func (x *JobSpec) GetLogFiles() []string {
 		return x.LogFiles
 	}
 	return nil
+}
+
+func (x *JobSpec) GetRunsOnce() bool {
+	if x != nil {
+		return x.RunsOnce
+	}
+	return false
 }
 
 // Root is a directory or regular file that is part of a job's state, at its true path.
@@ -2502,7 +2512,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\v\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc3\v\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2543,7 +2553,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"namedPaths\x12\"\n" +
 	"\fsecret_paths\x18\x99\x01 \x03(\tR\vsecretPaths\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
-	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFilesJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"T\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12\x1c\n" +
+	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnceJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"T\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +

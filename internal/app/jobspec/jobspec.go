@@ -74,6 +74,7 @@ func (s Submitter) BuildMPISpec(job *config.Job) (*gangpb.JobSpec, error) {
 		CheckpointInterval: durationpb.New(time.Duration(job.CheckpointInterval)),
 		MitigationDisabled: job.Mitigation == config.MitigationOff,
 		NoQueue:            job.NoQueue,
+		RunsOnce:           job.RunsOnce,
 	}
 	if err := s.completeSpec(spec, job); err != nil {
 		return nil, err

@@ -50,6 +50,8 @@ type Job struct {
 	OutputDirectory string
 	Mitigation      string
 	NoQueue         bool
+	// RunsOnce makes the ranks slots for the steps that the program starts.
+	RunsOnce bool
 	// After has the names or IDs of the jobs and ensembles that must succeed first.
 	After []string
 	// WorkingDirectory applies to the programs that have none of their own. A relative one starts at InputDirectory.
@@ -104,6 +106,7 @@ func (j *Job) AddFlags(flags *pflag.FlagSet) {
 	flags.Var(&j.CheckpointInterval, "checkpoint-interval", "most work that a host failure may cost")
 	flags.Var(Choice{&j.Mitigation, []string{MitigationAuto, MitigationOff}}, "mitigation", "throttle noisy neighbors and migrate stragglers")
 	flags.Var(&j.WarningSignal, "signal", "send this signal to all ranks before the time limit, as in USR1@5m (default time: 60s)")
+	flags.BoolVar(&j.RunsOnce, "once", j.RunsOnce, "run the program once, as a job script whose mpirun, mpiexec and srun start ranks on the slots of -n")
 	flags.BoolVar(&j.NoQueue, "no-queue", j.NoQueue, "exit with 3 if the job cannot start now")
 	j.AddCommonFlags(flags)
 }
