@@ -55,7 +55,7 @@ func (g *gangNode) runJobs(ctx context.Context, result *runResult) (err error) {
 			outputs[index] = newJobOutput()
 			jobs.Go(func() error { return g.runJob(jobContext, index, outputs[index], &result.jobs[index]) })
 		}
-		if s, err = g.createSchedule(jobContext, outputs); err != nil {
+		if s, err = g.createSchedule(jobContext, outputs, result.jobs); err != nil {
 			return err
 		}
 	}
@@ -121,7 +121,7 @@ func (g *gangNode) runJob(ctx context.Context, jobIndex int, stderr *jobOutput, 
 
 // createSchedule orders the hosts by the first placement, so that a rank meets the same noise in
 // every mode until it moves.
-func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput) (s schedule, err error) {
+func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput, results []jobResult) (s schedule, err error) {
 	rankCounts := map[string]int{}
 	for index, stderr := range outputs {
 		if err := stderr.waitForText(ctx, firstStepText); err != nil {
@@ -133,6 +133,7 @@ func (g *gangNode) createSchedule(ctx context.Context, outputs []*jobOutput) (s 
 		}
 		for _, rank := range job.Ranks {
 			rankCounts[rank.Host]++
+			results[index].firstHosts = append(results[index].firstHosts, rank.Host)
 		}
 	}
 	for nodeIndex := 1; nodeIndex < g.countNodes(); nodeIndex++ {

@@ -26,7 +26,9 @@ type options struct {
 	shape
 	workload workload
 	// noiseKinds is empty for all kinds.
-	noiseKinds             []string
+	noiseKinds []string
+	// episodeDuration is the median length of an episode of calibrated noise.
+	episodeDuration        time.Duration
 	runs                   []runSpec
 	model, mpiexec         string
 	dataDirectory, results string
@@ -82,6 +84,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringVar(&o.results, "results", "build/night", "`directory` for logs, events and step times")
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the noise and the failure")
 	flags.DurationVar(&o.referenceDuration, "reference-duration", 20*time.Second, "length of each run in the mode quiet")
+	flags.DurationVar(&o.episodeDuration, "episode-duration", 30*time.Second, "median length of an episode of calibrated noise")
 	flags.IntVar(&o.stepCount, "steps", 0, "`number` of steps (default: as many as plain MPI takes in --duration)")
 	flags.BoolVar(&o.failsDuringSave, "fail-during-save", false, "delay the failure until a checkpoint is being saved")
 	flags.StringVar(&o.fileSizes, "file-mib", "8,256", "in the mode files: comma-separated `list` of the MiB that each rank writes")
@@ -104,6 +107,9 @@ func parseOptions(arguments []string) (o options, err error) {
 	}
 	if o.workload, isKnown = workloads[*workloadName]; !isKnown {
 		return o, fmt.Errorf("--workload is %q, expected mixed, memory or latency", *workloadName)
+	}
+	if o.episodeDuration <= 0 {
+		return o, fmt.Errorf("--episode-duration is %s, expected a positive duration", o.episodeDuration)
 	}
 	o.noiseKinds = harness.SplitList(*noiseKinds)
 	for _, kind := range o.noiseKinds {

@@ -117,6 +117,9 @@ func (n *node) waitForPlainJobs(ctx context.Context, run runSpec, jobs []plainJo
 		}
 		_, stdout, _ := strings.Cut(job.stdout.String(), "HYDRA_LAUNCH_END\n")
 		result := jobResult{submit: job.submit, stdout: stdout}
+		for _, ranks := range n.listRankRanges(index) {
+			result.firstHosts = append(result.firstHosts, slices.Repeat([]string{getHostName(ranks.nodeIndex)}, ranks.rankCount)...)
+		}
 		results = append(results, result)
 		if results[index].steps, err = n.recordSteps(run, index, job.stderr.String()); err != nil {
 			return nil, err

@@ -13,8 +13,6 @@ const (
 	episodeGapPerJob = time.Minute
 	// horizonFactor times the duration bounds the episodes. Noise can make a run several times longer.
 	horizonFactor = 4
-	// medianEpisodesPerDuration scales calibrated noise with the job, so that one calibration serves every --duration.
-	medianEpisodesPerDuration = 24
 )
 
 type episode = nightplan.Episode
@@ -34,7 +32,7 @@ func (o options) listEpisodes(m mode) []episode {
 func (o options) planEpisodes(m mode) []episode {
 	switch m.noise {
 	case calibratedNoise:
-		return o.newNight().DrawCalibratedEpisodes(m.noiseCoverage, o.duration/medianEpisodesPerDuration, horizonFactor*o.duration)
+		return o.newNight().DrawCalibratedEpisodes(m.noiseCoverage, o.episodeDuration, horizonFactor*o.duration)
 	case nightNoise:
 		return removeOverlaps(o.newNight().DrawEpisodes(horizonFactor * o.duration))
 	case episodeSeries:

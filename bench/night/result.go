@@ -23,6 +23,8 @@ type jobResult struct {
 	submit time.Time
 	stdout string
 	steps  harness.Steps
+	// firstHosts is the host of each rank at the first step.
+	firstHosts []string
 	// events and status come from the product. They say when an operation ran, never what it cost.
 	events []harness.Event
 	status harness.Job

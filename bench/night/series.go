@@ -112,6 +112,13 @@ func (s *series) printSummary() {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
+	for runIndex, run := range s.runs {
+		for jobIndex, job := range run.jobs {
+			if !run.isTruncated {
+				fmt.Printf("%s, job %d, seconds lost: %s\n", run.name, jobIndex, formatBreakdown(run.computeBreakdown(job, s.getQuietSeconds(runIndex, job))))
+			}
+		}
+	}
 	if slices.ContainsFunc(s.runs, func(run runResult) bool { return run.isPlainMPI && !run.isTruncated }) {
 		fmt.Println("all output equals that of plain MPI")
 	} else {

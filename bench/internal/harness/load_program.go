@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,8 @@ func (l Load) runWorker(ctx context.Context, workerIndex int, input []byte) (cpu
 		var stderr bytes.Buffer
 		command := exec.CommandContext(ctx, "sh", arguments...)
 		command.Stdin, command.Stderr = bytes.NewReader(input), &stderr
+		// With autogrouping, the workers of one session would share the weight of one rank.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		if err := command.Run(); err != nil && ctx.Err() == nil {
 			return 0, fmt.Errorf("generate %s load: %w: %s", l.Kind, err, GetTail(stderr.Bytes()))
 		}
