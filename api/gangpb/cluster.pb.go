@@ -348,7 +348,7 @@ func (x *CreateJobResponse) GetDependencyOutputDirectories() []string {
 
 type JobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An ID, or a name. A name selects the caller's newest job that has it, or else anyone's.
+	// An ID, a name or a number. A name selects the caller's newest job that has it, or else, unless it is a job's number, anyone's.
 	Job           string           `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	InitialState  *InitialJobState `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -721,6 +721,7 @@ type SignalJobRequest struct {
 	Signal int32                  `protobuf:"varint,2,opt,name=signal" json:"signal,omitempty"`
 	// Random. A repeated request with the same value sends no second signal.
 	RequestId     string           `protobuf:"bytes,3,opt,name=request_id,json=requestId" json:"request_id,omitempty"`
+	Target        SignalTarget     `protobuf:"varint,4,opt,name=target,enum=gang.v1.SignalTarget" json:"target,omitempty"`
 	InitialState  *InitialJobState `protobuf:"bytes,15,opt,name=initial_state,json=initialState" json:"initial_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -775,6 +776,13 @@ func (x *SignalJobRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *SignalJobRequest) GetTarget() SignalTarget {
+	if x != nil {
+		return x.Target
+	}
+	return SignalTarget_SIGNAL_TARGET_ALL
 }
 
 func (x *SignalJobRequest) GetInitialState() *InitialJobState {
@@ -990,7 +998,7 @@ var File_api_gangpb_cluster_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x01\n" +
+	"\x18api/gangpb/cluster.proto\x12\agang.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x1capi/gangpb/job_summary.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x01\n" +
 	"\x14ConfirmOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x04R\fcheckpointId\x12\x1d\n" +
@@ -1043,12 +1051,13 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x12=\n" +
-	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"\x9a\x01\n" +
+	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"\xc9\x01\n" +
 	"\x10SignalJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\x12=\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12-\n" +
+	"\x06target\x18\x04 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\x12=\n" +
 	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"!\n" +
 	"\vHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"8\n" +
@@ -1062,14 +1071,14 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"4\n" +
 	"\n" +
 	"EventBatch\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xfd\n" +
-	"\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.gang.v1.EventR\x06events2\xd6\v\n" +
 	"\aCluster\x12B\n" +
 	"\tCreateJob\x12\x19.gang.v1.CreateJobRequest\x1a\x1a.gang.v1.CreateJobResponse\x12:\n" +
 	"\vRenewUpload\x12\x13.gang.v1.JobRequest\x1a\x16.google.protobuf.Empty\x12+\n" +
 	"\x06GetJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12/\n" +
 	"\bWatchJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job0\x01\x12?\n" +
-	"\bListJobs\x12\x18.gang.v1.ListJobsRequest\x1a\x19.gang.v1.ListJobsResponse\x12.\n" +
+	"\bListJobs\x12\x18.gang.v1.ListJobsRequest\x1a\x19.gang.v1.ListJobsResponse\x12W\n" +
+	"\x10ListJobSummaries\x12 .gang.v1.ListJobSummariesRequest\x1a!.gang.v1.ListJobSummariesResponse\x12.\n" +
 	"\tCancelJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x12,\n" +
 	"\aKillJob\x12\x13.gang.v1.JobRequest\x1a\f.gang.v1.Job\x124\n" +
 	"\tUpdateJob\x12\x19.gang.v1.UpdateJobRequest\x1a\f.gang.v1.Job\x122\n" +
@@ -1129,11 +1138,14 @@ var file_api_gangpb_cluster_proto_goTypes = []any{
 	(JobState)(0),                      // 18: gang.v1.JobState
 	(*durationpb.Duration)(nil),        // 19: google.protobuf.Duration
 	(*DirectoryIdentity)(nil),          // 20: gang.v1.DirectoryIdentity
-	(*Host)(nil),                       // 21: gang.v1.Host
-	(*timestamppb.Timestamp)(nil),      // 22: google.protobuf.Timestamp
-	(*Event)(nil),                      // 23: gang.v1.Event
-	(*emptypb.Empty)(nil),              // 24: google.protobuf.Empty
-	(*Chunk)(nil),                      // 25: gang.v1.Chunk
+	(SignalTarget)(0),                  // 21: gang.v1.SignalTarget
+	(*Host)(nil),                       // 22: gang.v1.Host
+	(*timestamppb.Timestamp)(nil),      // 23: google.protobuf.Timestamp
+	(*Event)(nil),                      // 24: gang.v1.Event
+	(*ListJobSummariesRequest)(nil),    // 25: gang.v1.ListJobSummariesRequest
+	(*emptypb.Empty)(nil),              // 26: google.protobuf.Empty
+	(*ListJobSummariesResponse)(nil),   // 27: gang.v1.ListJobSummariesResponse
+	(*Chunk)(nil),                      // 28: gang.v1.Chunk
 }
 var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	16, // 0: gang.v1.ListRelatedOutputsResponse.earlier_jobs:type_name -> gang.v1.Job
@@ -1148,63 +1160,66 @@ var file_api_gangpb_cluster_proto_depIdxs = []int32{
 	6,  // 9: gang.v1.UpdateJobRequest.initial_state:type_name -> gang.v1.InitialJobState
 	16, // 10: gang.v1.ListJobsResponse.jobs:type_name -> gang.v1.Job
 	6,  // 11: gang.v1.MigrateRankRequest.initial_state:type_name -> gang.v1.InitialJobState
-	6,  // 12: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
-	21, // 13: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
-	22, // 14: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
-	23, // 15: gang.v1.EventBatch.events:type_name -> gang.v1.Event
-	3,  // 16: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
-	5,  // 17: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
-	5,  // 18: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
-	5,  // 19: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
-	8,  // 20: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
-	5,  // 21: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
-	5,  // 22: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
-	7,  // 23: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
-	5,  // 24: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
-	10, // 25: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
-	5,  // 26: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
-	5,  // 27: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
-	5,  // 28: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
-	11, // 29: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
-	0,  // 30: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
-	1,  // 31: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
-	5,  // 32: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
-	24, // 33: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
-	12, // 34: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
-	12, // 35: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
-	12, // 36: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
-	14, // 37: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
-	24, // 38: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
-	24, // 39: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
-	4,  // 40: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
-	24, // 41: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
-	16, // 42: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
-	16, // 43: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
-	9,  // 44: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
-	16, // 45: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
-	16, // 46: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
-	16, // 47: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
-	16, // 48: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
-	16, // 49: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
-	16, // 50: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
-	16, // 51: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
-	16, // 52: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
-	24, // 53: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
-	24, // 54: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
-	2,  // 55: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
-	24, // 56: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
-	13, // 57: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
-	21, // 58: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
-	21, // 59: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
-	24, // 60: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
-	15, // 61: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
-	25, // 62: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
-	24, // 63: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
-	40, // [40:64] is the sub-list for method output_type
-	16, // [16:40] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 12: gang.v1.SignalJobRequest.target:type_name -> gang.v1.SignalTarget
+	6,  // 13: gang.v1.SignalJobRequest.initial_state:type_name -> gang.v1.InitialJobState
+	22, // 14: gang.v1.ListHostsResponse.hosts:type_name -> gang.v1.Host
+	23, // 15: gang.v1.ListEventsRequest.start_time:type_name -> google.protobuf.Timestamp
+	24, // 16: gang.v1.EventBatch.events:type_name -> gang.v1.Event
+	3,  // 17: gang.v1.Cluster.CreateJob:input_type -> gang.v1.CreateJobRequest
+	5,  // 18: gang.v1.Cluster.RenewUpload:input_type -> gang.v1.JobRequest
+	5,  // 19: gang.v1.Cluster.GetJob:input_type -> gang.v1.JobRequest
+	5,  // 20: gang.v1.Cluster.WatchJob:input_type -> gang.v1.JobRequest
+	8,  // 21: gang.v1.Cluster.ListJobs:input_type -> gang.v1.ListJobsRequest
+	25, // 22: gang.v1.Cluster.ListJobSummaries:input_type -> gang.v1.ListJobSummariesRequest
+	5,  // 23: gang.v1.Cluster.CancelJob:input_type -> gang.v1.JobRequest
+	5,  // 24: gang.v1.Cluster.KillJob:input_type -> gang.v1.JobRequest
+	7,  // 25: gang.v1.Cluster.UpdateJob:input_type -> gang.v1.UpdateJobRequest
+	5,  // 26: gang.v1.Cluster.CheckpointJob:input_type -> gang.v1.JobRequest
+	10, // 27: gang.v1.Cluster.MigrateRank:input_type -> gang.v1.MigrateRankRequest
+	5,  // 28: gang.v1.Cluster.RestartJob:input_type -> gang.v1.JobRequest
+	5,  // 29: gang.v1.Cluster.SuspendJob:input_type -> gang.v1.JobRequest
+	5,  // 30: gang.v1.Cluster.ResumeJob:input_type -> gang.v1.JobRequest
+	11, // 31: gang.v1.Cluster.SignalJob:input_type -> gang.v1.SignalJobRequest
+	0,  // 32: gang.v1.Cluster.ConfirmOutput:input_type -> gang.v1.ConfirmOutputRequest
+	1,  // 33: gang.v1.Cluster.ListRelatedOutputs:input_type -> gang.v1.ListRelatedOutputsRequest
+	5,  // 34: gang.v1.Cluster.RemoveJob:input_type -> gang.v1.JobRequest
+	26, // 35: gang.v1.Cluster.ListHosts:input_type -> google.protobuf.Empty
+	12, // 36: gang.v1.Cluster.DrainHost:input_type -> gang.v1.HostRequest
+	12, // 37: gang.v1.Cluster.UndrainHost:input_type -> gang.v1.HostRequest
+	12, // 38: gang.v1.Cluster.RemoveHost:input_type -> gang.v1.HostRequest
+	14, // 39: gang.v1.Cluster.ListEvents:input_type -> gang.v1.ListEventsRequest
+	26, // 40: gang.v1.Cluster.ExportRecords:input_type -> google.protobuf.Empty
+	26, // 41: gang.v1.Cluster.FinishRestore:input_type -> google.protobuf.Empty
+	4,  // 42: gang.v1.Cluster.CreateJob:output_type -> gang.v1.CreateJobResponse
+	26, // 43: gang.v1.Cluster.RenewUpload:output_type -> google.protobuf.Empty
+	16, // 44: gang.v1.Cluster.GetJob:output_type -> gang.v1.Job
+	16, // 45: gang.v1.Cluster.WatchJob:output_type -> gang.v1.Job
+	9,  // 46: gang.v1.Cluster.ListJobs:output_type -> gang.v1.ListJobsResponse
+	27, // 47: gang.v1.Cluster.ListJobSummaries:output_type -> gang.v1.ListJobSummariesResponse
+	16, // 48: gang.v1.Cluster.CancelJob:output_type -> gang.v1.Job
+	16, // 49: gang.v1.Cluster.KillJob:output_type -> gang.v1.Job
+	16, // 50: gang.v1.Cluster.UpdateJob:output_type -> gang.v1.Job
+	16, // 51: gang.v1.Cluster.CheckpointJob:output_type -> gang.v1.Job
+	16, // 52: gang.v1.Cluster.MigrateRank:output_type -> gang.v1.Job
+	16, // 53: gang.v1.Cluster.RestartJob:output_type -> gang.v1.Job
+	16, // 54: gang.v1.Cluster.SuspendJob:output_type -> gang.v1.Job
+	16, // 55: gang.v1.Cluster.ResumeJob:output_type -> gang.v1.Job
+	26, // 56: gang.v1.Cluster.SignalJob:output_type -> google.protobuf.Empty
+	26, // 57: gang.v1.Cluster.ConfirmOutput:output_type -> google.protobuf.Empty
+	2,  // 58: gang.v1.Cluster.ListRelatedOutputs:output_type -> gang.v1.ListRelatedOutputsResponse
+	26, // 59: gang.v1.Cluster.RemoveJob:output_type -> google.protobuf.Empty
+	13, // 60: gang.v1.Cluster.ListHosts:output_type -> gang.v1.ListHostsResponse
+	22, // 61: gang.v1.Cluster.DrainHost:output_type -> gang.v1.Host
+	22, // 62: gang.v1.Cluster.UndrainHost:output_type -> gang.v1.Host
+	26, // 63: gang.v1.Cluster.RemoveHost:output_type -> google.protobuf.Empty
+	15, // 64: gang.v1.Cluster.ListEvents:output_type -> gang.v1.EventBatch
+	28, // 65: gang.v1.Cluster.ExportRecords:output_type -> gang.v1.Chunk
+	26, // 66: gang.v1.Cluster.FinishRestore:output_type -> google.protobuf.Empty
+	42, // [42:67] is the sub-list for method output_type
+	17, // [17:42] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_cluster_proto_init() }
@@ -1215,6 +1230,8 @@ func file_api_gangpb_cluster_proto_init() {
 	file_api_gangpb_host_proto_init()
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_job_data_proto_init()
+	file_api_gangpb_job_summary_proto_init()
+	file_api_gangpb_signal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -25,6 +25,7 @@ const (
 	Cluster_GetJob_FullMethodName             = "/gang.v1.Cluster/GetJob"
 	Cluster_WatchJob_FullMethodName           = "/gang.v1.Cluster/WatchJob"
 	Cluster_ListJobs_FullMethodName           = "/gang.v1.Cluster/ListJobs"
+	Cluster_ListJobSummaries_FullMethodName   = "/gang.v1.Cluster/ListJobSummaries"
 	Cluster_CancelJob_FullMethodName          = "/gang.v1.Cluster/CancelJob"
 	Cluster_KillJob_FullMethodName            = "/gang.v1.Cluster/KillJob"
 	Cluster_UpdateJob_FullMethodName          = "/gang.v1.Cluster/UpdateJob"
@@ -66,6 +67,8 @@ type ClusterClient interface {
 	// ListJobs omits images, addresses and environments. If the specs exceed 32 MiB in all, it abbreviates
 	// the large ones, which GetJob returns whole.
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
+	// ListJobSummaries is a cheaper ListJobs, for frequent polling.
+	ListJobSummaries(ctx context.Context, in *ListJobSummariesRequest, opts ...grpc.CallOption) (*ListJobSummariesResponse, error)
 	// The next eight calls return when the operation is complete.
 	CancelJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*Job, error)
 	// KillJob is CancelJob without a last checkpoint or a grace period.
@@ -160,6 +163,16 @@ func (c *clusterClient) ListJobs(ctx context.Context, in *ListJobsRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListJobsResponse)
 	err := c.cc.Invoke(ctx, Cluster_ListJobs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListJobSummaries(ctx context.Context, in *ListJobSummariesRequest, opts ...grpc.CallOption) (*ListJobSummariesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListJobSummariesResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListJobSummaries_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -394,6 +407,8 @@ type ClusterServer interface {
 	// ListJobs omits images, addresses and environments. If the specs exceed 32 MiB in all, it abbreviates
 	// the large ones, which GetJob returns whole.
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
+	// ListJobSummaries is a cheaper ListJobs, for frequent polling.
+	ListJobSummaries(context.Context, *ListJobSummariesRequest) (*ListJobSummariesResponse, error)
 	// The next eight calls return when the operation is complete.
 	CancelJob(context.Context, *JobRequest) (*Job, error)
 	// KillJob is CancelJob without a last checkpoint or a grace period.
@@ -449,6 +464,9 @@ func (UnimplementedClusterServer) WatchJob(*JobRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedClusterServer) ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListJobs not implemented")
+}
+func (UnimplementedClusterServer) ListJobSummaries(context.Context, *ListJobSummariesRequest) (*ListJobSummariesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListJobSummaries not implemented")
 }
 func (UnimplementedClusterServer) CancelJob(context.Context, *JobRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelJob not implemented")
@@ -607,6 +625,24 @@ func _Cluster_ListJobs_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).ListJobs(ctx, req.(*ListJobsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListJobSummaries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListJobSummariesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListJobSummaries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListJobSummaries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListJobSummaries(ctx, req.(*ListJobSummariesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -961,6 +997,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListJobs",
 			Handler:    _Cluster_ListJobs_Handler,
+		},
+		{
+			MethodName: "ListJobSummaries",
+			Handler:    _Cluster_ListJobSummaries_Handler,
 		},
 		{
 			MethodName: "CancelJob",

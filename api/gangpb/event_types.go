@@ -16,6 +16,8 @@ const (
 	EventDependenciesMet  = "dependencies_met"
 	EventOutputWritten    = "output_written"
 	EventOutputNotWritten = "output_not_written"
+	EventOutputPublished  = "output_published"
+	EventDeadlineAtRisk   = "deadline_at_risk"
 
 	EventTimeLimitWarning = "time_limit_warning"
 	EventSignalMissed     = "signal_missed"

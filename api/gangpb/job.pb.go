@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DependencyCondition is what a job that others run after must have done.
+type DependencyCondition int32
+
+const (
+	DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED DependencyCondition = 0
+	DependencyCondition_DEPENDENCY_CONDITION_ENDED     DependencyCondition = 1
+	// It has failed or was canceled.
+	DependencyCondition_DEPENDENCY_CONDITION_FAILED DependencyCondition = 2
+	// It has started or ended. Only with is_order_only.
+	DependencyCondition_DEPENDENCY_CONDITION_STARTED DependencyCondition = 3
+)
+
+// Enum value maps for DependencyCondition.
+var (
+	DependencyCondition_name = map[int32]string{
+		0: "DEPENDENCY_CONDITION_SUCCEEDED",
+		1: "DEPENDENCY_CONDITION_ENDED",
+		2: "DEPENDENCY_CONDITION_FAILED",
+		3: "DEPENDENCY_CONDITION_STARTED",
+	}
+	DependencyCondition_value = map[string]int32{
+		"DEPENDENCY_CONDITION_SUCCEEDED": 0,
+		"DEPENDENCY_CONDITION_ENDED":     1,
+		"DEPENDENCY_CONDITION_FAILED":    2,
+		"DEPENDENCY_CONDITION_STARTED":   3,
+	}
+)
+
+func (x DependencyCondition) Enum() *DependencyCondition {
+	p := new(DependencyCondition)
+	*p = x
+	return p
+}
+
+func (x DependencyCondition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DependencyCondition) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_gangpb_job_proto_enumTypes[0].Descriptor()
+}
+
+func (DependencyCondition) Type() protoreflect.EnumType {
+	return &file_api_gangpb_job_proto_enumTypes[0]
+}
+
+func (x DependencyCondition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DependencyCondition.Descriptor instead.
+func (DependencyCondition) EnumDescriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{0}
+}
+
 type DeliveryState int32
 
 const (
@@ -60,11 +115,11 @@ func (x DeliveryState) String() string {
 }
 
 func (DeliveryState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_gangpb_job_proto_enumTypes[0].Descriptor()
+	return file_api_gangpb_job_proto_enumTypes[1].Descriptor()
 }
 
 func (DeliveryState) Type() protoreflect.EnumType {
-	return &file_api_gangpb_job_proto_enumTypes[0]
+	return &file_api_gangpb_job_proto_enumTypes[1]
 }
 
 func (x DeliveryState) Number() protoreflect.EnumNumber {
@@ -73,7 +128,7 @@ func (x DeliveryState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeliveryState.Descriptor instead.
 func (DeliveryState) EnumDescriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{0}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
 }
 
 type JobKind int32
@@ -111,11 +166,11 @@ func (x JobKind) String() string {
 }
 
 func (JobKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_gangpb_job_proto_enumTypes[1].Descriptor()
+	return file_api_gangpb_job_proto_enumTypes[2].Descriptor()
 }
 
 func (JobKind) Type() protoreflect.EnumType {
-	return &file_api_gangpb_job_proto_enumTypes[1]
+	return &file_api_gangpb_job_proto_enumTypes[2]
 }
 
 func (x JobKind) Number() protoreflect.EnumNumber {
@@ -124,7 +179,7 @@ func (x JobKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobKind.Descriptor instead.
 func (JobKind) EnumDescriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
 }
 
 type JobState int32
@@ -179,11 +234,11 @@ func (x JobState) String() string {
 }
 
 func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_gangpb_job_proto_enumTypes[2].Descriptor()
+	return file_api_gangpb_job_proto_enumTypes[3].Descriptor()
 }
 
 func (JobState) Type() protoreflect.EnumType {
-	return &file_api_gangpb_job_proto_enumTypes[2]
+	return &file_api_gangpb_job_proto_enumTypes[3]
 }
 
 func (x JobState) Number() protoreflect.EnumNumber {
@@ -192,7 +247,7 @@ func (x JobState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobState.Descriptor instead.
 func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{3}
 }
 
 // JobSpec is what a user asks for. Only Cluster.UpdateJob changes it after submission.
@@ -265,6 +320,17 @@ type JobSpec struct {
 	// For standard output and error: the path in the job directory of the input file to which the client writes that stream, or "".
 	// Ranks see their output arrive there, as under mpirun.
 	LogFiles []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
+	// Set if sbatch submitted the job.
+	Slurm *SlurmJob `protobuf:"bytes,770,opt,name=slurm" json:"slurm,omitempty"`
+	// The job does not start before this time.
+	BeginTime *timestamppb.Timestamp `protobuf:"bytes,771,opt,name=begin_time,json=beginTime" json:"begin_time,omitempty"`
+	// The event deadline_at_risk reports that the job is likely to end after this time.
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,772,opt,name=deadline" json:"deadline,omitempty"`
+	// Absolute paths as the job sees them. After each commit, a host writes the changed files at or below them
+	// that are not open for writing. "/" selects all roots. It needs output_identities.
+	PublishedPaths []string `protobuf:"bytes,773,rep,name=published_paths,json=publishedPaths" json:"published_paths,omitempty"`
+	// Absolute paths of files that are published even while they are open for writing.
+	PublishedLogs []string `protobuf:"bytes,774,rep,name=published_logs,json=publishedLogs" json:"published_logs,omitempty"`
 	// The one program runs once, in the first VM. Its rank_count is the number of slots, on which its
 	// mpirun, mpiexec and srun start steps.
 	RunsOnce      bool `protobuf:"varint,760,opt,name=runs_once,json=runsOnce" json:"runs_once,omitempty"`
@@ -540,6 +606,41 @@ func (x *JobSpec) GetLogFiles() []string {
 	return nil
 }
 
+func (x *JobSpec) GetSlurm() *SlurmJob {
+	if x != nil {
+		return x.Slurm
+	}
+	return nil
+}
+
+func (x *JobSpec) GetBeginTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeginTime
+	}
+	return nil
+}
+
+func (x *JobSpec) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *JobSpec) GetPublishedPaths() []string {
+	if x != nil {
+		return x.PublishedPaths
+	}
+	return nil
+}
+
+func (x *JobSpec) GetPublishedLogs() []string {
+	if x != nil {
+		return x.PublishedLogs
+	}
+	return nil
+}
+
 func (x *JobSpec) GetRunsOnce() bool {
 	if x != nil {
 		return x.RunsOnce
@@ -715,7 +816,10 @@ type Dependency struct {
 	// In a request: the ID or name of a job or an ensemble. In a record: a job's ID.
 	Job string `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
 	// Set by the leader for each member of a whole ensemble: the directory that receives its output.
-	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory" json:"subdirectory,omitempty"`
+	Subdirectory string              `protobuf:"bytes,2,opt,name=subdirectory" json:"subdirectory,omitempty"`
+	Condition    DependencyCondition `protobuf:"varint,3,opt,name=condition,enum=gang.v1.DependencyCondition" json:"condition,omitempty"`
+	// Its output is not laid over the input. The condition holds only once a host has written that output.
+	IsOrderOnly   bool `protobuf:"varint,4,opt,name=is_order_only,json=isOrderOnly" json:"is_order_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +868,84 @@ func (x *Dependency) GetSubdirectory() string {
 	return ""
 }
 
+func (x *Dependency) GetCondition() DependencyCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED
+}
+
+func (x *Dependency) GetIsOrderOnly() bool {
+	if x != nil {
+		return x.IsOrderOnly
+	}
+	return false
+}
+
+// Publication is the state of the transfer of a running job's published files.
+type Publication struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest checkpoint whose files are at their paths.
+	CheckpointId uint64 `protobuf:"varint,1,opt,name=checkpoint_id,json=checkpointId" json:"checkpoint_id,omitempty"`
+	// Why a later one is not published yet, if an attempt has failed.
+	Reason string `protobuf:"bytes,2,opt,name=reason" json:"reason,omitempty"`
+	// The host that is writing. It is not stored.
+	Host          string `protobuf:"bytes,3,opt,name=host" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publication) Reset() {
+	*x = Publication{}
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publication) ProtoMessage() {}
+
+func (x *Publication) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Publication) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
+func (x *Publication) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Publication) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type Ensemble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same for all members.
@@ -776,7 +958,7 @@ type Ensemble struct {
 
 func (x *Ensemble) Reset() {
 	*x = Ensemble{}
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +970,7 @@ func (x *Ensemble) String() string {
 func (*Ensemble) ProtoMessage() {}
 
 func (x *Ensemble) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +983,7 @@ func (x *Ensemble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ensemble.ProtoReflect.Descriptor instead.
 func (*Ensemble) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ensemble) GetId() string {
@@ -839,7 +1021,7 @@ type DirectoryIdentity struct {
 
 func (x *DirectoryIdentity) Reset() {
 	*x = DirectoryIdentity{}
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1033,7 @@ func (x *DirectoryIdentity) String() string {
 func (*DirectoryIdentity) ProtoMessage() {}
 
 func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1046,7 @@ func (x *DirectoryIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryIdentity.ProtoReflect.Descriptor instead.
 func (*DirectoryIdentity) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectoryIdentity) GetToken() string {
@@ -908,7 +1090,7 @@ type OutputDelivery struct {
 
 func (x *OutputDelivery) Reset() {
 	*x = OutputDelivery{}
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1102,7 @@ func (x *OutputDelivery) String() string {
 func (*OutputDelivery) ProtoMessage() {}
 
 func (x *OutputDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1115,7 @@ func (x *OutputDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputDelivery.ProtoReflect.Descriptor instead.
 func (*OutputDelivery) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutputDelivery) GetState() DeliveryState {
@@ -996,7 +1178,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1190,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1203,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Program) GetRankCount() uint32 {
@@ -1071,7 +1253,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1265,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1278,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetName() string {
@@ -1192,14 +1374,19 @@ type Job struct {
 	// Indexed like spec.shared_inputs. Not stored.
 	SharedInputs []*SharedInput `protobuf:"bytes,80,rep,name=shared_inputs,json=sharedInputs" json:"shared_inputs,omitempty"`
 	// Filled in replies to GetJob and WatchJob for users.
-	StepHistory   *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StepHistory *StepHistory `protobuf:"bytes,90,opt,name=step_history,json=stepHistory" json:"step_history,omitempty"`
+	// Counts the cluster's jobs, from 1. A shared input has none.
+	Number      uint64       `protobuf:"varint,770,opt,name=number" json:"number,omitempty"`
+	Publication *Publication `protobuf:"bytes,771,opt,name=publication" json:"publication,omitempty"`
+	// The event deadline_at_risk has been recorded, and the deadline is still at risk.
+	IsDeadlineAtRisk bool `protobuf:"varint,772,opt,name=is_deadline_at_risk,json=isDeadlineAtRisk" json:"is_deadline_at_risk,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1398,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[10]
+	mi := &file_api_gangpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1411,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{10}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Job) GetId() string {
@@ -1493,6 +1680,27 @@ func (x *Job) GetStepHistory() *StepHistory {
 	return nil
 }
 
+func (x *Job) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Job) GetPublication() *Publication {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
+func (x *Job) GetIsDeadlineAtRisk() bool {
+	if x != nil {
+		return x.IsDeadlineAtRisk
+	}
+	return false
+}
+
 type RankPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
@@ -1506,7 +1714,7 @@ type RankPlacement struct {
 
 func (x *RankPlacement) Reset() {
 	*x = RankPlacement{}
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1726,7 @@ func (x *RankPlacement) String() string {
 func (*RankPlacement) ProtoMessage() {}
 
 func (x *RankPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[11]
+	mi := &file_api_gangpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1739,7 @@ func (x *RankPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankPlacement.ProtoReflect.Descriptor instead.
 func (*RankPlacement) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{11}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RankPlacement) GetHost() string {
@@ -1569,7 +1777,7 @@ type HostAddress struct {
 
 func (x *HostAddress) Reset() {
 	*x = HostAddress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1789,7 @@ func (x *HostAddress) String() string {
 func (*HostAddress) ProtoMessage() {}
 
 func (x *HostAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[12]
+	mi := &file_api_gangpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1802,7 @@ func (x *HostAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostAddress.ProtoReflect.Descriptor instead.
 func (*HostAddress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{12}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostAddress) GetControl() string {
@@ -1633,7 +1841,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1853,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[13]
+	mi := &file_api_gangpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1866,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{13}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Migration) GetOperation() uint64 {
@@ -1707,7 +1915,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1927,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[14]
+	mi := &file_api_gangpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1940,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{14}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JobResult) GetState() JobState {
@@ -1788,7 +1996,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2008,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[15]
+	mi := &file_api_gangpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2021,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{15}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Generation) GetIncarnation() uint64 {
@@ -1863,7 +2071,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2083,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[16]
+	mi := &file_api_gangpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2096,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{16}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -2000,7 +2208,7 @@ type SavedImage struct {
 
 func (x *SavedImage) Reset() {
 	*x = SavedImage{}
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2220,7 @@ func (x *SavedImage) String() string {
 func (*SavedImage) ProtoMessage() {}
 
 func (x *SavedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[17]
+	mi := &file_api_gangpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2233,7 @@ func (x *SavedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
 func (*SavedImage) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{17}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedImage) GetReference() []byte {
@@ -2075,7 +2283,7 @@ type SharedInput struct {
 
 func (x *SharedInput) Reset() {
 	*x = SharedInput{}
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2295,7 @@ func (x *SharedInput) String() string {
 func (*SharedInput) ProtoMessage() {}
 
 func (x *SharedInput) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[18]
+	mi := &file_api_gangpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2308,7 @@ func (x *SharedInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedInput.ProtoReflect.Descriptor instead.
 func (*SharedInput) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{18}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SharedInput) GetJobId() string {
@@ -2128,7 +2336,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2348,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[19]
+	mi := &file_api_gangpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2361,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{19}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holder) GetHost() string {
@@ -2192,7 +2400,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2412,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[20]
+	mi := &file_api_gangpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2425,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{20}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JobProgress) GetStepTime() *durationpb.Duration {
@@ -2296,7 +2504,7 @@ type TimeAccount struct {
 
 func (x *TimeAccount) Reset() {
 	*x = TimeAccount{}
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2516,7 @@ func (x *TimeAccount) String() string {
 func (*TimeAccount) ProtoMessage() {}
 
 func (x *TimeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[21]
+	mi := &file_api_gangpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2529,7 @@ func (x *TimeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeAccount.ProtoReflect.Descriptor instead.
 func (*TimeAccount) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{21}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TimeAccount) GetProductiveSeconds() float64 {
@@ -2410,7 +2618,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_gangpb_job_proto_msgTypes[22]
+	mi := &file_api_gangpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2630,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_proto_msgTypes[22]
+	mi := &file_api_gangpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2643,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_proto_rawDescGZIP(), []int{22}
+	return file_api_gangpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -2512,7 +2720,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc3\v\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\r\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2553,7 +2761,13 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"namedPaths\x12\"\n" +
 	"\fsecret_paths\x18\x99\x01 \x03(\tR\vsecretPaths\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
-	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12\x1c\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12(\n" +
+	"\x05slurm\x18\x82\x06 \x01(\v2\x11.gang.v1.SlurmJobR\x05slurm\x12:\n" +
+	"\n" +
+	"begin_time\x18\x83\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x127\n" +
+	"\bdeadline\x18\x84\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12(\n" +
+	"\x0fpublished_paths\x18\x85\x06 \x03(\tR\x0epublishedPaths\x12&\n" +
+	"\x0epublished_logs\x18\x86\x06 \x03(\tR\rpublishedLogs\x12\x1c\n" +
 	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnceJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"T\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
@@ -2564,11 +2778,17 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12%\n" +
 	"\x0esymlink_target\x18\x02 \x01(\tR\rsymlinkTarget\"(\n" +
 	"\x0eDirectoryLinks\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"B\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\xa2\x01\n" +
 	"\n" +
 	"Dependency\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\"\n" +
-	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\"Q\n" +
+	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12:\n" +
+	"\tcondition\x18\x03 \x01(\x0e2\x1c.gang.v1.DependencyConditionR\tcondition\x12\"\n" +
+	"\ris_order_only\x18\x04 \x01(\bR\visOrderOnly\"^\n" +
+	"\vPublication\x12#\n" +
+	"\rcheckpoint_id\x18\x01 \x01(\x04R\fcheckpointId\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"Q\n" +
 	"\bEnsemble\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -2595,7 +2815,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8d\x0f\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8f\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2639,7 +2859,10 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x15may_have_newer_output\x18\x80\x01 \x01(\bR\x12mayHaveNewerOutput\x12@\n" +
 	"\x0foutput_delivery\x18> \x01(\v2\x17.gang.v1.OutputDeliveryR\x0eoutputDelivery\x129\n" +
 	"\rshared_inputs\x18P \x03(\v2\x14.gang.v1.SharedInputR\fsharedInputs\x127\n" +
-	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x1aR\n" +
+	"\fstep_history\x18Z \x01(\v2\x14.gang.v1.StepHistoryR\vstepHistory\x12\x17\n" +
+	"\x06number\x18\x82\x06 \x01(\x04R\x06number\x127\n" +
+	"\vpublication\x18\x83\x06 \x01(\v2\x14.gang.v1.PublicationR\vpublication\x12.\n" +
+	"\x13is_deadline_at_risk\x18\x84\x06 \x01(\bR\x10isDeadlineAtRisk\x1aR\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\x05value:\x028\x01\"T\n" +
@@ -2741,7 +2964,12 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*{\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*\x9c\x01\n" +
+	"\x13DependencyCondition\x12\"\n" +
+	"\x1eDEPENDENCY_CONDITION_SUCCEEDED\x10\x00\x12\x1e\n" +
+	"\x1aDEPENDENCY_CONDITION_ENDED\x10\x01\x12\x1f\n" +
+	"\x1bDEPENDENCY_CONDITION_FAILED\x10\x02\x12 \n" +
+	"\x1cDEPENDENCY_CONDITION_STARTED\x10\x03*{\n" +
 	"\rDeliveryState\x12\x17\n" +
 	"\x13DELIVERY_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16DELIVERY_STATE_PENDING\x10\x01\x12\x1a\n" +
@@ -2774,108 +3002,116 @@ func file_api_gangpb_job_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_job_proto_rawDescData
 }
 
-var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_gangpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_gangpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_gangpb_job_proto_goTypes = []any{
-	(DeliveryState)(0),            // 0: gang.v1.DeliveryState
-	(JobKind)(0),                  // 1: gang.v1.JobKind
-	(JobState)(0),                 // 2: gang.v1.JobState
-	(*JobSpec)(nil),               // 3: gang.v1.JobSpec
-	(*Root)(nil),                  // 4: gang.v1.Root
-	(*PathEntry)(nil),             // 5: gang.v1.PathEntry
-	(*DirectoryLinks)(nil),        // 6: gang.v1.DirectoryLinks
-	(*Dependency)(nil),            // 7: gang.v1.Dependency
-	(*Ensemble)(nil),              // 8: gang.v1.Ensemble
-	(*DirectoryIdentity)(nil),     // 9: gang.v1.DirectoryIdentity
-	(*OutputDelivery)(nil),        // 10: gang.v1.OutputDelivery
-	(*Program)(nil),               // 11: gang.v1.Program
-	(*Owner)(nil),                 // 12: gang.v1.Owner
-	(*Job)(nil),                   // 13: gang.v1.Job
-	(*RankPlacement)(nil),         // 14: gang.v1.RankPlacement
-	(*HostAddress)(nil),           // 15: gang.v1.HostAddress
-	(*Migration)(nil),             // 16: gang.v1.Migration
-	(*JobResult)(nil),             // 17: gang.v1.JobResult
-	(*Generation)(nil),            // 18: gang.v1.Generation
-	(*Checkpoint)(nil),            // 19: gang.v1.Checkpoint
-	(*SavedImage)(nil),            // 20: gang.v1.SavedImage
-	(*SharedInput)(nil),           // 21: gang.v1.SharedInput
-	(*Holder)(nil),                // 22: gang.v1.Holder
-	(*JobProgress)(nil),           // 23: gang.v1.JobProgress
-	(*TimeAccount)(nil),           // 24: gang.v1.TimeAccount
-	(*Event)(nil),                 // 25: gang.v1.Event
-	nil,                           // 26: gang.v1.Job.AddressesEntry
-	nil,                           // 27: gang.v1.Event.NumbersEntry
-	nil,                           // 28: gang.v1.Event.LabelsEntry
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*WarningSignal)(nil),         // 30: gang.v1.WarningSignal
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(*Cause)(nil),                 // 32: gang.v1.Cause
-	(*JobSignal)(nil),             // 33: gang.v1.JobSignal
-	(*StepHistory)(nil),           // 34: gang.v1.StepHistory
+	(DependencyCondition)(0),      // 0: gang.v1.DependencyCondition
+	(DeliveryState)(0),            // 1: gang.v1.DeliveryState
+	(JobKind)(0),                  // 2: gang.v1.JobKind
+	(JobState)(0),                 // 3: gang.v1.JobState
+	(*JobSpec)(nil),               // 4: gang.v1.JobSpec
+	(*Root)(nil),                  // 5: gang.v1.Root
+	(*PathEntry)(nil),             // 6: gang.v1.PathEntry
+	(*DirectoryLinks)(nil),        // 7: gang.v1.DirectoryLinks
+	(*Dependency)(nil),            // 8: gang.v1.Dependency
+	(*Publication)(nil),           // 9: gang.v1.Publication
+	(*Ensemble)(nil),              // 10: gang.v1.Ensemble
+	(*DirectoryIdentity)(nil),     // 11: gang.v1.DirectoryIdentity
+	(*OutputDelivery)(nil),        // 12: gang.v1.OutputDelivery
+	(*Program)(nil),               // 13: gang.v1.Program
+	(*Owner)(nil),                 // 14: gang.v1.Owner
+	(*Job)(nil),                   // 15: gang.v1.Job
+	(*RankPlacement)(nil),         // 16: gang.v1.RankPlacement
+	(*HostAddress)(nil),           // 17: gang.v1.HostAddress
+	(*Migration)(nil),             // 18: gang.v1.Migration
+	(*JobResult)(nil),             // 19: gang.v1.JobResult
+	(*Generation)(nil),            // 20: gang.v1.Generation
+	(*Checkpoint)(nil),            // 21: gang.v1.Checkpoint
+	(*SavedImage)(nil),            // 22: gang.v1.SavedImage
+	(*SharedInput)(nil),           // 23: gang.v1.SharedInput
+	(*Holder)(nil),                // 24: gang.v1.Holder
+	(*JobProgress)(nil),           // 25: gang.v1.JobProgress
+	(*TimeAccount)(nil),           // 26: gang.v1.TimeAccount
+	(*Event)(nil),                 // 27: gang.v1.Event
+	nil,                           // 28: gang.v1.Job.AddressesEntry
+	nil,                           // 29: gang.v1.Event.NumbersEntry
+	nil,                           // 30: gang.v1.Event.LabelsEntry
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*WarningSignal)(nil),         // 32: gang.v1.WarningSignal
+	(*SlurmJob)(nil),              // 33: gang.v1.SlurmJob
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*Cause)(nil),                 // 35: gang.v1.Cause
+	(*JobSignal)(nil),             // 36: gang.v1.JobSignal
+	(*StepHistory)(nil),           // 37: gang.v1.StepHistory
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
-	1,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
-	11, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
-	29, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	29, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
-	30, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
-	7,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
-	8,  // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
-	9,  // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
-	6,  // 8: gang.v1.JobSpec.input_links:type_name -> gang.v1.DirectoryLinks
-	5,  // 9: gang.v1.JobSpec.path_entries:type_name -> gang.v1.PathEntry
-	4,  // 10: gang.v1.JobSpec.roots:type_name -> gang.v1.Root
-	0,  // 11: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	3,  // 12: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	12, // 13: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	2,  // 14: gang.v1.Job.state:type_name -> gang.v1.JobState
-	14, // 15: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	19, // 16: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	16, // 17: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	31, // 18: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	31, // 19: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	31, // 20: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	17, // 21: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	23, // 22: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	26, // 23: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	24, // 24: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	31, // 25: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	19, // 26: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	19, // 27: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
-	32, // 28: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	33, // 29: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	31, // 30: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	10, // 31: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	21, // 32: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	34, // 33: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	2,  // 34: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	32, // 35: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	18, // 36: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	20, // 37: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	20, // 38: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	20, // 39: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	20, // 40: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	20, // 41: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	31, // 42: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	31, // 43: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	29, // 44: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	24, // 45: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	22, // 46: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	20, // 47: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	29, // 48: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	29, // 49: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	29, // 50: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	24, // 51: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	31, // 52: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	27, // 53: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	28, // 54: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	32, // 55: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	15, // 56: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	2,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
+	13, // 1: gang.v1.JobSpec.programs:type_name -> gang.v1.Program
+	31, // 2: gang.v1.JobSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	31, // 3: gang.v1.JobSpec.time_limit:type_name -> google.protobuf.Duration
+	32, // 4: gang.v1.JobSpec.warning_signal:type_name -> gang.v1.WarningSignal
+	8,  // 5: gang.v1.JobSpec.after:type_name -> gang.v1.Dependency
+	10, // 6: gang.v1.JobSpec.ensemble:type_name -> gang.v1.Ensemble
+	11, // 7: gang.v1.JobSpec.output_identities:type_name -> gang.v1.DirectoryIdentity
+	7,  // 8: gang.v1.JobSpec.input_links:type_name -> gang.v1.DirectoryLinks
+	6,  // 9: gang.v1.JobSpec.path_entries:type_name -> gang.v1.PathEntry
+	5,  // 10: gang.v1.JobSpec.roots:type_name -> gang.v1.Root
+	33, // 11: gang.v1.JobSpec.slurm:type_name -> gang.v1.SlurmJob
+	34, // 12: gang.v1.JobSpec.begin_time:type_name -> google.protobuf.Timestamp
+	34, // 13: gang.v1.JobSpec.deadline:type_name -> google.protobuf.Timestamp
+	0,  // 14: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
+	1,  // 15: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	4,  // 16: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	14, // 17: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	3,  // 18: gang.v1.Job.state:type_name -> gang.v1.JobState
+	16, // 19: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	21, // 20: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	18, // 21: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	34, // 22: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	34, // 23: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	34, // 24: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	19, // 25: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	25, // 26: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	28, // 27: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	26, // 28: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	34, // 29: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	21, // 30: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 31: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	35, // 32: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	36, // 33: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	34, // 34: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	12, // 35: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	23, // 36: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	37, // 37: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	9,  // 38: gang.v1.Job.publication:type_name -> gang.v1.Publication
+	3,  // 39: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	35, // 40: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	20, // 41: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	22, // 42: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	22, // 43: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	22, // 44: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	22, // 45: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	22, // 46: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	34, // 47: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	34, // 48: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	31, // 49: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	26, // 50: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	24, // 51: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	22, // 52: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	31, // 53: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	31, // 54: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	31, // 55: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	26, // 56: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	34, // 57: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 58: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 59: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 60: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 61: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -2885,14 +3121,15 @@ func file_api_gangpb_job_proto_init() {
 	}
 	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_signal_proto_init()
+	file_api_gangpb_slurm_proto_init()
 	file_api_gangpb_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_proto_rawDesc), len(file_api_gangpb_job_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   26,
+			NumEnums:      4,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

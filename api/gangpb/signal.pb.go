@@ -22,6 +22,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// SignalTarget selects the processes of a job with runs_once that get a signal. Other jobs ignore it.
+type SignalTarget int32
+
+const (
+	SignalTarget_SIGNAL_TARGET_ALL    SignalTarget = 0
+	SignalTarget_SIGNAL_TARGET_SCRIPT SignalTarget = 1
+	SignalTarget_SIGNAL_TARGET_STEPS  SignalTarget = 2
+)
+
+// Enum value maps for SignalTarget.
+var (
+	SignalTarget_name = map[int32]string{
+		0: "SIGNAL_TARGET_ALL",
+		1: "SIGNAL_TARGET_SCRIPT",
+		2: "SIGNAL_TARGET_STEPS",
+	}
+	SignalTarget_value = map[string]int32{
+		"SIGNAL_TARGET_ALL":    0,
+		"SIGNAL_TARGET_SCRIPT": 1,
+		"SIGNAL_TARGET_STEPS":  2,
+	}
+)
+
+func (x SignalTarget) Enum() *SignalTarget {
+	p := new(SignalTarget)
+	*p = x
+	return p
+}
+
+func (x SignalTarget) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SignalTarget) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_gangpb_signal_proto_enumTypes[0].Descriptor()
+}
+
+func (SignalTarget) Type() protoreflect.EnumType {
+	return &file_api_gangpb_signal_proto_enumTypes[0]
+}
+
+func (x SignalTarget) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SignalTarget.Descriptor instead.
+func (SignalTarget) EnumDescriptor() ([]byte, []int) {
+	return file_api_gangpb_signal_proto_rawDescGZIP(), []int{0}
+}
+
 // JobSignal is a signal for all ranks of a job. It stays in the job's record until every rank's image
 // in the checkpoint includes it, so that a rollback delivers it again.
 type JobSignal struct {
@@ -35,6 +85,7 @@ type JobSignal struct {
 	RunTime *durationpb.Duration `protobuf:"bytes,4,opt,name=run_time,json=runTime,proto3" json:"run_time,omitempty"`
 	// If set, a later incarnation delivers it after at most this long, and none does once the job has ended.
 	MaxReplayDelay *durationpb.Duration `protobuf:"bytes,5,opt,name=max_replay_delay,json=maxReplayDelay,proto3" json:"max_replay_delay,omitempty"`
+	Target         SignalTarget         `protobuf:"varint,6,opt,name=target,proto3,enum=gang.v1.SignalTarget" json:"target,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -104,11 +155,19 @@ func (x *JobSignal) GetMaxReplayDelay() *durationpb.Duration {
 	return nil
 }
 
+func (x *JobSignal) GetTarget() SignalTarget {
+	if x != nil {
+		return x.Target
+	}
+	return SignalTarget_SIGNAL_TARGET_ALL
+}
+
 // WarningSignal is sent to all ranks when lead_time is left of the job's time limit.
 type WarningSignal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        int32                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	LeadTime      *durationpb.Duration   `protobuf:"bytes,2,opt,name=lead_time,json=leadTime,proto3" json:"lead_time,omitempty"`
+	Target        SignalTarget           `protobuf:"varint,3,opt,name=target,proto3,enum=gang.v1.SignalTarget" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,20 +216,33 @@ func (x *WarningSignal) GetLeadTime() *durationpb.Duration {
 	return nil
 }
 
+func (x *WarningSignal) GetTarget() SignalTarget {
+	if x != nil {
+		return x.Target
+	}
+	return SignalTarget_SIGNAL_TARGET_ALL
+}
+
 var File_api_gangpb_signal_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/gangpb/signal.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\xdc\x01\n" +
+	"\x17api/gangpb/signal.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8b\x02\n" +
 	"\tJobSignal\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x124\n" +
 	"\brun_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\arunTime\x12C\n" +
-	"\x10max_replay_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0emaxReplayDelay\"_\n" +
+	"\x10max_replay_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0emaxReplayDelay\x12-\n" +
+	"\x06target\x18\x06 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\"\x8e\x01\n" +
 	"\rWarningSignal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x126\n" +
-	"\tlead_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bleadTimeB)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\tlead_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bleadTime\x12-\n" +
+	"\x06target\x18\x03 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target*X\n" +
+	"\fSignalTarget\x12\x15\n" +
+	"\x11SIGNAL_TARGET_ALL\x10\x00\x12\x18\n" +
+	"\x14SIGNAL_TARGET_SCRIPT\x10\x01\x12\x17\n" +
+	"\x13SIGNAL_TARGET_STEPS\x10\x02B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_signal_proto_rawDescOnce sync.Once
@@ -184,21 +256,25 @@ func file_api_gangpb_signal_proto_rawDescGZIP() []byte {
 	return file_api_gangpb_signal_proto_rawDescData
 }
 
+var file_api_gangpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_gangpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_api_gangpb_signal_proto_goTypes = []any{
-	(*JobSignal)(nil),           // 0: gang.v1.JobSignal
-	(*WarningSignal)(nil),       // 1: gang.v1.WarningSignal
-	(*durationpb.Duration)(nil), // 2: google.protobuf.Duration
+	(SignalTarget)(0),           // 0: gang.v1.SignalTarget
+	(*JobSignal)(nil),           // 1: gang.v1.JobSignal
+	(*WarningSignal)(nil),       // 2: gang.v1.WarningSignal
+	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
 }
 var file_api_gangpb_signal_proto_depIdxs = []int32{
-	2, // 0: gang.v1.JobSignal.run_time:type_name -> google.protobuf.Duration
-	2, // 1: gang.v1.JobSignal.max_replay_delay:type_name -> google.protobuf.Duration
-	2, // 2: gang.v1.WarningSignal.lead_time:type_name -> google.protobuf.Duration
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: gang.v1.JobSignal.run_time:type_name -> google.protobuf.Duration
+	3, // 1: gang.v1.JobSignal.max_replay_delay:type_name -> google.protobuf.Duration
+	0, // 2: gang.v1.JobSignal.target:type_name -> gang.v1.SignalTarget
+	3, // 3: gang.v1.WarningSignal.lead_time:type_name -> google.protobuf.Duration
+	0, // 4: gang.v1.WarningSignal.target:type_name -> gang.v1.SignalTarget
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_signal_proto_init() }
@@ -211,13 +287,14 @@ func file_api_gangpb_signal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_signal_proto_rawDesc), len(file_api_gangpb_signal_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_gangpb_signal_proto_goTypes,
 		DependencyIndexes: file_api_gangpb_signal_proto_depIdxs,
+		EnumInfos:         file_api_gangpb_signal_proto_enumTypes,
 		MessageInfos:      file_api_gangpb_signal_proto_msgTypes,
 	}.Build()
 	File_api_gangpb_signal_proto = out.File

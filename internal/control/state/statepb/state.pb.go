@@ -88,6 +88,8 @@ type Snapshot struct {
 	Revocations      []*gangpb.Revocation `protobuf:"bytes,11,rep,name=revocations" json:"revocations,omitempty"`
 	// Jobs whose data hosts may delete.
 	RemovedJobIds []string `protobuf:"bytes,40,rep,name=removed_job_ids,json=removedJobIds" json:"removed_job_ids,omitempty"`
+	// The highest number that a job has had.
+	LastJobNumber uint64 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Snapshot) GetRemovedJobIds() []string {
 		return x.RemovedJobIds
 	}
 	return nil
+}
+
+func (x *Snapshot) GetLastJobNumber() uint64 {
+	if x != nil {
+		return x.LastJobNumber
+	}
+	return 0
 }
 
 // Backup is the contents of a file of `gang backup`.
@@ -273,6 +282,7 @@ type Change struct {
 	Revocation       *gangpb.Revocation `protobuf:"bytes,16,opt,name=revocation" json:"revocation,omitempty"`
 	// An element of Snapshot.removed_job_ids, to which removed_job adds.
 	ExpiredRemoval string `protobuf:"bytes,40,opt,name=expired_removal,json=expiredRemoval" json:"expired_removal,omitempty"`
+	LastJobNumber  uint64 `protobuf:"varint,770,opt,name=last_job_number,json=lastJobNumber" json:"last_job_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -389,6 +399,13 @@ func (x *Change) GetExpiredRemoval() string {
 		return x.ExpiredRemoval
 	}
 	return ""
+}
+
+func (x *Change) GetLastJobNumber() uint64 {
+	if x != nil {
+		return x.LastJobNumber
+	}
+	return 0
 }
 
 type HostRecord struct {
@@ -936,7 +953,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf8\x02\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -948,13 +965,14 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x12is_restore_pending\x18\n" +
 	" \x01(\bR\x10isRestorePending\x125\n" +
 	"\vrevocations\x18\v \x03(\v2\x13.gang.v1.RevocationR\vrevocations\x12&\n" +
-	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\"\xec\x01\n" +
+	"\x0fremoved_job_ids\x18( \x03(\tR\rremovedJobIds\x12'\n" +
+	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xec\x01\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x123\n" +
 	"\x15authority_certificate\x18\x03 \x01(\fR\x14authorityCertificate\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\x8f\x04\n" +
+	"\arecords\x18\x05 \x01(\v2\x17.gang.state.v1.SnapshotR\arecords\"\xb8\x04\n" +
 	"\x06Change\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -972,7 +990,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
 	"revocation\x12'\n" +
-	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\"\xed\x01\n" +
+	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\x12'\n" +
+	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xed\x01\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
