@@ -97,7 +97,7 @@ func (FailureKind) EnumDescriptor() ([]byte, []int) {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *gangpb.JobIncarnation `protobuf:"bytes,1,opt,name=job" json:"job,omitempty"`
-	// 0 for Signal, Throttle and Repin, which belong to no operation.
+	// 0 for Signal, Throttle, Repin and Pause, which belong to no operation.
 	Operation uint64 `protobuf:"varint,2,opt,name=operation" json:"operation,omitempty"`
 	// The newest cut of this incarnation that is known to have committed, or 0.
 	SavedOperation uint64 `protobuf:"varint,3,opt,name=saved_operation,json=savedOperation" json:"saved_operation,omitempty"`
@@ -127,6 +127,7 @@ type Command struct {
 	//	*Command_Scan
 	//	*Command_Probe
 	//	*Command_Presave
+	//	*Command_Pause
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -373,6 +374,15 @@ func (x *Command) GetPresave() *Presave {
 	return nil
 }
 
+func (x *Command) GetPause() *Pause {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Pause); ok {
+			return x.Pause
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -449,6 +459,10 @@ type Command_Presave struct {
 	Presave *Presave `protobuf:"bytes,26,opt,name=presave,oneof"`
 }
 
+type Command_Pause struct {
+	Pause *Pause `protobuf:"bytes,27,opt,name=pause,oneof"`
+}
+
 func (*Command_OpenShared) isCommand_Step() {}
 
 func (*Command_Prepare) isCommand_Step() {}
@@ -484,6 +498,8 @@ func (*Command_Scan) isCommand_Step() {}
 func (*Command_Probe) isCommand_Step() {}
 
 func (*Command_Presave) isCommand_Step() {}
+
+func (*Command_Pause) isCommand_Step() {}
 
 // OpenShared loads the job directory, the logs and the PMI state from the job's checkpoint.
 type OpenShared struct {
@@ -1480,6 +1496,52 @@ func (x *Throttle) GetRestraint() *stragglerpb.Restraint {
 	return nil
 }
 
+// Pause stops the host's ranks and their hold clock while another host of the job is suspected, or ends that.
+// It is answered at once, and the one with the highest Command.sequence is in force.
+type Pause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsPaused      bool                   `protobuf:"varint,1,opt,name=is_paused,json=isPaused" json:"is_paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Pause) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
 // Repin moves ranks to quieter CPUs of their host.
 type Repin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1490,7 +1552,7 @@ type Repin struct {
 
 func (x *Repin) Reset() {
 	*x = Repin{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1564,7 @@ func (x *Repin) String() string {
 func (*Repin) ProtoMessage() {}
 
 func (x *Repin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[20]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1577,7 @@ func (x *Repin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repin.ProtoReflect.Descriptor instead.
 func (*Repin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Repin) GetRanks() []uint32 {
@@ -1536,7 +1598,7 @@ type RepinnedRank struct {
 
 func (x *RepinnedRank) Reset() {
 	*x = RepinnedRank{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1610,7 @@ func (x *RepinnedRank) String() string {
 func (*RepinnedRank) ProtoMessage() {}
 
 func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[21]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1623,7 @@ func (x *RepinnedRank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepinnedRank.ProtoReflect.Descriptor instead.
 func (*RepinnedRank) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepinnedRank) GetRank() uint32 {
@@ -1624,7 +1686,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1698,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[22]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1711,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetFailure() *Failure {
@@ -1790,7 +1852,7 @@ type RankImage struct {
 
 func (x *RankImage) Reset() {
 	*x = RankImage{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1864,7 @@ func (x *RankImage) String() string {
 func (*RankImage) ProtoMessage() {}
 
 func (x *RankImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[23]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1877,7 @@ func (x *RankImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankImage.ProtoReflect.Descriptor instead.
 func (*RankImage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RankImage) GetRank() uint32 {
@@ -1850,7 +1912,7 @@ type MovingVolume struct {
 
 func (x *MovingVolume) Reset() {
 	*x = MovingVolume{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1924,7 @@ func (x *MovingVolume) String() string {
 func (*MovingVolume) ProtoMessage() {}
 
 func (x *MovingVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[24]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1937,7 @@ func (x *MovingVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovingVolume.ProtoReflect.Descriptor instead.
 func (*MovingVolume) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MovingVolume) GetReference() []byte {
@@ -1903,7 +1965,7 @@ type VolumeCopies struct {
 
 func (x *VolumeCopies) Reset() {
 	*x = VolumeCopies{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1977,7 @@ func (x *VolumeCopies) String() string {
 func (*VolumeCopies) ProtoMessage() {}
 
 func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[25]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1990,7 @@ func (x *VolumeCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeCopies.ProtoReflect.Descriptor instead.
 func (*VolumeCopies) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VolumeCopies) GetReference() []byte {
@@ -1967,7 +2029,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2041,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[26]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2054,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Failure) GetKind() FailureKind {
@@ -2074,7 +2136,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2148,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[27]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2161,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetSamples() []*stragglerpb.RankSample {
@@ -2184,7 +2246,7 @@ type RankExit struct {
 
 func (x *RankExit) Reset() {
 	*x = RankExit{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2258,7 @@ func (x *RankExit) String() string {
 func (*RankExit) ProtoMessage() {}
 
 func (x *RankExit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[28]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2271,7 @@ func (x *RankExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RankExit.ProtoReflect.Descriptor instead.
 func (*RankExit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RankExit) GetRank() uint32 {
@@ -2271,7 +2333,7 @@ type HostFileList struct {
 
 func (x *HostFileList) Reset() {
 	*x = HostFileList{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2345,7 @@ func (x *HostFileList) String() string {
 func (*HostFileList) ProtoMessage() {}
 
 func (x *HostFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[29]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2358,7 @@ func (x *HostFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList.ProtoReflect.Descriptor instead.
 func (*HostFileList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HostFileList) GetDigests() [][]byte {
@@ -2323,7 +2385,7 @@ type ReadHostFileRequest struct {
 
 func (x *ReadHostFileRequest) Reset() {
 	*x = ReadHostFileRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2397,7 @@ func (x *ReadHostFileRequest) String() string {
 func (*ReadHostFileRequest) ProtoMessage() {}
 
 func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[30]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2410,7 @@ func (x *ReadHostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHostFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadHostFileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadHostFileRequest) GetJob() *gangpb.JobIncarnation {
@@ -2375,7 +2437,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2449,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[31]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2462,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BarrierRequest) GetJob() *gangpb.JobIncarnation {
@@ -2428,7 +2490,7 @@ type AppendLogRequest struct {
 
 func (x *AppendLogRequest) Reset() {
 	*x = AppendLogRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2502,7 @@ func (x *AppendLogRequest) String() string {
 func (*AppendLogRequest) ProtoMessage() {}
 
 func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[32]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2515,7 @@ func (x *AppendLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendLogRequest.ProtoReflect.Descriptor instead.
 func (*AppendLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AppendLogRequest) GetJob() *gangpb.JobIncarnation {
@@ -2487,7 +2549,7 @@ type ReadStdinRequest struct {
 
 func (x *ReadStdinRequest) Reset() {
 	*x = ReadStdinRequest{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2561,7 @@ func (x *ReadStdinRequest) String() string {
 func (*ReadStdinRequest) ProtoMessage() {}
 
 func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[33]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2574,7 @@ func (x *ReadStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStdinRequest.ProtoReflect.Descriptor instead.
 func (*ReadStdinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadStdinRequest) GetJob() *gangpb.JobIncarnation {
@@ -2540,7 +2602,7 @@ type HostFileList_DataSet struct {
 
 func (x *HostFileList_DataSet) Reset() {
 	*x = HostFileList_DataSet{}
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2614,7 @@ func (x *HostFileList_DataSet) String() string {
 func (*HostFileList_DataSet) ProtoMessage() {}
 
 func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[36]
+	mi := &file_internal_protocol_workerpb_worker_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2627,7 @@ func (x *HostFileList_DataSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostFileList_DataSet.ProtoReflect.Descriptor instead.
 func (*HostFileList_DataSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *HostFileList_DataSet) GetDigest() []byte {
@@ -2586,7 +2648,7 @@ var File_internal_protocol_workerpb_worker_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\"\xfb\b\n" +
+	"'internal/protocol/workerpb/worker.proto\x12\x0egang.worker.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/control.proto\x1a\x14api/gangpb/job.proto\x1a\x19api/gangpb/job_data.proto\x1a\x17api/gangpb/signal.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/protocol/pmipb/pmi.proto\x1a-internal/protocol/stragglerpb/straggler.proto\x1a'internal/protocol/vnetpb/endpoint.proto\"\xaa\t\n" +
 	"\aCommand\x12)\n" +
 	"\x03job\x18\x01 \x01(\v2\x17.gang.v1.JobIncarnationR\x03job\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\x04R\toperation\x12'\n" +
@@ -2613,7 +2675,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x06resume\x18\x17 \x01(\v2\x16.gang.worker.v1.ResumeH\x00R\x06resume\x12*\n" +
 	"\x04scan\x18\x18 \x01(\v2\x14.gang.worker.v1.ScanH\x00R\x04scan\x12-\n" +
 	"\x05probe\x18\x19 \x01(\v2\x15.gang.worker.v1.ProbeH\x00R\x05probe\x123\n" +
-	"\apresave\x18\x1a \x01(\v2\x17.gang.worker.v1.PresaveH\x00R\apresaveB\x06\n" +
+	"\apresave\x18\x1a \x01(\v2\x17.gang.worker.v1.PresaveH\x00R\apresave\x12-\n" +
+	"\x05pause\x18\x1b \x01(\v2\x15.gang.worker.v1.PauseH\x00R\x05pauseB\x06\n" +
 	"\x04step\",\n" +
 	"\n" +
 	"OpenShared\x12\x1e\n" +
@@ -2675,7 +2738,9 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x03(\v2\x12.gang.v1.JobSignalR\asignals\"}\n" +
 	"\bThrottle\x125\n" +
 	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12:\n" +
-	"\trestraint\x18\x02 \x01(\v2\x1c.gang.straggler.v1.RestraintR\trestraint\"\x1d\n" +
+	"\trestraint\x18\x02 \x01(\v2\x1c.gang.straggler.v1.RestraintR\trestraint\"$\n" +
+	"\x05Pause\x12\x1b\n" +
+	"\tis_paused\x18\x01 \x01(\bR\bisPaused\"\x1d\n" +
 	"\x05Repin\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\"X\n" +
 	"\fRepinnedRank\x12\x12\n" +
@@ -2791,7 +2856,7 @@ func file_internal_protocol_workerpb_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_workerpb_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: gang.worker.v1.FailureKind
 	(*Command)(nil),                 // 1: gang.worker.v1.Command
@@ -2814,44 +2879,45 @@ var file_internal_protocol_workerpb_worker_proto_goTypes = []any{
 	(*Stop)(nil),                    // 18: gang.worker.v1.Stop
 	(*Signal)(nil),                  // 19: gang.worker.v1.Signal
 	(*Throttle)(nil),                // 20: gang.worker.v1.Throttle
-	(*Repin)(nil),                   // 21: gang.worker.v1.Repin
-	(*RepinnedRank)(nil),            // 22: gang.worker.v1.RepinnedRank
-	(*Result)(nil),                  // 23: gang.worker.v1.Result
-	(*RankImage)(nil),               // 24: gang.worker.v1.RankImage
-	(*MovingVolume)(nil),            // 25: gang.worker.v1.MovingVolume
-	(*VolumeCopies)(nil),            // 26: gang.worker.v1.VolumeCopies
-	(*Failure)(nil),                 // 27: gang.worker.v1.Failure
-	(*Report)(nil),                  // 28: gang.worker.v1.Report
-	(*RankExit)(nil),                // 29: gang.worker.v1.RankExit
-	(*HostFileList)(nil),            // 30: gang.worker.v1.HostFileList
-	(*ReadHostFileRequest)(nil),     // 31: gang.worker.v1.ReadHostFileRequest
-	(*BarrierRequest)(nil),          // 32: gang.worker.v1.BarrierRequest
-	(*AppendLogRequest)(nil),        // 33: gang.worker.v1.AppendLogRequest
-	(*ReadStdinRequest)(nil),        // 34: gang.worker.v1.ReadStdinRequest
-	nil,                             // 35: gang.worker.v1.Save.HostAddressesEntry
-	nil,                             // 36: gang.worker.v1.Result.PidsEntry
-	(*HostFileList_DataSet)(nil),    // 37: gang.worker.v1.HostFileList.DataSet
-	(*gangpb.JobIncarnation)(nil),   // 38: gang.v1.JobIncarnation
-	(*gangpb.Job)(nil),              // 39: gang.v1.Job
-	(*gangpb.JobSignal)(nil),        // 40: gang.v1.JobSignal
-	(*gangpb.CheckpointPlan)(nil),   // 41: gang.v1.CheckpointPlan
-	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
-	(*stragglerpb.Restraint)(nil),   // 43: gang.straggler.v1.Restraint
-	(*vnetpb.StreamCounters)(nil),   // 44: gang.vnet.v1.StreamCounters
-	(*gangpb.SavedImage)(nil),       // 45: gang.v1.SavedImage
-	(*gangpb.PrepareTimes)(nil),     // 46: gang.v1.PrepareTimes
-	(*gangpb.Cause)(nil),            // 47: gang.v1.Cause
-	(*stragglerpb.RankSample)(nil),  // 48: gang.straggler.v1.RankSample
-	(*stragglerpb.HostSignals)(nil), // 49: gang.straggler.v1.HostSignals
-	(*timestamppb.Timestamp)(nil),   // 50: google.protobuf.Timestamp
-	(*pmipb.BarrierRequest)(nil),    // 51: gang.pmi.v1.BarrierRequest
-	(*gangpb.LogRecord)(nil),        // 52: gang.v1.LogRecord
-	(*gangpb.Chunk)(nil),            // 53: gang.v1.Chunk
-	(*pmipb.BarrierResponse)(nil),   // 54: gang.pmi.v1.BarrierResponse
-	(*emptypb.Empty)(nil),           // 55: google.protobuf.Empty
+	(*Pause)(nil),                   // 21: gang.worker.v1.Pause
+	(*Repin)(nil),                   // 22: gang.worker.v1.Repin
+	(*RepinnedRank)(nil),            // 23: gang.worker.v1.RepinnedRank
+	(*Result)(nil),                  // 24: gang.worker.v1.Result
+	(*RankImage)(nil),               // 25: gang.worker.v1.RankImage
+	(*MovingVolume)(nil),            // 26: gang.worker.v1.MovingVolume
+	(*VolumeCopies)(nil),            // 27: gang.worker.v1.VolumeCopies
+	(*Failure)(nil),                 // 28: gang.worker.v1.Failure
+	(*Report)(nil),                  // 29: gang.worker.v1.Report
+	(*RankExit)(nil),                // 30: gang.worker.v1.RankExit
+	(*HostFileList)(nil),            // 31: gang.worker.v1.HostFileList
+	(*ReadHostFileRequest)(nil),     // 32: gang.worker.v1.ReadHostFileRequest
+	(*BarrierRequest)(nil),          // 33: gang.worker.v1.BarrierRequest
+	(*AppendLogRequest)(nil),        // 34: gang.worker.v1.AppendLogRequest
+	(*ReadStdinRequest)(nil),        // 35: gang.worker.v1.ReadStdinRequest
+	nil,                             // 36: gang.worker.v1.Save.HostAddressesEntry
+	nil,                             // 37: gang.worker.v1.Result.PidsEntry
+	(*HostFileList_DataSet)(nil),    // 38: gang.worker.v1.HostFileList.DataSet
+	(*gangpb.JobIncarnation)(nil),   // 39: gang.v1.JobIncarnation
+	(*gangpb.Job)(nil),              // 40: gang.v1.Job
+	(*gangpb.JobSignal)(nil),        // 41: gang.v1.JobSignal
+	(*gangpb.CheckpointPlan)(nil),   // 42: gang.v1.CheckpointPlan
+	(*durationpb.Duration)(nil),     // 43: google.protobuf.Duration
+	(*stragglerpb.Restraint)(nil),   // 44: gang.straggler.v1.Restraint
+	(*vnetpb.StreamCounters)(nil),   // 45: gang.vnet.v1.StreamCounters
+	(*gangpb.SavedImage)(nil),       // 46: gang.v1.SavedImage
+	(*gangpb.PrepareTimes)(nil),     // 47: gang.v1.PrepareTimes
+	(*gangpb.Cause)(nil),            // 48: gang.v1.Cause
+	(*stragglerpb.RankSample)(nil),  // 49: gang.straggler.v1.RankSample
+	(*stragglerpb.HostSignals)(nil), // 50: gang.straggler.v1.HostSignals
+	(*timestamppb.Timestamp)(nil),   // 51: google.protobuf.Timestamp
+	(*pmipb.BarrierRequest)(nil),    // 52: gang.pmi.v1.BarrierRequest
+	(*gangpb.LogRecord)(nil),        // 53: gang.v1.LogRecord
+	(*gangpb.Chunk)(nil),            // 54: gang.v1.Chunk
+	(*pmipb.BarrierResponse)(nil),   // 55: gang.pmi.v1.BarrierResponse
+	(*emptypb.Empty)(nil),           // 56: google.protobuf.Empty
 }
 var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
-	38, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
+	39, // 0: gang.worker.v1.Command.job:type_name -> gang.v1.JobIncarnation
 	2,  // 1: gang.worker.v1.Command.open_shared:type_name -> gang.worker.v1.OpenShared
 	3,  // 2: gang.worker.v1.Command.prepare:type_name -> gang.worker.v1.Prepare
 	4,  // 3: gang.worker.v1.Command.start:type_name -> gang.worker.v1.Start
@@ -2865,79 +2931,80 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	18, // 11: gang.worker.v1.Command.stop:type_name -> gang.worker.v1.Stop
 	19, // 12: gang.worker.v1.Command.signal:type_name -> gang.worker.v1.Signal
 	20, // 13: gang.worker.v1.Command.throttle:type_name -> gang.worker.v1.Throttle
-	21, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
+	22, // 14: gang.worker.v1.Command.repin:type_name -> gang.worker.v1.Repin
 	7,  // 15: gang.worker.v1.Command.resume:type_name -> gang.worker.v1.Resume
 	14, // 16: gang.worker.v1.Command.scan:type_name -> gang.worker.v1.Scan
 	12, // 17: gang.worker.v1.Command.probe:type_name -> gang.worker.v1.Probe
 	10, // 18: gang.worker.v1.Command.presave:type_name -> gang.worker.v1.Presave
-	39, // 19: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
-	39, // 20: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
-	40, // 21: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
-	41, // 22: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
-	42, // 23: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
-	35, // 24: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
-	41, // 25: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
-	42, // 26: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
-	42, // 27: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
-	39, // 28: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
-	24, // 29: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
-	16, // 30: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	42, // 31: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
-	42, // 32: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
-	39, // 33: gang.worker.v1.Place.job:type_name -> gang.v1.Job
-	42, // 34: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
-	40, // 35: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
-	42, // 36: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
-	43, // 37: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
-	27, // 38: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
-	36, // 39: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
-	44, // 40: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
-	24, // 41: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
-	45, // 42: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
-	45, // 43: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
-	45, // 44: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
-	45, // 45: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	22, // 46: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	16, // 47: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	13, // 48: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	46, // 49: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	45, // 50: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	25, // 51: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	26, // 52: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 53: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	47, // 54: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	48, // 55: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	49, // 56: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	29, // 57: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	42, // 58: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	27, // 59: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	50, // 60: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	37, // 61: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	38, // 62: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	38, // 63: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	51, // 64: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	38, // 65: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 66: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	38, // 67: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 68: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	38, // 69: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	38, // 70: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	31, // 71: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	32, // 72: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	33, // 73: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	34, // 74: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	23, // 75: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	28, // 76: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	30, // 77: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	53, // 78: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	54, // 79: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	55, // 80: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	53, // 81: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	75, // [75:82] is the sub-list for method output_type
-	68, // [68:75] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	21, // 19: gang.worker.v1.Command.pause:type_name -> gang.worker.v1.Pause
+	40, // 20: gang.worker.v1.OpenShared.job:type_name -> gang.v1.Job
+	40, // 21: gang.worker.v1.Prepare.job:type_name -> gang.v1.Job
+	41, // 22: gang.worker.v1.Start.signals:type_name -> gang.v1.JobSignal
+	42, // 23: gang.worker.v1.Save.plan:type_name -> gang.v1.CheckpointPlan
+	43, // 24: gang.worker.v1.Save.replica_timeout:type_name -> google.protobuf.Duration
+	36, // 25: gang.worker.v1.Save.host_addresses:type_name -> gang.worker.v1.Save.HostAddressesEntry
+	42, // 26: gang.worker.v1.Presave.plan:type_name -> gang.v1.CheckpointPlan
+	43, // 27: gang.worker.v1.Presave.replica_timeout:type_name -> google.protobuf.Duration
+	43, // 28: gang.worker.v1.Probe.max_duration:type_name -> google.protobuf.Duration
+	40, // 29: gang.worker.v1.Receive.job:type_name -> gang.v1.Job
+	25, // 30: gang.worker.v1.Receive.images:type_name -> gang.worker.v1.RankImage
+	16, // 31: gang.worker.v1.Receive.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	43, // 32: gang.worker.v1.WorkAtRisk.since_saved_cut:type_name -> google.protobuf.Duration
+	43, // 33: gang.worker.v1.WorkAtRisk.since_pending_cut:type_name -> google.protobuf.Duration
+	40, // 34: gang.worker.v1.Place.job:type_name -> gang.v1.Job
+	43, // 35: gang.worker.v1.Stop.grace_period:type_name -> google.protobuf.Duration
+	41, // 36: gang.worker.v1.Signal.signals:type_name -> gang.v1.JobSignal
+	43, // 37: gang.worker.v1.Throttle.duration:type_name -> google.protobuf.Duration
+	44, // 38: gang.worker.v1.Throttle.restraint:type_name -> gang.straggler.v1.Restraint
+	28, // 39: gang.worker.v1.Result.failure:type_name -> gang.worker.v1.Failure
+	37, // 40: gang.worker.v1.Result.pids:type_name -> gang.worker.v1.Result.PidsEntry
+	45, // 41: gang.worker.v1.Result.counters:type_name -> gang.vnet.v1.StreamCounters
+	25, // 42: gang.worker.v1.Result.images:type_name -> gang.worker.v1.RankImage
+	46, // 43: gang.worker.v1.Result.directory:type_name -> gang.v1.SavedImage
+	46, // 44: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
+	46, // 45: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
+	46, // 46: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
+	23, // 47: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	16, // 48: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	13, // 49: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	47, // 50: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	46, // 51: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	26, // 52: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	27, // 53: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 54: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	48, // 55: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	49, // 56: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	50, // 57: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	30, // 58: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	43, // 59: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	28, // 60: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	51, // 61: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	38, // 62: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	39, // 63: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	39, // 64: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 65: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	39, // 66: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	53, // 67: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	39, // 68: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 69: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	39, // 70: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	39, // 71: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	32, // 72: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	33, // 73: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	34, // 74: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	35, // 75: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	24, // 76: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	29, // 77: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	31, // 78: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	54, // 79: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	55, // 80: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	56, // 81: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	54, // 82: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	76, // [76:83] is the sub-list for method output_type
+	69, // [69:76] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }
@@ -2964,6 +3031,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 		(*Command_Scan)(nil),
 		(*Command_Probe)(nil),
 		(*Command_Presave)(nil),
+		(*Command_Pause)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2971,7 +3039,7 @@ func file_internal_protocol_workerpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_workerpb_worker_proto_rawDesc), len(file_internal_protocol_workerpb_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
