@@ -36,6 +36,13 @@ const (
 	EventMigrationCompleted = "migration_completed"
 	EventMigrationAborted   = "migration_aborted"
 
+	// EventHostSuspected begins the wait for a silent host. EventHostReturned or EventHostFailed ends it.
+	EventHostSuspected = "host_suspected"
+	EventHostReturned  = "host_returned"
+	// EventOutageStarted and EventOutageEnded are a job's pause for a silent host or link.
+	EventOutageStarted = "outage_started"
+	EventOutageEnded   = "outage_ended"
+
 	EventHostJoined    = "host_joined"
 	EventHostFailed    = "host_failed"
 	EventHostStopped   = "host_stopped"

@@ -28,6 +28,8 @@ const (
 	HostState_HOST_STATE_READY    HostState = 1
 	HostState_HOST_STATE_DRAINING HostState = 2
 	HostState_HOST_STATE_DRAINED  HostState = 3
+	// The leader does not hear the host, and its jobs have not given it up.
+	HostState_HOST_STATE_SUSPECTED HostState = 4
 )
 
 // Enum value maps for HostState.
@@ -37,12 +39,14 @@ var (
 		1: "HOST_STATE_READY",
 		2: "HOST_STATE_DRAINING",
 		3: "HOST_STATE_DRAINED",
+		4: "HOST_STATE_SUSPECTED",
 	}
 	HostState_value = map[string]int32{
-		"HOST_STATE_DOWN":     0,
-		"HOST_STATE_READY":    1,
-		"HOST_STATE_DRAINING": 2,
-		"HOST_STATE_DRAINED":  3,
+		"HOST_STATE_DOWN":      0,
+		"HOST_STATE_READY":     1,
+		"HOST_STATE_DRAINING":  2,
+		"HOST_STATE_DRAINED":   3,
+		"HOST_STATE_SUSPECTED": 4,
 	}
 )
 
@@ -581,12 +585,13 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x12reserved_cpus_used\x18\x04 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x05 \x01(\x04R\x17reservedMemoryBytesUsed\x12&\n" +
 	"\x0fbatch_job_count\x18\x06 \x01(\rR\rbatchJobCount\x12)\n" +
-	"\x10coordinated_jobs\x18\a \x03(\tR\x0fcoordinatedJobs*g\n" +
+	"\x10coordinated_jobs\x18\a \x03(\tR\x0fcoordinatedJobs*\x81\x01\n" +
 	"\tHostState\x12\x13\n" +
 	"\x0fHOST_STATE_DOWN\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13HOST_STATE_DRAINING\x10\x02\x12\x16\n" +
-	"\x12HOST_STATE_DRAINED\x10\x03B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x12HOST_STATE_DRAINED\x10\x03\x12\x18\n" +
+	"\x14HOST_STATE_SUSPECTED\x10\x04B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_host_proto_rawDescOnce sync.Once

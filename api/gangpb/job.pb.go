@@ -2393,7 +2393,11 @@ type JobProgress struct {
 	// The coordinator works on the job's end: its last checkpoint, the grace period or the output.
 	IsEnding bool `protobuf:"varint,10,opt,name=is_ending,json=isEnding" json:"is_ending,omitempty"`
 	// The time up to now, without rollbacks and recovery.
-	TimeAccount   *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
+	TimeAccount *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
+	// The incarnation that this describes.
+	Incarnation uint64 `protobuf:"varint,290,opt,name=incarnation" json:"incarnation,omitempty"`
+	// Set while the job waits for a silent host or link.
+	Outage        *Outage `protobuf:"bytes,291,opt,name=outage" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2477,6 +2481,20 @@ func (x *JobProgress) GetTimeAccount() *TimeAccount {
 	return nil
 }
 
+func (x *JobProgress) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *JobProgress) GetOutage() *Outage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 // TimeAccount divides a job's time since its ranks first ran. Suspensions are not counted.
 type TimeAccount struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -2489,6 +2507,8 @@ type TimeAccount struct {
 	StragglerSeconds float64 `protobuf:"fixed64,4,opt,name=straggler_seconds,json=stragglerSeconds" json:"straggler_seconds,omitempty"`
 	// The ranks waited for an overdue checkpoint.
 	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds" json:"hold_seconds,omitempty"`
+	// The ranks waited for a silent host or link that returned.
+	OutageSeconds float64 `protobuf:"fixed64,290,opt,name=outage_seconds,json=outageSeconds" json:"outage_seconds,omitempty"`
 	// From the newest saved cut until a failure was noticed.
 	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds" json:"rollback_seconds,omitempty"`
 	// From then until the ranks ran again.
@@ -2563,6 +2583,13 @@ func (x *TimeAccount) GetStragglerSeconds() float64 {
 func (x *TimeAccount) GetHoldSeconds() float64 {
 	if x != nil {
 		return x.HoldSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetOutageSeconds() float64 {
+	if x != nil {
+		return x.OutageSeconds
 	}
 	return 0
 }
@@ -2720,7 +2747,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\r\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\r\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2925,7 +2952,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\xcf\x02\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\x9c\x03\n" +
 	"\vJobProgress\x126\n" +
 	"\tstep_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bstepTime\x12A\n" +
 	"\x0fquiet_step_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rquietStepTime\x12;\n" +
@@ -2937,13 +2964,16 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"mitigation\x12\x1b\n" +
 	"\tis_ending\x18\n" +
 	" \x01(\bR\bisEnding\x127\n" +
-	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\"\x96\x03\n" +
+	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12!\n" +
+	"\vincarnation\x18\xa2\x02 \x01(\x04R\vincarnation\x12(\n" +
+	"\x06outage\x18\xa3\x02 \x01(\v2\x0f.gang.v1.OutageR\x06outage\"\xbe\x03\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
 	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
 	"\x11migration_seconds\x18\x03 \x01(\x01R\x10migrationSeconds\x12+\n" +
 	"\x11straggler_seconds\x18\x04 \x01(\x01R\x10stragglerSeconds\x12!\n" +
-	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12)\n" +
+	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12&\n" +
+	"\x0eoutage_seconds\x18\xa2\x02 \x01(\x01R\routageSeconds\x12)\n" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
 	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\x12+\n" +
 	"\x11directory_seconds\x18\b \x01(\x01R\x10directorySeconds\x12)\n" +
@@ -3043,6 +3073,7 @@ var file_api_gangpb_job_proto_goTypes = []any{
 	(*Cause)(nil),                 // 35: gang.v1.Cause
 	(*JobSignal)(nil),             // 36: gang.v1.JobSignal
 	(*StepHistory)(nil),           // 37: gang.v1.StepHistory
+	(*Outage)(nil),                // 38: gang.v1.Outage
 }
 var file_api_gangpb_job_proto_depIdxs = []int32{
 	2,  // 0: gang.v1.JobSpec.kind:type_name -> gang.v1.JobKind
@@ -3102,16 +3133,17 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	31, // 54: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
 	31, // 55: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
 	26, // 56: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	34, // 57: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 58: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 59: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 60: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 61: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	38, // 57: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	34, // 58: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 59: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 60: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 61: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 62: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }
@@ -3120,6 +3152,7 @@ func file_api_gangpb_job_proto_init() {
 		return
 	}
 	file_api_gangpb_cause_proto_init()
+	file_api_gangpb_outage_proto_init()
 	file_api_gangpb_signal_proto_init()
 	file_api_gangpb_slurm_proto_init()
 	file_api_gangpb_timeline_proto_init()

@@ -2,7 +2,7 @@ package gangpb
 
 // Loss is the time that a job lost to one cause.
 type Loss struct {
-	// Cause is checkpoint, migration, straggler, directory, hold, rollback or recovery.
+	// Cause is checkpoint, migration, straggler, directory, hold, outage, rollback or recovery.
 	Cause   string  `json:"cause"`
 	Seconds float64 `json:"seconds"`
 }
@@ -17,6 +17,7 @@ func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
 		DirectorySeconds:  x.GetDirectorySeconds() + other.GetDirectorySeconds(),
 		ProgressSeconds:   x.GetProgressSeconds() + other.GetProgressSeconds(),
 		HoldSeconds:       x.GetHoldSeconds() + other.GetHoldSeconds(),
+		OutageSeconds:     x.GetOutageSeconds() + other.GetOutageSeconds(),
 		RollbackSeconds:   x.GetRollbackSeconds() + other.GetRollbackSeconds(),
 		RecoverySeconds:   x.GetRecoverySeconds() + other.GetRecoverySeconds(),
 	}
@@ -30,6 +31,7 @@ func (x *TimeAccount) ListLosses() []Loss {
 		{"straggler", x.GetStragglerSeconds()},
 		{"directory", x.GetDirectorySeconds()},
 		{"hold", x.GetHoldSeconds()},
+		{"outage", x.GetOutageSeconds()},
 		{"rollback", x.GetRollbackSeconds()},
 		{"recovery", x.GetRecoverySeconds()},
 	}

@@ -42,8 +42,8 @@ type Manager struct {
 	CreatesAuthority bool
 	// CertificateLifetime is that of the certificates that this manager issues to nodes.
 	CertificateLifetime config.Duration
-	// FailureTimeout applies to the whole cluster while this manager leads.
-	FailureTimeout config.Duration
+	// FailureTimeout and EvictionTimeout apply to the whole cluster while this manager leads.
+	FailureTimeout, EvictionTimeout config.Duration
 	// PreemptingUsers may preempt the jobs of other users while this manager leads.
 	PreemptingUsers []string
 }
@@ -60,6 +60,10 @@ func (m Manager) Run(ctx context.Context) error {
 	}
 	failureTimeout := cmp.Or(time.Duration(m.FailureTimeout), liveness.DefaultTimeout)
 	if err := liveness.ValidateTimeout(failureTimeout); err != nil {
+		return err
+	}
+	evictionTimeout := cmp.Or(time.Duration(m.EvictionTimeout), liveness.DefaultEvictionTimeout)
+	if err := liveness.ValidateEvictionTimeout(evictionTimeout); err != nil {
 		return err
 	}
 	return m.run(ctx, func(onReady func()) error {
@@ -90,6 +94,7 @@ func (m Manager) Run(ctx context.Context) error {
 			Authority:            authority,
 			CertificateLifetime:  lifetime,
 			FailureTimeout:       failureTimeout,
+			EvictionTimeout:      evictionTimeout,
 			PreemptingUsers:      m.PreemptingUsers,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,

@@ -61,6 +61,9 @@ func (c cluster) listManagers() []node {
 		if c.Options.FailureTimeout != 0 {
 			own = append(own, "--failure-timeout", c.Options.FailureTimeout.String())
 		}
+		if c.Options.EvictionTimeout != 0 {
+			own = append(own, "--eviction-timeout", c.Options.EvictionTimeout.String())
+		}
 		managers[index].arguments = slices.Concat(managers[index].arguments, own, peers)
 	}
 	return managers

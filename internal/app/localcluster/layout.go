@@ -53,6 +53,7 @@ type Options struct {
 	StagingMemory    config.Size     `json:"staging_memory"`
 	StorageBandwidth config.Size     `json:"storage_bandwidth"`
 	FailureTimeout   config.Duration `json:"failure_timeout,omitzero"`
+	EvictionTimeout  config.Duration `json:"eviction_timeout,omitzero"`
 }
 
 func (o Options) merge(stored Options) Options {
@@ -65,6 +66,7 @@ func (o Options) merge(stored Options) Options {
 		StagingMemory:    cmp.Or(o.StagingMemory, stored.StagingMemory),
 		StorageBandwidth: cmp.Or(o.StorageBandwidth, stored.StorageBandwidth),
 		FailureTimeout:   cmp.Or(o.FailureTimeout, stored.FailureTimeout),
+		EvictionTimeout:  cmp.Or(o.EvictionTimeout, stored.EvictionTimeout),
 	}
 }
 
@@ -79,10 +81,11 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--host-cpus is %d and --reserved-cpus is %d, expected at most %d", o.HostCPUCount, o.ReservedCPUCount, maxHostCPUCount)
 	case o.HostCPUCount > 0 && o.ReservedCPUCount > o.HostCPUCount:
 		return fmt.Errorf("--reserved-cpus is %d, which exceeds --host-cpus %d", o.ReservedCPUCount, o.HostCPUCount)
-	case o.FailureTimeout != 0:
-		return liveness.ValidateTimeout(time.Duration(o.FailureTimeout))
 	}
-	return nil
+	if err := liveness.ValidateTimeout(cmp.Or(time.Duration(o.FailureTimeout), liveness.DefaultTimeout)); err != nil {
+		return err
+	}
+	return liveness.ValidateEvictionTimeout(cmp.Or(time.Duration(o.EvictionTimeout), liveness.DefaultEvictionTimeout))
 }
 
 // Layout is the stored description of a local cluster.

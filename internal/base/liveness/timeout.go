@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// DefaultTimeout is the silence after which a host has failed, unless the operator sets another.
+	// DefaultTimeout is the silence after which a host is suspected, unless the operator sets another.
 	DefaultTimeout = 3 * time.Second
 	// MinTimeout leaves room for a pause of 0.8 s between two heartbeats, and for the next heartbeat.
 	MinTimeout = 2 * time.Second

@@ -110,8 +110,10 @@ type Config struct {
 	Name string
 	// HasOtherManagers lets the leader resign when it hears few hosts.
 	HasOtherManagers bool
-	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	// FailureTimeout is the silence after which a host is suspected. Zero means liveness.DefaultTimeout.
 	FailureTimeout time.Duration
+	// EvictionTimeout is the longest wait for a suspected host. Zero means liveness.DefaultEvictionTimeout.
+	EvictionTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
 	PreemptingUsers []string
 	// AuthorityFingerprint identifies the cluster's current certificate authority.

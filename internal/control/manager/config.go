@@ -24,8 +24,10 @@ type Config struct {
 	Authority *pki.Authority
 	// CertificateLifetime is that of the agents' certificates. Zero means pki.DefaultNodeLifetime.
 	CertificateLifetime time.Duration
-	// FailureTimeout is the silence after which a host is down. Zero means liveness.DefaultTimeout.
+	// FailureTimeout is the silence after which a host is suspected. Zero means liveness.DefaultTimeout.
 	FailureTimeout time.Duration
+	// EvictionTimeout is the longest wait for a suspected host. Zero means liveness.DefaultEvictionTimeout.
+	EvictionTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
 	PreemptingUsers []string
 	// Metrics, if set, receives the manager's metrics.
