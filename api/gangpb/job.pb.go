@@ -320,6 +320,8 @@ type JobSpec struct {
 	// For standard output and error: the path in the job directory of the input file to which the client writes that stream, or "".
 	// Ranks see their output arrive there, as under mpirun.
 	LogFiles []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
+	// Root.has_live_base for working_directory, which must also be the output directory.
+	HasLiveWorkingDirectory bool `protobuf:"varint,860,opt,name=has_live_working_directory,json=hasLiveWorkingDirectory" json:"has_live_working_directory,omitempty"`
 	// Set if sbatch submitted the job.
 	Slurm *SlurmJob `protobuf:"bytes,770,opt,name=slurm" json:"slurm,omitempty"`
 	// The job does not start before this time.
@@ -606,6 +608,13 @@ func (x *JobSpec) GetLogFiles() []string {
 	return nil
 }
 
+func (x *JobSpec) GetHasLiveWorkingDirectory() bool {
+	if x != nil {
+		return x.HasLiveWorkingDirectory
+	}
+	return false
+}
+
 func (x *JobSpec) GetSlurm() *SlurmJob {
 	if x != nil {
 		return x.Slurm
@@ -655,7 +664,10 @@ type Root struct {
 	Path   string `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	IsFile bool   `protobuf:"varint,2,opt,name=is_file,json=isFile" json:"is_file,omitempty"`
 	// Equal for roots between which the submitter can rename and link. That of working_directory is 0.
-	FileSystem    uint32 `protobuf:"varint,3,opt,name=file_system,json=fileSystem" json:"file_system,omitempty"`
+	FileSystem uint32 `protobuf:"varint,3,opt,name=file_system,json=fileSystem" json:"file_system,omitempty"`
+	// Nothing is uploaded: the job reads the hosts' current directory, and copies a file at its first change. The client
+	// library sets it if the hosts share the submitter's directory, and otherwise refuses a request that has it.
+	HasLiveBase   bool `protobuf:"varint,4,opt,name=has_live_base,json=hasLiveBase" json:"has_live_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +721,13 @@ func (x *Root) GetFileSystem() uint32 {
 		return x.FileSystem
 	}
 	return 0
+}
+
+func (x *Root) GetHasLiveBase() bool {
+	if x != nil {
+		return x.HasLiveBase
+	}
+	return false
 }
 
 // PathEntry is a symbolic link or an empty directory that a VM has at an absolute path, unless something else is there.
@@ -2747,7 +2766,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\r\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\r\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2788,19 +2807,21 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"namedPaths\x12\"\n" +
 	"\fsecret_paths\x18\x99\x01 \x03(\tR\vsecretPaths\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
-	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12(\n" +
+	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12<\n" +
+	"\x1ahas_live_working_directory\x18\xdc\x06 \x01(\bR\x17hasLiveWorkingDirectory\x12(\n" +
 	"\x05slurm\x18\x82\x06 \x01(\v2\x11.gang.v1.SlurmJobR\x05slurm\x12:\n" +
 	"\n" +
 	"begin_time\x18\x83\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x127\n" +
 	"\bdeadline\x18\x84\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12(\n" +
 	"\x0fpublished_paths\x18\x85\x06 \x03(\tR\x0epublishedPaths\x12&\n" +
 	"\x0epublished_logs\x18\x86\x06 \x03(\tR\rpublishedLogs\x12\x1c\n" +
-	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnceJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"T\n" +
+	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnceJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +
 	"\vfile_system\x18\x03 \x01(\rR\n" +
-	"fileSystem\"F\n" +
+	"fileSystem\x12\"\n" +
+	"\rhas_live_base\x18\x04 \x01(\bR\vhasLiveBase\"F\n" +
 	"\tPathEntry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12%\n" +
 	"\x0esymlink_target\x18\x02 \x01(\tR\rsymlinkTarget\"(\n" +
