@@ -32,8 +32,8 @@ type member struct {
 	// name is the MPI rank, or the range of those that share the VM.
 	name   string
 	images *imageSeries
-	// cancelDisconnect keeps the job's end from disconnecting the rank.
-	cancelDisconnect func() bool
+	// stopWatching ends the wait for the job's end, which disconnects the rank.
+	stopWatching func()
 	// deliveredSignal is the sequence of the newest signal that the rank has received. It does not change
 	// during a pause.
 	deliveredSignal uint64
@@ -41,7 +41,7 @@ type member struct {
 }
 
 func (m *member) close() {
-	m.cancelDisconnect()
+	m.stopWatching()
 	m.Close()
 	m.images.release()
 }
@@ -194,7 +194,14 @@ func (j *job) addMember(ctx context.Context, index int, isRestored bool) (*membe
 	}
 	// A step may wait for a guest that waits for a dead file server, also while the guest is being
 	// loaded and is no member yet. Only Disconnect releases it.
-	return &member{Rank: rank, index: index, name: j.formatVM(index), images: j.newImageSeries(), cancelDisconnect: context.AfterFunc(j.ctx, rank.Disconnect)}, nil
+	stop := context.AfterFunc(j.ctx, rank.Disconnect)
+	stopWatching := func() {
+		// A context reports its cancellation before it starts its functions.
+		if stop() && j.ctx.Err() != nil {
+			rank.Disconnect()
+		}
+	}
+	return &member{Rank: rank, index: index, name: j.formatVM(index), images: j.newImageSeries(), stopWatching: stopWatching}, nil
 }
 
 func (j *job) newImageSeries() *imageSeries {
