@@ -66,6 +66,13 @@ What remains on such a network is to send fewer bytes.
 - **An unbounded floor.** Eight jobs that were late at once put 4 MiB on each path, overflowed the shared queue, and streams timed out.
 - **Probes stood still for 10 s**, because their first byte was already in the TLS buffer while the reader waited on the socket for its timestamp.
 
+## A late save behind a standing queue
+
+`campaign/held-after-replica-loss` failed once in CI, and then in 4 of 8 runs side by side (5 of 8 with the third release): 300 MiB took 17 to 20 s instead of 13. Wrong guesses were late timers and
+too few write slots. A trace of the scheduler showed two modes. If the first probe finds the queue empty, the controller drops to 1 MB/s, the deadline's rate exceeds it, and the save gets the 4 MiB window.
+If the queue is already full, it becomes the path's base, and the controller's rate follows the deadline's exactly. The test `rate > controller.rate` was then false, the window held about one frame, and the save
+got the share of one TCP flow, 18 MB/s of the 53 that it asked for. A late transfer now has the full window whatever the controller's rate.
+
 ## Open: agents that share CPUs with ranks
 
 With 16 polling ranks and two agents on 8 CPUs, the scheduler's timers fired 10 to 30 ms late. It sent 5 to 30 MiB/s while the controller allowed over 100, since each chunk needs two

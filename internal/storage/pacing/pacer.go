@@ -197,7 +197,7 @@ func (p *Pacer) selectFrameLocked(now time.Time, rate float64) (selected *Frame)
 		windowBytes := f.path.computeWindowBytes(rate/float64(max(p.probedPathCount, 1)), p.keepsToPhasesLocked(now, f))
 		if f.transfer.GetClass() == Urgent || now.Before(p.preemptionEnd) {
 			windowBytes = fullWindowBytes
-		} else if rate > p.controller.rate {
+		} else if rate > p.controller.rate || f.transfer.computeFloorRate(now) > 0 {
 			windowBytes = fullWindowBytes / max(p.probedPathCount, 1)
 		}
 		if busyBytes[f.path] < windowBytes {

@@ -82,6 +82,24 @@ func TestOnlyADeadlineMakesASaveJoinAStandingQueue(t *testing.T) {
 	})
 }
 
+// Behind a queue that was full before the first probe, the controller's rate follows the deadline's. Its window
+// then holds one frame, so the save gets the share of one connection.
+func TestLateSaveGetsTheFullWindowAtTheControllersRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transfer := NewTransfer(Demand{Class: Save, Deadline: time.Now().Add(15 * time.Second)})
+		transfer.AddExpectedBytes(300 * mebibyte)
+		frame := &Frame{transfer: transfer, path: &path{grantedBytes: fullWindowBytes / 2}}
+		pacer := &Pacer{controller: controller{rate: linkRate, maxRate: maxFloorRate}, waiting: []*Frame{frame}}
+		for _, isLate := range []bool{false, true} {
+			now := time.Now()
+			if isSelected := pacer.selectFrameLocked(now, pacer.selectRateLocked(now)) != nil; isSelected != isLate {
+				t.Errorf("a frame with isLate=%v has isSelected=%v, expected %v", isLate, isSelected, isLate)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
 func TestHigherClassTakesTheLinkWithoutStarvingTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(t, linkRate)
