@@ -153,6 +153,8 @@ type Cause struct {
 	EarlierImages []string `protobuf:"bytes,5,rep,name=earlier_images,json=earlierImages" json:"earlier_images,omitempty"`
 	// For CAUSE_KIND_SIGNAL_MISSED: the running time by which the next replay delivers the signals of earlier incarnations.
 	SignalRunTime *durationpb.Duration `protobuf:"bytes,6,opt,name=signal_run_time,json=signalRunTime" json:"signal_run_time,omitempty"`
+	// Set if the job could not start because the host lacks this one of its mounts.
+	MissingPath   string `protobuf:"bytes,730,opt,name=missing_path,json=missingPath" json:"missing_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,18 +231,26 @@ func (x *Cause) GetSignalRunTime() *durationpb.Duration {
 	return nil
 }
 
+func (x *Cause) GetMissingPath() string {
+	if x != nil {
+		return x.MissingPath
+	}
+	return ""
+}
+
 var File_api_gangpb_cause_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/gangpb/cause.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe8\x01\n" +
+	"\x16api/gangpb/cause.proto\x12\agang.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8c\x02\n" +
 	"\x05Cause\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.gang.v1.CauseKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
 	"\x05image\x18\x03 \x01(\tR\x05image\x12#\n" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
 	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages\x12A\n" +
-	"\x0fsignal_run_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\rsignalRunTime*\xc2\x04\n" +
+	"\x0fsignal_run_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\rsignalRunTime\x12\"\n" +
+	"\fmissing_path\x18\xda\x05 \x01(\tR\vmissingPath*\xc2\x04\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +

@@ -156,8 +156,10 @@ type HostReport struct {
 	RecordVersions map[string]uint64 `protobuf:"bytes,21,rep,name=record_versions,json=recordVersions" json:"record_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The manager sets it in the first report, from the agent's certificate.
 	IssueTimeNanoseconds int64 `protobuf:"varint,40,opt,name=issue_time_nanoseconds,json=issueTimeNanoseconds" json:"issue_time_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unset means unchanged.
+	Health        *HostHealth `protobuf:"bytes,730,opt,name=health" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -244,6 +246,13 @@ func (x *HostReport) GetIssueTimeNanoseconds() int64 {
 		return x.IssueTimeNanoseconds
 	}
 	return 0
+}
+
+func (x *HostReport) GetHealth() *HostHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 // DiskRevisions states how far the managers' disks have advanced, so that an old disk is recognized.
@@ -508,7 +517,8 @@ type HostDirective struct {
 	// moment, so that their successors can take their memory.
 	RestartingJobIds []string `protobuf:"bytes,30,rep,name=restarting_job_ids,json=restartingJobIds" json:"restarting_job_ids,omitempty"`
 	// The images that the host's jobs may read on demand, and whose holders have changed since their commit.
-	RepairedImages []*ImageSources `protobuf:"bytes,20,rep,name=repaired_images,json=repairedImages" json:"repaired_images,omitempty"`
+	RepairedImages []*ImageSources  `protobuf:"bytes,20,rep,name=repaired_images,json=repairedImages" json:"repaired_images,omitempty"`
+	Health         *HealthDirective `protobuf:"bytes,730,opt,name=health" json:"health,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -630,6 +640,13 @@ func (x *HostDirective) GetRestartingJobIds() []string {
 func (x *HostDirective) GetRepairedImages() []*ImageSources {
 	if x != nil {
 		return x.RepairedImages
+	}
+	return nil
+}
+
+func (x *HostDirective) GetHealth() *HealthDirective {
+	if x != nil {
+		return x.Health
 	}
 	return nil
 }
@@ -2304,10 +2321,10 @@ var File_api_gangpb_control_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
+	"\x18api/gangpb/control.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x18api/gangpb/cluster.proto\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\"I\n" +
 	"\x0eJobIncarnation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf3\x04\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xa1\x05\n" +
 	"\n" +
 	"HostReport\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12%\n" +
@@ -2318,7 +2335,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x0edisk_revisions\x18\x0f \x01(\v2\x16.gang.v1.DiskRevisionsR\rdiskRevisions\x120\n" +
 	"\x14has_reported_records\x18\x14 \x01(\bR\x12hasReportedRecords\x12P\n" +
 	"\x0frecord_versions\x18\x15 \x03(\v2'.gang.v1.HostReport.RecordVersionsEntryR\x0erecordVersions\x124\n" +
-	"\x16issue_time_nanoseconds\x18( \x01(\x03R\x14issueTimeNanoseconds\x1aQ\n" +
+	"\x16issue_time_nanoseconds\x18( \x01(\x03R\x14issueTimeNanoseconds\x12,\n" +
+	"\x06health\x18\xda\x05 \x01(\v2\x13.gang.v1.HostHealthR\x06health\x1aQ\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.gang.v1.JobProgressR\x05value:\x028\x01\x1aA\n" +
@@ -2345,7 +2363,7 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x06copies\x18\x01 \x03(\v2\x13.gang.v1.RecordCopyR\x06copies\"%\n" +
 	"\n" +
 	"StoredJobs\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\xd1\x05\n" +
+	"\ajob_ids\x18\x01 \x03(\tR\x06jobIds\"\x84\x06\n" +
 	"\rHostDirective\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\bR\tunchanged\x12 \n" +
 	"\x04jobs\x18\x02 \x03(\v2\f.gang.v1.JobR\x04jobs\x12;\n" +
@@ -2360,7 +2378,8 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x1aconfigured_failure_timeout\x182 \x01(\v2\x19.google.protobuf.DurationR\x18configuredFailureTimeout\x12)\n" +
 	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x12restarting_job_ids\x18\x1e \x03(\tR\x10restartingJobIds\x12>\n" +
-	"\x0frepaired_images\x18\x14 \x03(\v2\x15.gang.v1.ImageSourcesR\x0erepairedImages\"\xd2\x03\n" +
+	"\x0frepaired_images\x18\x14 \x03(\v2\x15.gang.v1.ImageSourcesR\x0erepairedImages\x121\n" +
+	"\x06health\x18\xda\x05 \x01(\v2\x18.gang.v1.HealthDirectiveR\x06health\"\xd2\x03\n" +
 	"\tRetention\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12)\n" +
 	"\x05floor\x18\x02 \x01(\v2\x13.gang.v1.GenerationR\x05floor\x12\x16\n" +
@@ -2528,10 +2547,11 @@ const file_api_gangpb_control_proto_rawDesc = "" +
 	"\x11ReportDamagedCopy\x12!.gang.v1.ReportDamagedCopyRequest\x1a\x16.google.protobuf.Empty\x129\n" +
 	"\rGetRecordCopy\x12\x13.gang.v1.JobRequest\x1a\x13.gang.v1.RecordCopy\x12C\n" +
 	"\x12ReportRecordCopies\x12\x15.gang.v1.RecordCopies\x1a\x16.google.protobuf.Empty\x12<\n" +
-	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\x82\x04\n" +
+	"\rPublishEvents\x12\x13.gang.v1.EventBatch\x1a\x16.google.protobuf.Empty2\xc8\x04\n" +
 	"\x05Agent\x125\n" +
 	"\x04Ping\x12\x16.google.protobuf.Empty\x1a\x15.gang.v1.PingResponse\x12>\n" +
-	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
+	"\tProbeHost\x12\x19.gang.v1.ProbeHostRequest\x1a\x16.google.protobuf.Empty\x12D\n" +
+	"\vMeasureLink\x12\x1b.gang.v1.MeasureLinkRequest\x1a\x18.gang.v1.LinkMeasurement\x12@\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.gang.v1.CheckpointRequest\x1a\x16.google.protobuf.Empty\x12:\n" +
 	"\aMigrate\x12\x17.gang.v1.MigrateRequest\x1a\x16.google.protobuf.Empty\x128\n" +
@@ -2595,21 +2615,25 @@ var file_api_gangpb_control_proto_goTypes = []any{
 	nil,                              // 37: gang.v1.CopyImageRequest.AddressesEntry
 	(*HostDescription)(nil),          // 38: gang.v1.HostDescription
 	(*HostLoad)(nil),                 // 39: gang.v1.HostLoad
-	(*Job)(nil),                      // 40: gang.v1.Job
-	(*durationpb.Duration)(nil),      // 41: google.protobuf.Duration
-	(*Revocation)(nil),               // 42: gang.v1.Revocation
-	(*Generation)(nil),               // 43: gang.v1.Generation
-	(*Checkpoint)(nil),               // 44: gang.v1.Checkpoint
-	(*JobResult)(nil),                // 45: gang.v1.JobResult
-	(*Migration)(nil),                // 46: gang.v1.Migration
-	(*Cause)(nil),                    // 47: gang.v1.Cause
-	(*HostAddress)(nil),              // 48: gang.v1.HostAddress
-	(*SavedImage)(nil),               // 49: gang.v1.SavedImage
-	(*JobProgress)(nil),              // 50: gang.v1.JobProgress
-	(*JobRequest)(nil),               // 51: gang.v1.JobRequest
-	(*EventBatch)(nil),               // 52: gang.v1.EventBatch
-	(*emptypb.Empty)(nil),            // 53: google.protobuf.Empty
-	(*Holder)(nil),                   // 54: gang.v1.Holder
+	(*HostHealth)(nil),               // 40: gang.v1.HostHealth
+	(*Job)(nil),                      // 41: gang.v1.Job
+	(*durationpb.Duration)(nil),      // 42: google.protobuf.Duration
+	(*Revocation)(nil),               // 43: gang.v1.Revocation
+	(*HealthDirective)(nil),          // 44: gang.v1.HealthDirective
+	(*Generation)(nil),               // 45: gang.v1.Generation
+	(*Checkpoint)(nil),               // 46: gang.v1.Checkpoint
+	(*JobResult)(nil),                // 47: gang.v1.JobResult
+	(*Migration)(nil),                // 48: gang.v1.Migration
+	(*Cause)(nil),                    // 49: gang.v1.Cause
+	(*HostAddress)(nil),              // 50: gang.v1.HostAddress
+	(*SavedImage)(nil),               // 51: gang.v1.SavedImage
+	(*JobProgress)(nil),              // 52: gang.v1.JobProgress
+	(*JobRequest)(nil),               // 53: gang.v1.JobRequest
+	(*EventBatch)(nil),               // 54: gang.v1.EventBatch
+	(*emptypb.Empty)(nil),            // 55: google.protobuf.Empty
+	(*MeasureLinkRequest)(nil),       // 56: gang.v1.MeasureLinkRequest
+	(*LinkMeasurement)(nil),          // 57: gang.v1.LinkMeasurement
+	(*Holder)(nil),                   // 58: gang.v1.Holder
 }
 var file_api_gangpb_control_proto_depIdxs = []int32{
 	38, // 0: gang.v1.HostReport.description:type_name -> gang.v1.HostDescription
@@ -2618,115 +2642,119 @@ var file_api_gangpb_control_proto_depIdxs = []int32{
 	32, // 3: gang.v1.HostReport.progress:type_name -> gang.v1.HostReport.ProgressEntry
 	3,  // 4: gang.v1.HostReport.disk_revisions:type_name -> gang.v1.DiskRevisions
 	33, // 5: gang.v1.HostReport.record_versions:type_name -> gang.v1.HostReport.RecordVersionsEntry
-	34, // 6: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
-	40, // 7: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
-	4,  // 8: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
-	40, // 9: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
-	1,  // 10: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
-	8,  // 11: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
-	3,  // 12: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
-	41, // 13: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
-	1,  // 14: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
-	42, // 15: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
-	41, // 16: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
-	10, // 17: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
-	43, // 18: gang.v1.Retention.floor:type_name -> gang.v1.Generation
-	9,  // 19: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
-	43, // 20: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
-	43, // 21: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
-	43, // 22: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
-	1,  // 23: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
-	12, // 24: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
-	41, // 25: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
-	41, // 26: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
-	41, // 27: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
-	13, // 28: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
-	41, // 29: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
-	41, // 30: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
-	41, // 31: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
-	1,  // 32: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	41, // 33: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
-	41, // 34: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
-	41, // 35: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
-	35, // 36: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
-	1,  // 37: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	44, // 38: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
-	0,  // 39: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	45, // 40: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
-	1,  // 41: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	46, // 42: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
-	46, // 43: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
-	36, // 44: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
-	1,  // 45: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 46: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
-	47, // 47: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
-	1,  // 48: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
-	45, // 49: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
-	43, // 50: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
-	48, // 51: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
-	1,  // 52: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
-	0,  // 53: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
-	1,  // 54: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 55: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
-	43, // 56: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
-	49, // 57: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
-	37, // 58: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
-	43, // 59: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
-	40, // 60: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
-	40, // 61: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
-	43, // 62: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
-	15, // 63: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
-	40, // 64: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
-	40, // 65: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
-	50, // 66: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
-	48, // 67: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	48, // 68: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	48, // 69: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	2,  // 70: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
-	11, // 71: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
-	14, // 72: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
-	16, // 73: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
-	17, // 74: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
-	19, // 75: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
-	20, // 76: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
-	21, // 77: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
-	22, // 78: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
-	51, // 79: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
-	5,  // 80: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
-	52, // 81: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
-	53, // 82: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
-	24, // 83: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
-	25, // 84: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
-	26, // 85: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
-	27, // 86: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
-	28, // 87: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
-	29, // 88: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
-	30, // 89: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
-	7,  // 90: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
-	53, // 91: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
-	15, // 92: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
-	53, // 93: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
-	18, // 94: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
-	53, // 95: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
-	53, // 96: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
-	53, // 97: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
-	53, // 98: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
-	4,  // 99: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
-	53, // 100: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
-	53, // 101: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
-	23, // 102: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
-	53, // 103: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
-	53, // 104: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
-	53, // 105: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
-	53, // 106: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
-	54, // 107: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
-	44, // 108: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
-	31, // 109: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
-	90, // [90:110] is the sub-list for method output_type
-	70, // [70:90] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 6: gang.v1.HostReport.health:type_name -> gang.v1.HostHealth
+	34, // 7: gang.v1.DiskRevisions.by_manager:type_name -> gang.v1.DiskRevisions.ByManagerEntry
+	41, // 8: gang.v1.RecordCopy.ended_job:type_name -> gang.v1.Job
+	4,  // 9: gang.v1.RecordCopies.copies:type_name -> gang.v1.RecordCopy
+	41, // 10: gang.v1.HostDirective.jobs:type_name -> gang.v1.Job
+	1,  // 11: gang.v1.HostDirective.incarnations:type_name -> gang.v1.JobIncarnation
+	8,  // 12: gang.v1.HostDirective.retention:type_name -> gang.v1.Retention
+	3,  // 13: gang.v1.HostDirective.disk_revisions:type_name -> gang.v1.DiskRevisions
+	42, // 14: gang.v1.HostDirective.failure_timeout:type_name -> google.protobuf.Duration
+	1,  // 15: gang.v1.HostDirective.ended_incarnations:type_name -> gang.v1.JobIncarnation
+	43, // 16: gang.v1.HostDirective.revocations:type_name -> gang.v1.Revocation
+	42, // 17: gang.v1.HostDirective.configured_failure_timeout:type_name -> google.protobuf.Duration
+	10, // 18: gang.v1.HostDirective.repaired_images:type_name -> gang.v1.ImageSources
+	44, // 19: gang.v1.HostDirective.health:type_name -> gang.v1.HealthDirective
+	45, // 20: gang.v1.Retention.floor:type_name -> gang.v1.Generation
+	9,  // 21: gang.v1.Retention.abandoned:type_name -> gang.v1.GenerationRange
+	45, // 22: gang.v1.Retention.aborted_generation:type_name -> gang.v1.Generation
+	45, // 23: gang.v1.GenerationRange.after:type_name -> gang.v1.Generation
+	45, // 24: gang.v1.GenerationRange.before:type_name -> gang.v1.Generation
+	1,  // 25: gang.v1.ReportStartedRequest.job:type_name -> gang.v1.JobIncarnation
+	12, // 26: gang.v1.ReportStartedRequest.times:type_name -> gang.v1.StartTimes
+	42, // 27: gang.v1.StartTimes.open:type_name -> google.protobuf.Duration
+	42, // 28: gang.v1.StartTimes.prepare:type_name -> google.protobuf.Duration
+	42, // 29: gang.v1.StartTimes.connect:type_name -> google.protobuf.Duration
+	13, // 30: gang.v1.StartTimes.slowest_host:type_name -> gang.v1.PrepareTimes
+	42, // 31: gang.v1.PrepareTimes.teardown:type_name -> google.protobuf.Duration
+	42, // 32: gang.v1.PrepareTimes.setup:type_name -> google.protobuf.Duration
+	42, // 33: gang.v1.PrepareTimes.load:type_name -> google.protobuf.Duration
+	1,  // 34: gang.v1.PlanCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	42, // 35: gang.v1.PlanCheckpointRequest.deadline:type_name -> google.protobuf.Duration
+	42, // 36: gang.v1.PlanCheckpointRequest.expected_duration:type_name -> google.protobuf.Duration
+	42, // 37: gang.v1.CheckpointPlan.delay:type_name -> google.protobuf.Duration
+	35, // 38: gang.v1.CheckpointPlan.addresses:type_name -> gang.v1.CheckpointPlan.AddressesEntry
+	1,  // 39: gang.v1.CommitCheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	46, // 40: gang.v1.CommitCheckpointRequest.checkpoint:type_name -> gang.v1.Checkpoint
+	0,  // 41: gang.v1.CommitCheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	47, // 42: gang.v1.CommitCheckpointRequest.result:type_name -> gang.v1.JobResult
+	1,  // 43: gang.v1.ReserveMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	48, // 44: gang.v1.ReserveMigrationRequest.migration:type_name -> gang.v1.Migration
+	48, // 45: gang.v1.ReserveMigrationResponse.migration:type_name -> gang.v1.Migration
+	36, // 46: gang.v1.ReserveMigrationResponse.addresses:type_name -> gang.v1.ReserveMigrationResponse.AddressesEntry
+	1,  // 47: gang.v1.FinishMigrationRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 48: gang.v1.RequestRestartRequest.job:type_name -> gang.v1.JobIncarnation
+	49, // 49: gang.v1.RequestRestartRequest.cause:type_name -> gang.v1.Cause
+	1,  // 50: gang.v1.EndJobRequest.job:type_name -> gang.v1.JobIncarnation
+	47, // 51: gang.v1.EndJobRequest.result:type_name -> gang.v1.JobResult
+	45, // 52: gang.v1.ReportDamagedCopyRequest.generation:type_name -> gang.v1.Generation
+	50, // 53: gang.v1.ProbeHostRequest.address:type_name -> gang.v1.HostAddress
+	1,  // 54: gang.v1.CheckpointRequest.job:type_name -> gang.v1.JobIncarnation
+	0,  // 55: gang.v1.CheckpointRequest.continuation:type_name -> gang.v1.Continuation
+	1,  // 56: gang.v1.MigrateRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 57: gang.v1.SignalRequest.job:type_name -> gang.v1.JobIncarnation
+	45, // 58: gang.v1.CopyImageRequest.generation:type_name -> gang.v1.Generation
+	51, // 59: gang.v1.CopyImageRequest.image:type_name -> gang.v1.SavedImage
+	37, // 60: gang.v1.CopyImageRequest.addresses:type_name -> gang.v1.CopyImageRequest.AddressesEntry
+	45, // 61: gang.v1.CopyImageRequest.aborted_generation:type_name -> gang.v1.Generation
+	41, // 62: gang.v1.OverlayInputRequest.job:type_name -> gang.v1.Job
+	41, // 63: gang.v1.OverlayInputRequest.dependencies:type_name -> gang.v1.Job
+	45, // 64: gang.v1.OverlayInputRequest.generation:type_name -> gang.v1.Generation
+	15, // 65: gang.v1.OverlayInputRequest.plan:type_name -> gang.v1.CheckpointPlan
+	41, // 66: gang.v1.DeliverOutputRequest.job:type_name -> gang.v1.Job
+	41, // 67: gang.v1.DeliverOutputRequest.unwritten_ancestors:type_name -> gang.v1.Job
+	52, // 68: gang.v1.HostReport.ProgressEntry.value:type_name -> gang.v1.JobProgress
+	50, // 69: gang.v1.CheckpointPlan.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	50, // 70: gang.v1.ReserveMigrationResponse.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	50, // 71: gang.v1.CopyImageRequest.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	2,  // 72: gang.v1.Control.Connect:input_type -> gang.v1.HostReport
+	11, // 73: gang.v1.Control.ReportStarted:input_type -> gang.v1.ReportStartedRequest
+	14, // 74: gang.v1.Control.PlanCheckpoint:input_type -> gang.v1.PlanCheckpointRequest
+	16, // 75: gang.v1.Control.CommitCheckpoint:input_type -> gang.v1.CommitCheckpointRequest
+	17, // 76: gang.v1.Control.ReserveMigration:input_type -> gang.v1.ReserveMigrationRequest
+	19, // 77: gang.v1.Control.FinishMigration:input_type -> gang.v1.FinishMigrationRequest
+	20, // 78: gang.v1.Control.RequestRestart:input_type -> gang.v1.RequestRestartRequest
+	21, // 79: gang.v1.Control.EndJob:input_type -> gang.v1.EndJobRequest
+	22, // 80: gang.v1.Control.ReportDamagedCopy:input_type -> gang.v1.ReportDamagedCopyRequest
+	53, // 81: gang.v1.Control.GetRecordCopy:input_type -> gang.v1.JobRequest
+	5,  // 82: gang.v1.Control.ReportRecordCopies:input_type -> gang.v1.RecordCopies
+	54, // 83: gang.v1.Control.PublishEvents:input_type -> gang.v1.EventBatch
+	55, // 84: gang.v1.Agent.Ping:input_type -> google.protobuf.Empty
+	24, // 85: gang.v1.Agent.ProbeHost:input_type -> gang.v1.ProbeHostRequest
+	56, // 86: gang.v1.Agent.MeasureLink:input_type -> gang.v1.MeasureLinkRequest
+	25, // 87: gang.v1.Agent.Checkpoint:input_type -> gang.v1.CheckpointRequest
+	26, // 88: gang.v1.Agent.Migrate:input_type -> gang.v1.MigrateRequest
+	27, // 89: gang.v1.Agent.Signal:input_type -> gang.v1.SignalRequest
+	28, // 90: gang.v1.Agent.CopyImage:input_type -> gang.v1.CopyImageRequest
+	29, // 91: gang.v1.Agent.OverlayInput:input_type -> gang.v1.OverlayInputRequest
+	30, // 92: gang.v1.Agent.DeliverOutput:input_type -> gang.v1.DeliverOutputRequest
+	7,  // 93: gang.v1.Control.Connect:output_type -> gang.v1.HostDirective
+	55, // 94: gang.v1.Control.ReportStarted:output_type -> google.protobuf.Empty
+	15, // 95: gang.v1.Control.PlanCheckpoint:output_type -> gang.v1.CheckpointPlan
+	55, // 96: gang.v1.Control.CommitCheckpoint:output_type -> google.protobuf.Empty
+	18, // 97: gang.v1.Control.ReserveMigration:output_type -> gang.v1.ReserveMigrationResponse
+	55, // 98: gang.v1.Control.FinishMigration:output_type -> google.protobuf.Empty
+	55, // 99: gang.v1.Control.RequestRestart:output_type -> google.protobuf.Empty
+	55, // 100: gang.v1.Control.EndJob:output_type -> google.protobuf.Empty
+	55, // 101: gang.v1.Control.ReportDamagedCopy:output_type -> google.protobuf.Empty
+	4,  // 102: gang.v1.Control.GetRecordCopy:output_type -> gang.v1.RecordCopy
+	55, // 103: gang.v1.Control.ReportRecordCopies:output_type -> google.protobuf.Empty
+	55, // 104: gang.v1.Control.PublishEvents:output_type -> google.protobuf.Empty
+	23, // 105: gang.v1.Agent.Ping:output_type -> gang.v1.PingResponse
+	55, // 106: gang.v1.Agent.ProbeHost:output_type -> google.protobuf.Empty
+	57, // 107: gang.v1.Agent.MeasureLink:output_type -> gang.v1.LinkMeasurement
+	55, // 108: gang.v1.Agent.Checkpoint:output_type -> google.protobuf.Empty
+	55, // 109: gang.v1.Agent.Migrate:output_type -> google.protobuf.Empty
+	55, // 110: gang.v1.Agent.Signal:output_type -> google.protobuf.Empty
+	58, // 111: gang.v1.Agent.CopyImage:output_type -> gang.v1.Holder
+	46, // 112: gang.v1.Agent.OverlayInput:output_type -> gang.v1.Checkpoint
+	31, // 113: gang.v1.Agent.DeliverOutput:output_type -> gang.v1.DeliverOutputResponse
+	93, // [93:114] is the sub-list for method output_type
+	72, // [72:93] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_control_proto_init() }
@@ -2737,6 +2765,7 @@ func file_api_gangpb_control_proto_init() {
 	file_api_gangpb_cause_proto_init()
 	file_api_gangpb_cluster_proto_init()
 	file_api_gangpb_host_proto_init()
+	file_api_gangpb_host_health_proto_init()
 	file_api_gangpb_job_proto_init()
 	file_api_gangpb_membership_proto_init()
 	type x struct{}

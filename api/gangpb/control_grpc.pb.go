@@ -575,6 +575,7 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 const (
 	Agent_Ping_FullMethodName          = "/gang.v1.Agent/Ping"
 	Agent_ProbeHost_FullMethodName     = "/gang.v1.Agent/ProbeHost"
+	Agent_MeasureLink_FullMethodName   = "/gang.v1.Agent/MeasureLink"
 	Agent_Checkpoint_FullMethodName    = "/gang.v1.Agent/Checkpoint"
 	Agent_Migrate_FullMethodName       = "/gang.v1.Agent/Migrate"
 	Agent_Signal_FullMethodName        = "/gang.v1.Agent/Signal"
@@ -593,6 +594,8 @@ type AgentClient interface {
 	Ping(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*PingResponse, error)
 	// ProbeHost succeeds if the called host reaches both addresses of another.
 	ProbeHost(ctx context.Context, in *ProbeHostRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// MeasureLink sends to another host for a moment.
+	MeasureLink(ctx context.Context, in *MeasureLinkRequest, opts ...grpc.CallOption) (*LinkMeasurement, error)
 	// Checkpoint takes a cut that starts after the call, and returns when it has committed.
 	Checkpoint(ctx context.Context, in *CheckpointRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
@@ -631,6 +634,16 @@ func (c *agentClient) ProbeHost(ctx context.Context, in *ProbeHostRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Agent_ProbeHost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *agentClient) MeasureLink(ctx context.Context, in *MeasureLinkRequest, opts ...grpc.CallOption) (*LinkMeasurement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LinkMeasurement)
+	err := c.cc.Invoke(ctx, Agent_MeasureLink_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -707,6 +720,8 @@ type AgentServer interface {
 	Ping(context.Context, *emptypb.Empty) (*PingResponse, error)
 	// ProbeHost succeeds if the called host reaches both addresses of another.
 	ProbeHost(context.Context, *ProbeHostRequest) (*emptypb.Empty, error)
+	// MeasureLink sends to another host for a moment.
+	MeasureLink(context.Context, *MeasureLinkRequest) (*LinkMeasurement, error)
 	// Checkpoint takes a cut that starts after the call, and returns when it has committed.
 	Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error)
 	// Migrate returns when the ranks run on their destination.
@@ -736,6 +751,9 @@ func (UnimplementedAgentServer) Ping(context.Context, *emptypb.Empty) (*PingResp
 }
 func (UnimplementedAgentServer) ProbeHost(context.Context, *ProbeHostRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeHost not implemented")
+}
+func (UnimplementedAgentServer) MeasureLink(context.Context, *MeasureLinkRequest) (*LinkMeasurement, error) {
+	return nil, status.Error(codes.Unimplemented, "method MeasureLink not implemented")
 }
 func (UnimplementedAgentServer) Checkpoint(context.Context, *CheckpointRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Checkpoint not implemented")
@@ -808,6 +826,24 @@ func _Agent_ProbeHost_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AgentServer).ProbeHost(ctx, req.(*ProbeHostRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Agent_MeasureLink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MeasureLinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).MeasureLink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_MeasureLink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).MeasureLink(ctx, req.(*MeasureLinkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -934,6 +970,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbeHost",
 			Handler:    _Agent_ProbeHost_Handler,
+		},
+		{
+			MethodName: "MeasureLink",
+			Handler:    _Agent_MeasureLink_Handler,
 		},
 		{
 			MethodName: "Checkpoint",

@@ -51,6 +51,10 @@ const (
 	// EventLeaderResigned is recorded by a leader that hears few hosts. It has the label manager.
 	EventLeaderResigned = "leader_resigned"
 
+	// EventHostQuarantined and EventHostReleased have the label fault.
+	EventHostQuarantined = "host_quarantined"
+	EventHostReleased    = "host_released"
+
 	EventCredentialsRevoked = "credentials_revoked"
 	EventClusterRestored    = "cluster_restored"
 	EventRecordRestored     = "record_restored"

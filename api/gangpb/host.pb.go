@@ -29,7 +29,10 @@ const (
 	HostState_HOST_STATE_DRAINING HostState = 2
 	HostState_HOST_STATE_DRAINED  HostState = 3
 	// The leader does not hear the host, and its jobs have not given it up.
-	HostState_HOST_STATE_SUSPECTED HostState = 4
+	HostState_HOST_STATE_SUSPECTED   HostState = 4
+	HostState_HOST_STATE_QUARANTINED HostState = 5
+	// The agent was asked to stop, and hands its jobs over.
+	HostState_HOST_STATE_STOPPING HostState = 6
 )
 
 // Enum value maps for HostState.
@@ -40,13 +43,17 @@ var (
 		2: "HOST_STATE_DRAINING",
 		3: "HOST_STATE_DRAINED",
 		4: "HOST_STATE_SUSPECTED",
+		5: "HOST_STATE_QUARANTINED",
+		6: "HOST_STATE_STOPPING",
 	}
 	HostState_value = map[string]int32{
-		"HOST_STATE_DOWN":      0,
-		"HOST_STATE_READY":     1,
-		"HOST_STATE_DRAINING":  2,
-		"HOST_STATE_DRAINED":   3,
-		"HOST_STATE_SUSPECTED": 4,
+		"HOST_STATE_DOWN":        0,
+		"HOST_STATE_READY":       1,
+		"HOST_STATE_DRAINING":    2,
+		"HOST_STATE_DRAINED":     3,
+		"HOST_STATE_SUSPECTED":   4,
+		"HOST_STATE_QUARANTINED": 5,
+		"HOST_STATE_STOPPING":    6,
 	}
 )
 
@@ -453,9 +460,12 @@ type Host struct {
 	ReservedMemoryBytesUsed uint64 `protobuf:"varint,5,opt,name=reserved_memory_bytes_used,json=reservedMemoryBytesUsed,proto3" json:"reserved_memory_bytes_used,omitempty"`
 	BatchJobCount           uint32 `protobuf:"varint,6,opt,name=batch_job_count,json=batchJobCount,proto3" json:"batch_job_count,omitempty"`
 	// The MPI jobs whose coordinator and job directory are here. They restart if this host fails.
-	CoordinatedJobs []string `protobuf:"bytes,7,rep,name=coordinated_jobs,json=coordinatedJobs,proto3" json:"coordinated_jobs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CoordinatedJobs []string    `protobuf:"bytes,7,rep,name=coordinated_jobs,json=coordinatedJobs,proto3" json:"coordinated_jobs,omitempty"`
+	Quarantine      *Quarantine `protobuf:"bytes,730,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// What is known to be wrong with the host, whether or not it is quarantined for that.
+	Faults        []*HostFault `protobuf:"bytes,731,rep,name=faults,proto3" json:"faults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -537,11 +547,25 @@ func (x *Host) GetCoordinatedJobs() []string {
 	return nil
 }
 
+func (x *Host) GetQuarantine() *Quarantine {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
+func (x *Host) GetFaults() []*HostFault {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
 var File_api_gangpb_host_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x14api/gangpb/job.proto\"\xb7\x04\n" +
+	"\x15api/gangpb/host.proto\x12\agang.v1\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\"\xb7\x04\n" +
 	"\x0fHostDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\aaddress\x18\x02 \x01(\v2\x14.gang.v1.HostAddressR\aaddress\x12\x19\n" +
@@ -577,7 +601,7 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\rneighbor_cpus\x18< \x01(\x01R\fneighborCpus\x12*\n" +
 	"\x11disk_queue_length\x18? \x01(\x01R\x0fdiskQueueLength\x12#\n" +
 	"\rcompute_speed\x18= \x01(\x01R\fcomputeSpeed\x125\n" +
-	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\"\xd1\x02\n" +
+	"\x17memory_bytes_per_second\x18> \x01(\x01R\x14memoryBytesPerSecond\"\xb4\x03\n" +
 	"\x04Host\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.gang.v1.HostStateR\x05state\x12%\n" +
@@ -585,13 +609,19 @@ const file_api_gangpb_host_proto_rawDesc = "" +
 	"\x12reserved_cpus_used\x18\x04 \x01(\rR\x10reservedCpusUsed\x12;\n" +
 	"\x1areserved_memory_bytes_used\x18\x05 \x01(\x04R\x17reservedMemoryBytesUsed\x12&\n" +
 	"\x0fbatch_job_count\x18\x06 \x01(\rR\rbatchJobCount\x12)\n" +
-	"\x10coordinated_jobs\x18\a \x03(\tR\x0fcoordinatedJobs*\x81\x01\n" +
+	"\x10coordinated_jobs\x18\a \x03(\tR\x0fcoordinatedJobs\x124\n" +
+	"\n" +
+	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
+	"quarantine\x12+\n" +
+	"\x06faults\x18\xdb\x05 \x03(\v2\x12.gang.v1.HostFaultR\x06faults*\xb6\x01\n" +
 	"\tHostState\x12\x13\n" +
 	"\x0fHOST_STATE_DOWN\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13HOST_STATE_DRAINING\x10\x02\x12\x16\n" +
 	"\x12HOST_STATE_DRAINED\x10\x03\x12\x18\n" +
-	"\x14HOST_STATE_SUSPECTED\x10\x04B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
+	"\x14HOST_STATE_SUSPECTED\x10\x04\x12\x1a\n" +
+	"\x16HOST_STATE_QUARANTINED\x10\x05\x12\x17\n" +
+	"\x13HOST_STATE_STOPPING\x10\x06B)Z'github.com/gang-cluster/gang/api/gangpbb\x06proto3"
 
 var (
 	file_api_gangpb_host_proto_rawDescOnce sync.Once
@@ -614,6 +644,8 @@ var file_api_gangpb_host_proto_goTypes = []any{
 	(*HostLoad)(nil),        // 3: gang.v1.HostLoad
 	(*Host)(nil),            // 4: gang.v1.Host
 	(*HostAddress)(nil),     // 5: gang.v1.HostAddress
+	(*Quarantine)(nil),      // 6: gang.v1.Quarantine
+	(*HostFault)(nil),       // 7: gang.v1.HostFault
 }
 var file_api_gangpb_host_proto_depIdxs = []int32{
 	5, // 0: gang.v1.HostDescription.address:type_name -> gang.v1.HostAddress
@@ -621,11 +653,13 @@ var file_api_gangpb_host_proto_depIdxs = []int32{
 	1, // 2: gang.v1.Host.description:type_name -> gang.v1.HostDescription
 	0, // 3: gang.v1.Host.state:type_name -> gang.v1.HostState
 	3, // 4: gang.v1.Host.load:type_name -> gang.v1.HostLoad
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: gang.v1.Host.quarantine:type_name -> gang.v1.Quarantine
+	7, // 6: gang.v1.Host.faults:type_name -> gang.v1.HostFault
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_host_proto_init() }
@@ -633,6 +667,7 @@ func file_api_gangpb_host_proto_init() {
 	if File_api_gangpb_host_proto != nil {
 		return
 	}
+	file_api_gangpb_host_health_proto_init()
 	file_api_gangpb_job_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -416,7 +416,8 @@ type HostRecord struct {
 	// The host's disk may have changed unobserved, and not all of its copies have been verified since.
 	NeedsVerification bool `protobuf:"varint,20,opt,name=needs_verification,json=needsVerification" json:"needs_verification,omitempty"`
 	// The instance IDs of agents that ran beside the described one, with the same credentials. The newest is first.
-	DuplicateInstanceIds []string `protobuf:"bytes,21,rep,name=duplicate_instance_ids,json=duplicateInstanceIds" json:"duplicate_instance_ids,omitempty"`
+	DuplicateInstanceIds []string           `protobuf:"bytes,21,rep,name=duplicate_instance_ids,json=duplicateInstanceIds" json:"duplicate_instance_ids,omitempty"`
+	Quarantine           *gangpb.Quarantine `protobuf:"bytes,730,opt,name=quarantine" json:"quarantine,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -482,6 +483,13 @@ func (x *HostRecord) GetNeedsVerification() bool {
 func (x *HostRecord) GetDuplicateInstanceIds() []string {
 	if x != nil {
 		return x.DuplicateInstanceIds
+	}
+	return nil
+}
+
+func (x *HostRecord) GetQuarantine() *gangpb.Quarantine {
+	if x != nil {
+		return x.Quarantine
 	}
 	return nil
 }
@@ -953,7 +961,7 @@ var File_internal_control_state_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x03\n" +
+	"*internal/control/state/statepb/state.proto\x12\rgang.state.v1\x1a\x15api/gangpb/host.proto\x1a\x1capi/gangpb/host_health.proto\x1a\x14api/gangpb/job.proto\x1a\x1bapi/gangpb/membership.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -991,14 +999,17 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"revocation\x18\x10 \x01(\v2\x13.gang.v1.RevocationR\n" +
 	"revocation\x12'\n" +
 	"\x0fexpired_removal\x18( \x01(\tR\x0eexpiredRemoval\x12'\n" +
-	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xed\x01\n" +
+	"\x0flast_job_number\x18\x82\x06 \x01(\x04R\rlastJobNumber\"\xa3\x02\n" +
 	"\n" +
 	"HostRecord\x12:\n" +
 	"\vdescription\x18\x01 \x01(\v2\x18.gang.v1.HostDescriptionR\vdescription\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12*\n" +
 	"\x05drain\x18\x03 \x01(\x0e2\x14.gang.state.v1.DrainR\x05drain\x12-\n" +
 	"\x12needs_verification\x18\x14 \x01(\bR\x11needsVerification\x124\n" +
-	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\"\xd4\n" +
+	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\x124\n" +
+	"\n" +
+	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
+	"quarantine\"\xd4\n" +
 	"\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
@@ -1078,10 +1089,11 @@ var file_internal_control_state_statepb_state_proto_goTypes = []any{
 	(*gangpb.Revocation)(nil),      // 10: gang.v1.Revocation
 	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
 	(*gangpb.HostDescription)(nil), // 12: gang.v1.HostDescription
-	(*gangpb.Job)(nil),             // 13: gang.v1.Job
-	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
-	(*gangpb.StepHistory)(nil),     // 15: gang.v1.StepHistory
-	(*gangpb.Generation)(nil),      // 16: gang.v1.Generation
+	(*gangpb.Quarantine)(nil),      // 13: gang.v1.Quarantine
+	(*gangpb.Job)(nil),             // 14: gang.v1.Job
+	(*durationpb.Duration)(nil),    // 15: google.protobuf.Duration
+	(*gangpb.StepHistory)(nil),     // 16: gang.v1.StepHistory
+	(*gangpb.Generation)(nil),      // 17: gang.v1.Generation
 }
 var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	4,  // 0: gang.state.v1.Snapshot.hosts:type_name -> gang.state.v1.HostRecord
@@ -1098,20 +1110,21 @@ var file_internal_control_state_statepb_state_proto_depIdxs = []int32{
 	10, // 11: gang.state.v1.Change.revocation:type_name -> gang.v1.Revocation
 	12, // 12: gang.state.v1.HostRecord.description:type_name -> gang.v1.HostDescription
 	0,  // 13: gang.state.v1.HostRecord.drain:type_name -> gang.state.v1.Drain
-	13, // 14: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
-	7,  // 15: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
-	14, // 16: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
-	11, // 17: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
-	15, // 18: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
-	16, // 19: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
-	6,  // 20: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
-	11, // 21: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
-	11, // 22: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 14: gang.state.v1.HostRecord.quarantine:type_name -> gang.v1.Quarantine
+	14, // 15: gang.state.v1.JobRecord.job:type_name -> gang.v1.Job
+	7,  // 16: gang.state.v1.JobRecord.broken_links:type_name -> gang.state.v1.Link
+	15, // 17: gang.state.v1.JobRecord.run_time:type_name -> google.protobuf.Duration
+	11, // 18: gang.state.v1.JobRecord.state_time:type_name -> google.protobuf.Timestamp
+	16, // 19: gang.state.v1.JobRecord.step_history:type_name -> gang.v1.StepHistory
+	17, // 20: gang.state.v1.JobRecord.aborted_generation:type_name -> gang.v1.Generation
+	6,  // 21: gang.state.v1.JobRecord.surplus_copies:type_name -> gang.state.v1.SurplusCopy
+	11, // 22: gang.state.v1.JobRecord.save_time:type_name -> google.protobuf.Timestamp
+	11, // 23: gang.state.v1.JoinToken.expire_time:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_state_statepb_state_proto_init() }
