@@ -130,7 +130,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		random:               rand.NewChaCha8(seed),
 		termClock:            termClock{now: now, clock: liveness.NewClock(now)},
 		hostSet:              hostSet{hostsByName: map[string]*host{}},
-		jobSet:               jobSet{jobsByID: map[string]*job{}},
+		jobSet:               jobSet{jobsByID: map[string]*job{}, jobsByNumber: map[uint64]*job{}, lastJobNumber: snapshot.GetLastJobNumber()},
 		detector:             newFailureDetector(config.FailureTimeout),
 		isolation:            isolation{hasOtherManagers: config.HasOtherManagers, followsResignation: endsWithResignation(snapshot.GetEvents())},
 		managerName:          config.Name,
@@ -161,6 +161,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		Labels:  map[string]string{"manager": config.Name},
 	})
 	c.bindJoinTokens()
+	c.indexStoredNumbers()
 	return c
 }
 

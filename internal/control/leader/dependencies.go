@@ -21,6 +21,14 @@ const maxOverlayLossCount = 3
 // maxOverlayRefusalCount hosts may lack the disk space for one input, before its job fails.
 const maxOverlayRefusalCount = 3
 
+// The conditions of a dependency, under short names.
+const (
+	conditionSucceeded = gangpb.DependencyCondition_DEPENDENCY_CONDITION_SUCCEEDED
+	conditionEnded     = gangpb.DependencyCondition_DEPENDENCY_CONDITION_ENDED
+	conditionFailed    = gangpb.DependencyCondition_DEPENDENCY_CONDITION_FAILED
+	conditionStarted   = gangpb.DependencyCondition_DEPENDENCY_CONDITION_STARTED
+)
+
 // overlayGeneration is that of an input that includes the output of the job's dependencies.
 var overlayGeneration = &gangpb.Generation{Operation: 1}
 
@@ -52,22 +60,59 @@ func (s *jobSet) resolveDependencies(caller pki.Identity, spec *gangpb.JobSpec) 
 	var resolved []*gangpb.Dependency
 	for _, requested := range spec.GetAfter() {
 		jobs, isEnsemble, err := s.findJobOrEnsemble(caller, requested.GetJob())
+		if status.Code(err) == codes.PermissionDenied && requested.GetIsOrderOnly() {
+			// Such a dependency reveals only the job's state, which every user can list.
+			jobs[0], err = s.findJob(caller, requested.GetJob())
+		}
 		if err != nil {
 			return status.Errorf(status.Code(err), "cannot run after %s: %s", requested.GetJob(), status.Convert(err).Message())
 		}
 		for _, j := range jobs {
-			dependency := &gangpb.Dependency{Job: j.GetId()}
+			dependency := &gangpb.Dependency{Job: j.GetId(), Condition: requested.GetCondition(), IsOrderOnly: requested.GetIsOrderOnly()}
 			if isEnsemble {
 				dependency.Subdirectory = j.GetSpec().GetName()
 			}
 			resolved = append(resolved, dependency)
 		}
 		if len(resolved) > MaxDependencyCount {
-			return status.Errorf(codes.InvalidArgument, "the job runs after more than %d jobs", MaxDependencyCount)
+			break
 		}
+	}
+	if spec.GetSlurm().GetIsSingleton() {
+		resolved = append(resolved, s.listSingletonDependencies(caller, spec)...)
+	}
+	if len(resolved) > MaxDependencyCount {
+		return status.Errorf(codes.InvalidArgument, "the job runs after more than %d jobs", MaxDependencyCount)
 	}
 	spec.After = resolved
 	return nil
+}
+
+// listSingletonDependencies returns one for each job of caller that has the name of spec, and may still run or change files.
+func (s *jobSet) listSingletonDependencies(caller pki.Identity, spec *gangpb.JobSpec) (dependencies []*gangpb.Dependency) {
+	for _, j := range s.jobs {
+		if j.GetOwner().GetName() == caller.Name && j.GetSpec().GetName() == spec.GetName() && !isSharedInput(j.Job) && (!j.GetState().IsFinal() || j.IsDeliveryPending()) {
+			dependencies = append(dependencies, &gangpb.Dependency{Job: j.GetId(), Condition: conditionEnded, IsOrderOnly: true})
+		}
+	}
+	return dependencies
+}
+
+// meetsCondition reports whether j has done what dependency waits for.
+func (j *job) meetsCondition(dependency *gangpb.Dependency) bool {
+	isOrderOnly := dependency.GetIsOrderOnly()
+	hasEnded := j.GetState().IsFinal() && (!isOrderOnly || !j.IsDeliveryPending())
+	hasSucceeded := j.GetState() == stateSucceeded && (!isOrderOnly || j.explainUnwrittenOutput() == "")
+	switch dependency.GetCondition() {
+	case conditionStarted:
+		return j.GetStartTime() != nil || j.GetState().IsFinal()
+	case conditionEnded:
+		return hasEnded
+	case conditionFailed:
+		return hasEnded && !hasSucceeded
+	default:
+		return hasEnded && hasSucceeded
+	}
 }
 
 // findJobOrEnsemble is findOwnJob, except that reference may also be the ID or name of an ensemble.
@@ -104,6 +149,9 @@ func (s *jobSet) canChainContinue(j *job, results map[*job]bool) bool {
 	if _, isKnown := results[j]; !isKnown {
 		results[j] = j.isStoppedByDependency() && !slices.ContainsFunc(j.GetSpec().GetAfter(), func(dependency *gangpb.Dependency) bool {
 			earlier := s.jobsByID[dependency.GetJob()]
+			if earlier != nil && dependency.GetCondition() != conditionSucceeded {
+				return earlier.GetState() == stateSucceeded && !earlier.meetsCondition(dependency)
+			}
 			if earlier != nil && earlier.isStoppedByDependency() {
 				return !s.canChainContinue(earlier, results)
 			}
@@ -130,8 +178,15 @@ func (r *chainRunner) explainFailedDependency(j *job) string {
 		switch earlier := r.jobsByID[dependency.GetJob()]; {
 		case earlier == nil:
 			return fmt.Sprintf("it runs after job %s, which was removed", dependency.GetJob())
+		case earlier.GetState() == stateSucceeded && dependency.GetCondition() == conditionFailed && !earlier.IsDeliveryPending() && !earlier.meetsCondition(dependency):
+			return fmt.Sprintf("it runs after a failure of %s, which succeeded", earlier.formatReference())
+		case dependency.GetCondition() != conditionSucceeded:
 		case earlier.isStoppedByDependency():
 			return earlier.GetReason()
+		case earlier.GetState() == stateSucceeded && dependency.GetIsOrderOnly():
+			if reason := earlier.explainUnwrittenOutput(); reason != "" {
+				return fmt.Sprintf("it runs after %s, and %s", earlier.formatReference(), reason)
+			}
 		case earlier.GetState() == stateSucceeded && r.core.isDirectoryLost(earlier):
 			return fmt.Sprintf("it runs after %s, of whose output no copy remains", earlier.formatReference())
 		case earlier.GetState() == stateFailed || earlier.GetState() == stateCanceled:
@@ -173,14 +228,27 @@ func (r *chainRunner) advanceChains() {
 // prepareInput starts the overlay of the job's input if it can, and returns the reason for which the job waits.
 func (r *chainRunner) prepareInput(j *job) string {
 	request := &gangpb.OverlayInputRequest{Generation: overlayGeneration}
+	var overlays []*gangpb.Dependency
 	for _, dependency := range j.GetSpec().GetAfter() {
 		earlier := r.jobsByID[dependency.GetJob()]
-		if earlier.GetState() != stateSucceeded {
+		if !earlier.meetsCondition(dependency) {
 			return "waiting for " + earlier.formatReference()
 		}
+		if dependency.GetIsOrderOnly() || earlier.GetState() != stateSucceeded && earlier.GetCheckpoint().GetId() == 0 {
+			continue
+		}
+		if r.core.isDirectoryLost(earlier) {
+			r.core.failJob(j, gangpb.CauseImageLost, fmt.Sprintf("it runs after %s, of whose output no copy remains", earlier.formatReference()))
+			return ""
+		}
+		overlays = append(overlays, dependency)
 		if directory := r.findUnreachableDirectoryImage(earlier); directory != nil {
 			return fmt.Sprintf("waiting for a host that holds the output of %s: %s", earlier.formatReference(), formatAwaitedHolders(directory))
 		}
+	}
+	if len(overlays) == 0 {
+		r.releaseDependent(j, "no longer waits for the jobs that it runs after")
+		return ""
 	}
 	const preparing = "adding the output of the jobs that it runs after to its input"
 	if !r.hasReached(j.task.retryAt) {
@@ -202,7 +270,8 @@ func (r *chainRunner) prepareInput(j *job) string {
 		return status.Convert(err).Message()
 	}
 	request.Job = r.core.buildTaskView(j)
-	for _, dependency := range j.GetSpec().GetAfter() {
+	request.Job.Spec.After = overlays
+	for _, dependency := range overlays {
 		view := r.core.buildTaskView(r.jobsByID[dependency.GetJob()])
 		view.Spec = &gangpb.JobSpec{WorkingDirectory: view.GetSpec().GetWorkingDirectory(), OutputDirectory: getRealOutputDirectory(view.GetSpec())}
 		request.Dependencies = append(request.Dependencies, view)
@@ -242,11 +311,16 @@ func (r *chainRunner) completeOverlay(j *job, target *host, result CallResult) {
 		r.core.setWaitReason(j, truncateText(reason, maxReasonLength))
 	default:
 		r.core.setCheckpoint(j, result.Checkpoint)
-		j.AwaitsDependencies, j.waitReason, j.waitingSince = false, "", r.uptime
-		r.core.saveJob(j, &gangpb.Event{
-			Type:    gangpb.EventDependenciesMet,
-			Message: fmt.Sprintf("%s has the output of the jobs that it runs after, and can start", j.formatReference()),
-			Numbers: map[string]float64{"dependency_count": float64(len(j.GetSpec().GetAfter()))},
-		})
+		r.releaseDependent(j, "has the output of the jobs that it runs after")
 	}
+}
+
+// releaseDependent lets the job start. clause continues a sentence about it.
+func (r *chainRunner) releaseDependent(j *job, clause string) {
+	j.AwaitsDependencies, j.waitReason, j.waitingSince = false, "", r.uptime
+	r.core.saveJob(j, &gangpb.Event{
+		Type:    gangpb.EventDependenciesMet,
+		Message: fmt.Sprintf("%s %s, and can start", j.formatReference(), clause),
+		Numbers: map[string]float64{"dependency_count": float64(len(j.GetSpec().GetAfter()))},
+	})
 }

@@ -26,6 +26,7 @@ var leaderEventTypes = []string{
 	gangpb.EventHostSuspected, gangpb.EventHostReturned,
 	gangpb.EventLeaderElected, gangpb.EventLeaderResigned, gangpb.EventClusterRestored, gangpb.EventRestoreFinished, gangpb.EventCredentialsRevoked,
 	gangpb.EventTimeLimitWarning, gangpb.EventJobPreempted, gangpb.EventDependenciesMet, gangpb.EventOutputWritten, gangpb.EventOutputNotWritten,
+	gangpb.EventOutputPublished, gangpb.EventDeadlineAtRisk,
 }
 
 // PublishEvents implements gangpb.ControlServer.PublishEvents for the agent on host caller. It skips

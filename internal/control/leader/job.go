@@ -35,6 +35,8 @@ type job struct {
 	stepHistory *gangpb.StepHistory
 	// waitReason is the scheduler's part of the job's reason. It changes too often to be stored.
 	waitReason string
+	// deferral is why a startGate keeps the job out of the queue.
+	deferral gangpb.WaitCause
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int

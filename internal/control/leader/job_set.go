@@ -12,12 +12,15 @@ import (
 
 // jobSet holds every job that has a record. Its methods change no job.
 type jobSet struct {
-	jobs     []*job // by sequence
-	jobsByID map[string]*job
+	jobs         []*job // by sequence
+	jobsByID     map[string]*job
+	jobsByNumber map[uint64]*job
+	// lastJobNumber is the highest number that a job has had.
+	lastJobNumber uint64
 }
 
-// findJob resolves an ID or a name. A name selects the caller's newest job that has it, or else the
-// newest job of anyone.
+// findJob resolves an ID, a name or a number. A name selects the caller's newest job that has it, or else,
+// unless it is a job's number, the newest job of anyone.
 func (s *jobSet) findJob(caller pki.Identity, reference string) (*job, error) {
 	found := s.jobsByID[reference]
 	if found != nil {
@@ -32,7 +35,7 @@ func (s *jobSet) findJob(caller pki.Identity, reference string) (*job, error) {
 		}
 		found = cmp.Or(found, j)
 	}
-	if found == nil {
+	if found = cmp.Or(s.findJobByNumber(reference), found); found == nil {
 		return nil, status.Errorf(codes.NotFound, "job %q does not exist", reference)
 	}
 	return found, nil

@@ -24,6 +24,7 @@ const (
 // ExportRecords returns the stored state, without join tokens, for a backup.
 func (c *Core) ExportRecords() *statepb.Snapshot {
 	snapshot := &statepb.Snapshot{ClusterId: c.clusterID, Events: slices.Clone(c.events.events), Revocations: c.revocations, RemovedJobIds: c.removals.listJobIDs()}
+	snapshot.LastJobNumber = c.lastJobNumber
 	for _, name := range slices.Sorted(maps.Keys(c.hostsByName)) {
 		snapshot.Hosts = append(snapshot.Hosts, proto.CloneOf(c.hostsByName[name].record))
 	}
@@ -67,7 +68,7 @@ func BuildRestoreChanges(backup *statepb.Backup, now time.Time) []*statepb.Chang
 	for _, event := range events.events {
 		changes = append(changes, &statepb.Change{Events: []*gangpb.Event{event}})
 	}
-	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true)})
+	return append(changes, &statepb.Change{ClusterId: records.GetClusterId(), IsRestorePending: new(true), LastJobNumber: records.GetLastJobNumber() + restoreNumberGap})
 }
 
 func stopRestoredJob(record *statepb.JobRecord, now time.Time, reason string) {

@@ -31,8 +31,10 @@ func (c *Core) ReportRecord(caller string, reported *statepb.JobRecord) {
 	c.dropUnknownHolders(record.GetJob())
 	if j == nil {
 		j = c.addJob(record)
+		c.indexNumber(j)
 	} else {
 		c.releaseJob(j, triggerRestore, "")
+		record.Job.Number = j.GetNumber()
 		record.Job.Incarnation, record.Version = max(record.GetJob().GetIncarnation(), j.getLastPlacedIncarnation()), max(record.GetVersion(), j.record.GetVersion())
 		j.Job, j.record, j.stepHistory, j.exhaustedSources = record.GetJob(), record, record.GetStepHistory(), nil
 	}

@@ -75,6 +75,7 @@ func (c *Core) RemoveJob(caller pki.Identity, reference string) error {
 func (c *Core) removeJob(j *job, events ...*gangpb.Event) {
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 	delete(c.jobsByID, j.GetId())
+	delete(c.jobsByNumber, j.GetNumber())
 	c.inputs.remove(j)
 	c.tasks.resetTask(&j.task)
 	if c.isRestorePending {

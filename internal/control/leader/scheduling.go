@@ -26,11 +26,12 @@ const (
 // scheduleJobs starts what can start: recovering jobs first, and then the queue.
 func (c *Core) scheduleJobs() {
 	var recovering, queued, batch []*job
+	gate := c.newStartGate()
 	for _, j := range c.jobs {
 		switch {
 		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
 		case c.failIfLost(j):
-		case j.GetAwaitsDependencies():
+		case j.GetAwaitsDependencies() || c.deferJob(gate, j):
 		case j.isBatch() && j.GetState() == stateQueued:
 			batch = append(batch, j)
 		case j.GetState() == stateRecovering:

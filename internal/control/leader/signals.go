@@ -48,7 +48,7 @@ func (c *Core) SignalJob(caller pki.Identity, request *gangpb.SignalJobRequest) 
 		ids := append(j.record.GetSignalRequestIds(), id)
 		j.record.SignalRequestIds = ids[max(len(ids)-maxSignalRequestCount, 0):]
 	}
-	if signal := c.appendSignal(j, request.GetSignal()); j.GetStopRequest() != nil {
+	if signal := c.appendSignal(j, request.GetSignal(), request.GetTarget()); j.GetStopRequest() != nil {
 		// It belongs to the grace period, which ResumeJob does not repeat.
 		signal.MaxReplayDelay = durationpb.New(0)
 	}
@@ -57,10 +57,10 @@ func (c *Core) SignalJob(caller pki.Identity, request *gangpb.SignalJobRequest) 
 }
 
 // appendSignal adds a signal to the record of a running job. The caller saves it.
-func (c *Core) appendSignal(j *job, number int32) *gangpb.JobSignal {
+func (c *Core) appendSignal(j *job, number int32, target gangpb.SignalTarget) *gangpb.JobSignal {
 	j.record.SignalSequence++
 	signal := &gangpb.JobSignal{
-		Sequence: j.record.GetSignalSequence(), Number: number, Incarnation: j.GetIncarnation(), RunTime: durationpb.New(c.estimateRankRunTime(j)),
+		Sequence: j.record.GetSignalSequence(), Number: number, Target: target, Incarnation: j.GetIncarnation(), RunTime: durationpb.New(c.estimateRankRunTime(j)),
 	}
 	j.Signals = append(j.Signals, signal)
 	return signal
@@ -117,7 +117,7 @@ func (c *Core) sendWarnings() {
 			c.saveJob(j)
 			continue
 		}
-		c.appendSignal(j, warning.GetNumber()).MaxReplayDelay = durationpb.New(leadTime / warningReplayRatio)
+		c.appendSignal(j, warning.GetNumber(), warning.GetTarget()).MaxReplayDelay = durationpb.New(leadTime / warningReplayRatio)
 		c.saveJob(j, &gangpb.Event{
 			Type:    gangpb.EventTimeLimitWarning,
 			Message: fmt.Sprintf("job %s gets signal %d, %v before its time limit", j.GetId(), warning.GetNumber(), remaining.Round(time.Second)),

@@ -13,6 +13,8 @@ import (
 
 // storage models etcd, and checks the invariants without the Core's own accounting.
 type storage struct {
+	lastJobNumber uint64
+
 	clusterID string
 	hosts     map[string]*statepb.HostRecord
 	jobs      map[string]*statepb.JobRecord
@@ -36,6 +38,7 @@ func (s *storage) buildSnapshot() *statepb.Snapshot {
 		JoinTokens:    slices.Collect(maps.Values(s.tokens)),
 		Events:        s.events,
 		RemovedJobIds: s.removals,
+		LastJobNumber: s.lastJobNumber,
 
 		IsRestorePending: s.isRestorePending,
 	}
@@ -43,6 +46,7 @@ func (s *storage) buildSnapshot() *statepb.Snapshot {
 
 func (s *storage) apply(change *statepb.Change) error {
 	s.clusterID = cmp.Or(change.GetClusterId(), s.clusterID)
+	s.lastJobNumber = cmp.Or(change.GetLastJobNumber(), s.lastJobNumber)
 	if change.IsRestorePending != nil {
 		s.isRestorePending = change.GetIsRestorePending()
 	}

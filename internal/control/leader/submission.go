@@ -80,6 +80,8 @@ func (c *Core) CreateJob(caller pki.Identity, request *gangpb.CreateJobRequest) 
 	}
 	record.Job.Id, record.Sequence = c.generateJobID(), c.getNextJobSequence()
 	j := c.addJob(record)
+	c.assignNumber(j)
+	j.addSlurmNumbers()
 	c.saveJob(j)
 	return c.buildCreateResponse(caller, j), nil
 }
@@ -141,8 +143,11 @@ func (c *Core) submitJob(j *job) {
 	c.saveJob(j, &gangpb.Event{
 		Type:    gangpb.EventJobSubmitted,
 		Message: fmt.Sprintf("%s submitted job %s (%s)", j.GetOwner().GetName(), j.GetId(), j.GetSpec().GetName()),
-		Numbers: map[string]float64{"rank_count": float64(j.GetSpec().CountRanks())},
+		Numbers: map[string]float64{"rank_count": float64(j.GetSpec().CountRanks()), "number": float64(j.GetNumber())},
 	})
+	if j.GetSpec().GetSlurm().GetIsHeld() && !j.isBatch() {
+		c.suspendJob(j)
+	}
 }
 
 // checkBatchAdmission refuses a batch job that cannot be accepted. Otherwise it returns the upload hosts.

@@ -83,6 +83,12 @@ func (s *clusterService) ListJobs(ctx context.Context, request *gangpb.ListJobsR
 	})
 }
 
+func (s *clusterService) ListJobSummaries(ctx context.Context, request *gangpb.ListJobSummariesRequest) (*gangpb.ListJobSummariesResponse, error) {
+	return callCore(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListJobSummariesResponse, error) {
+		return &gangpb.ListJobSummariesResponse{Jobs: core.ListJobSummaries(request)}, nil
+	})
+}
+
 func (s *clusterService) ConfirmOutput(ctx context.Context, request *gangpb.ConfirmOutputRequest) (*emptypb.Empty, error) {
 	return command(ctx, s.manager, func(core *leader.Core, caller pki.Identity) error {
 		return core.ConfirmOutput(caller, request)

@@ -25,6 +25,7 @@ const (
 	eventPrefix      = recordPrefix + "events/"
 	hostPrefix       = recordPrefix + "hosts/"
 	jobPrefix        = recordPrefix + "jobs/"
+	jobNumberKey     = recordPrefix + "last-job-number"
 	removalPrefix    = recordPrefix + "removals/"
 	restoreKey       = recordPrefix + "restore-pending"
 	revocationPrefix = recordPrefix + "revocations/"
@@ -64,6 +65,9 @@ func encodeChange(change *statepb.Change) ([]clientv3.Op, error) {
 	if change.IsRestorePending != nil {
 		writes = append(writes, clientv3.OpPut(restoreKey, strconv.FormatBool(change.GetIsRestorePending())))
 	}
+	if number := change.GetLastJobNumber(); number != 0 {
+		writes = append(writes, clientv3.OpPut(jobNumberKey, strconv.FormatUint(number, 10)))
+	}
 	put(hostPrefix+change.GetHost().GetDescription().GetName(), change.GetHost())
 	put(jobPrefix+change.GetJob().GetJob().GetId(), change.GetJob())
 	put(tokenPrefix+change.GetJoinToken().GetHash(), change.GetJoinToken())
@@ -92,6 +96,13 @@ func decodeRecord(snapshot *statepb.Snapshot, key string, value []byte) error {
 		return fmt.Errorf("format version %q, expected %q: %w", value, formatVersion, ErrUnreadable)
 	case key == clusterKey:
 		snapshot.ClusterId = string(value)
+		return nil
+	case key == jobNumberKey:
+		number, err := strconv.ParseUint(string(value), 10, 64)
+		if err != nil {
+			return fmt.Errorf("decode %s: %w: %w", key, err, ErrUnreadable)
+		}
+		snapshot.LastJobNumber = number
 		return nil
 	case key == restoreKey:
 		snapshot.IsRestorePending = string(value) != "false"

@@ -1,0 +1,90 @@
+package leader
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+)
+
+// maxSlurmTextLength bounds each text of a gangpb.SlurmJob, which every listing includes.
+const maxSlurmTextLength = 1024
+
+// startGate defers queued jobs for their begin times and the limits of their arrays, during one pass over the queue.
+type startGate struct {
+	*termClock
+	// memberCounts has, by array, the members that have started and not ended, or have passed the gate.
+	memberCounts map[arrayKey]uint32
+}
+
+type arrayKey struct {
+	owner     string
+	jobNumber uint64
+}
+
+// findLimitedArray returns a limit of 0 unless the job is a member of an array with max_running_count.
+func (j *job) findLimitedArray() (key arrayKey, limit uint32) {
+	array := j.GetSpec().GetSlurm().GetArray()
+	return arrayKey{j.GetOwner().GetName(), array.GetJobNumber()}, array.GetMaxRunningCount()
+}
+
+func (c *Core) newStartGate() startGate {
+	gate := startGate{termClock: &c.termClock, memberCounts: map[arrayKey]uint32{}}
+	for _, j := range c.jobs {
+		if key, limit := j.findLimitedArray(); limit > 0 && j.GetIncarnation() > 0 && !j.GetState().IsFinal() {
+			gate.memberCounts[key]++
+		}
+	}
+	return gate
+}
+
+// checkJob returns why a queued job that has never started must wait, or WAIT_CAUSE_NONE and "".
+func (g startGate) checkJob(j *job) (gangpb.WaitCause, string) {
+	if j.GetState() != stateQueued || j.GetIncarnation() > 0 {
+		return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
+	}
+	if begin := j.GetSpec().GetBeginTime(); begin != nil && !g.hasReached(g.uptime+min(begin.AsTime().Sub(g.now), MaxDuration)) {
+		return gangpb.WaitCause_WAIT_CAUSE_BEGIN_TIME, "waiting for its begin time, " + begin.AsTime().Format(time.RFC3339)
+	}
+	if key, limit := j.findLimitedArray(); limit > 0 {
+		if g.memberCounts[key] >= limit {
+			return gangpb.WaitCause_WAIT_CAUSE_ARRAY_LIMIT, fmt.Sprintf("array %d runs at most %d jobs at once", key.jobNumber, limit)
+		}
+		g.memberCounts[key]++
+	}
+	return gangpb.WaitCause_WAIT_CAUSE_NONE, ""
+}
+
+// deferJob reports whether gate keeps the job out of the queue, and records why.
+func (c *Core) deferJob(gate startGate, j *job) bool {
+	cause, reason := gate.checkJob(j)
+	if reason == "" && j.deferral == cause {
+		return false
+	}
+	// The time until then gives the job no precedence in the queue.
+	j.deferral, j.waitingSince = cause, c.uptime
+	c.setWaitReason(j, reason)
+	return reason != ""
+}
+
+func validateStartConditions(spec *gangpb.JobSpec) error {
+	slurm := spec.GetSlurm()
+	for _, dependency := range spec.GetAfter() {
+		condition := dependency.GetCondition()
+		if _, isKnown := gangpb.DependencyCondition_name[int32(condition)]; !isKnown || condition == conditionStarted && !dependency.GetIsOrderOnly() {
+			return fmt.Errorf("the dependency on %s has condition %v, which is unknown or needs is_order_only", dependency.GetJob(), condition)
+		}
+	}
+	switch begin, deadline := spec.GetBeginTime(), spec.GetDeadline(); {
+	case begin != nil && !begin.IsValid() || deadline != nil && !deadline.IsValid():
+		return errors.New("begin_time or deadline is outside the years 1 to 9999")
+	case begin != nil && spec.GetNoQueue():
+		return errors.New("it has both begin_time and no_queue, but it must wait for its begin time")
+	case begin != nil && deadline != nil && !begin.AsTime().Before(deadline.AsTime()):
+		return fmt.Errorf("begin_time %s is not before deadline %s", begin.AsTime().Format(time.RFC3339), deadline.AsTime().Format(time.RFC3339))
+	case max(len(slurm.GetPartition()), len(slurm.GetAccount()), len(slurm.GetComment()), len(slurm.GetCommand())) > maxSlurmTextLength:
+		return fmt.Errorf("its partition, account, comment or script path has more than %d bytes", maxSlurmTextLength)
+	}
+	return nil
+}
