@@ -72,7 +72,7 @@ func runInstance(ctx context.Context, o options) error {
 
 func parseOptions(arguments []string) (o options, err error) {
 	flags := flag.NewFlagSet("night", flag.ContinueOnError)
-	shapeName := flags.String("shape", "local", "local, dense, small, wide or deep; it sets the defaults of the flags that describe jobs and hosts")
+	shapeName := flags.String("shape", "local", "local, dense, small, wide, deep or full; it sets the defaults of the flags that describe jobs and hosts")
 	o.addFlags(flags)
 	workloadName := flags.String("workload", "mixed", "what bounds a step: mixed, memory or latency")
 	noiseKinds := flags.String("noise-kinds", "", "keep only the episodes of this comma-separated `list` of kinds, as the report names them")
@@ -100,7 +100,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	}
 	var isKnown bool
 	if o.shape, isKnown = shapes[*shapeName]; !isKnown {
-		return o, fmt.Errorf("--shape is %q, expected local, dense, small, wide or deep", *shapeName)
+		return o, fmt.Errorf("--shape is %q, expected local, dense, small, wide, deep or full", *shapeName)
 	}
 	if err := errors.Join(flags.Parse(arguments), o.validate()); err != nil {
 		return o, err

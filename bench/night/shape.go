@@ -35,6 +35,8 @@ var shapes = map[string]shape{
 		arithmeticMilliseconds: 20, duration: 15 * time.Minute, interval: time.Minute},
 	"deep": {jobCount: 1, rankCount: 4, ranksPerVM: 1, hostCount: 4, spareCount: 2, rankMebibytes: 7168, dirtyPercent: 40,
 		arithmeticMilliseconds: 20, duration: 15 * time.Minute, reservedMemory: "9GiB"},
+	"full": {jobCount: 1, rankCount: 256, ranksPerVM: 1, hostCount: 256, spareCount: 5, rankMebibytes: 7630, dirtyPercent: 40,
+		arithmeticMilliseconds: 20, duration: 15 * time.Minute, reservedMemory: "9GiB"},
 }
 
 func (s *shape) addFlags(flags *flag.FlagSet) {
