@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/liveness"
@@ -29,7 +28,6 @@ import (
 	"github.com/gang-cluster/gang/internal/host/rank"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/host/zone"
-	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 	"github.com/gang-cluster/gang/internal/runtime/vm/memory"
 	"github.com/gang-cluster/gang/internal/runtime/vnet"
@@ -50,7 +48,7 @@ type agent struct {
 
 	mux     *transport.Mux
 	streams net.Listener
-	peers   *transport.Pool
+	peerConnections
 	control gangpb.ControlClient
 	cluster gangpb.ClusterClient
 	// failureTimeout follows the leader's directives.
@@ -80,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.OnReady != nil {
 		a.reportReady = sync.OnceFunc(config.OnReady)
 	}
-	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
+	for _, open := range []func() error{a.prepareDirectory, a.openNetwork, a.selectAdvertiseHost, a.openPeerConnections, a.openZones, a.openStore, a.openWorker, a.openBatchRunner, a.describeHost} {
 		if err := open(); err != nil {
 			a.close()
 			return err
@@ -145,10 +143,10 @@ func (a *agent) openNetwork() (err error) {
 		return err
 	}
 	leader.SetFailureTimeout(a.failureTimeout.Get)
-	a.peers, a.control, a.cluster = transport.NewPool(a.config.Credentials), gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
+	a.control, a.cluster = gangpb.NewControlClient(leader), gangpb.NewClusterClient(leader)
 	a.witness = witness.OpenHost(a.getPath(witnessFileName), a.config.Logger)
 	a.events = newEventPublisher(a.control, a.config.Logger)
-	a.onClose(func() { _, _ = leader.Close(), a.peers.Close() })
+	a.onClose(func() { _ = leader.Close() })
 	return nil
 }
 
@@ -261,24 +259,25 @@ func (a *agent) describeHost() error {
 // serve starts every service. One that ends before the shutdown stops the agent.
 func (a *agent) serve(tasks *errgroup.Group) {
 	server := transport.NewGRPCServer(a.config.Credentials, map[string][]pki.Role{
-		gangpb.Agent_ServiceDesc.ServiceName:    {pki.RoleManager},
-		gangpb.Agent_Ping_FullMethodName:        {pki.RoleManager, pki.RoleAgent},
-		gangpb.JobData_ServiceDesc.ServiceName:  {pki.RoleAdmin, pki.RoleUser},
-		workerpb.Worker_ServiceDesc.ServiceName: {pki.RoleAgent},
-		workerpb.Shared_ServiceDesc.ServiceName: {pki.RoleAgent},
+		gangpb.Agent_ServiceDesc.ServiceName:   {pki.RoleManager},
+		gangpb.Agent_Ping_FullMethodName:       {pki.RoleManager, pki.RoleAgent},
+		gangpb.JobData_ServiceDesc.ServiceName: {pki.RoleAdmin, pki.RoleUser},
 	})
 	gangpb.RegisterAgentServer(server, &agentService{agent: a})
 	gangpb.RegisterJobDataServer(server, &jobDataService{agent: a})
-	workerpb.RegisterWorkerServer(server, a.worker)
-	workerpb.RegisterSharedServer(server, a.worker)
 	a.onClose(server.Stop)
-	calls, blocks, directories := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(worker.DirectoryProtocol)
+	peerServer := a.newPeerServer()
+	calls, blocks, volumes := a.mux.GetListener(transport.ProtocolGRPC), a.mux.GetListener(storeProtocol), a.mux.GetListener(volumeProtocol)
 	probes := a.mux.GetListener(probeProtocol)
 	for _, service := range []func() error{
 		func() error { return server.Serve(calls) },
 		func() error { return a.store.Serve(transport.AdaptListener(blocks, transport.NewBulkConn)) },
 		func() error { return a.pacer.Serve(transport.AdaptListener(probes, transport.NewTimestampedConn)) },
-		func() error { return a.worker.ServeDirectories(directories) },
+		func() error { return peerServer.Serve(a.peerCalls) },
+		func() error { return a.worker.ServeDirectories(a.directories) },
+		func() error {
+			return a.worker.ServeDirectories(transport.AdaptListener(volumes, transport.NewBatchedConn))
+		},
 		func() error { return a.events.run(a.ctx) },
 		func() error { return a.retention.run(a.ctx) },
 		func() error { return a.witness.SavePeriodically(a.ctx) },
@@ -295,36 +294,4 @@ func (a *agent) serve(tasks *errgroup.Group) {
 
 func (a *agent) dial(ctx context.Context, address, protocol string) (net.Conn, error) {
 	return transport.Dial(ctx, a.config.Credentials, address, protocol)
-}
-
-// dialDirectory reaches this agent's own server without TLS and the network stack.
-func (a *agent) dialDirectory(ctx context.Context, address string) (net.Conn, error) {
-	if address == a.description.Address.Control {
-		client, server := net.Pipe()
-		go a.worker.ServeDirectory(server)
-		return client, nil
-	}
-	conn, err := a.dial(ctx, address, worker.DirectoryProtocol)
-	if err != nil {
-		return nil, err
-	}
-	return transport.NewBatchedConn(conn), nil
-}
-
-func (a *agent) connectWorker(address string) (workerpb.WorkerClient, error) {
-	conn, err := a.peers.Get(address)
-	return workerpb.NewWorkerClient(conn), err
-}
-
-func (a *agent) connectShared(address string) (workerpb.SharedClient, error) {
-	conn, err := a.peers.Get(address)
-	return workerpb.NewSharedClient(conn), err
-}
-
-func (a *agent) ping(ctx context.Context, address string) error {
-	conn, err := a.peers.Get(address)
-	if err == nil {
-		_, err = gangpb.NewAgentClient(conn).Ping(ctx, &emptypb.Empty{})
-	}
-	return err
 }

@@ -40,10 +40,18 @@ func Dial(ctx context.Context, credentials *pki.Credentials, address, protocol s
 	return conn, nil
 }
 
+func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: limitRetransmissionTimeout}).DialContext(ctx, "tcp", address)
+}
+
 func newDialer(config *tls.Config, protocol string) dialFunc {
+	return newDialerOver(connectTCP, config, protocol)
+}
+
+func newDialerOver(connect dialFunc, config *tls.Config, protocol string) dialFunc {
 	config.NextProtos = []string{protocol}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		raw, err := (&net.Dialer{Control: limitRetransmissionTimeout}).DialContext(ctx, "tcp", address)
+		raw, err := connect(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -68,11 +76,11 @@ func limitRetransmissionTimeout(_, _ string, socket syscall.RawConn) error {
 }
 
 // newClientConn returns a gRPC connection over dial, which provides the TLS.
-func newClientConn(address string, dial dialFunc) (*grpc.ClientConn, error) {
+func newClientConn(address string, dial dialFunc, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("parse address %q: %w", address, err)
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		// Dynamic windows would answer every directive and report with a ping; see journal/manager-scale.md.
@@ -85,5 +93,5 @@ func newClientConn(address string, dial dialFunc) (*grpc.ClientConn, error) {
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: handshakeTimeout,
 		}),
-	)
+	}, options...)...)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/gang-cluster/gang/internal/base/pki"
 )
@@ -13,7 +14,8 @@ import (
 // Pool shares one gRPC connection to each agent. Calls to an unreachable agent fail with
 // UNAVAILABLE unless they pass grpc.WaitForReady.
 type Pool struct {
-	dial dialFunc
+	dial    dialFunc
+	options []grpc.DialOption
 
 	mu sync.Mutex
 	// By address. Nil after Close.
@@ -28,6 +30,16 @@ func NewPool(credentials *pki.Credentials) *Pool {
 	}
 }
 
+// NewResumablePool returns an empty pool whose calls wait during an outage, and are executed exactly once. A
+// call fails with UNAVAILABLE only if no connection can be opened, or if resumer gives its connection up.
+func NewResumablePool(resumer *Resumer) *Pool {
+	return &Pool{
+		dial:        resumer.Dial,
+		options:     []grpc.DialOption{grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: noKeepalive})},
+		connections: map[string]*grpc.ClientConn{},
+	}
+}
+
 // Get returns the connection to the agent at address. It performs no I/O.
 func (p *Pool) Get(address string) (grpc.ClientConnInterface, error) {
 	p.mu.Lock()
@@ -36,7 +48,7 @@ func (p *Pool) Get(address string) (grpc.ClientConnInterface, error) {
 		return nil, net.ErrClosed
 	}
 	if p.connections[address] == nil {
-		conn, err := newClientConn(address, p.dial)
+		conn, err := newClientConn(address, p.dial, p.options...)
 		if err != nil {
 			return nil, err
 		}

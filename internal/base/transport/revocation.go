@@ -3,12 +3,15 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/gang-cluster/gang/internal/base/pki"
 )
+
+var errAgentRejected = errors.New("verify agent")
 
 // revocableConn is the socket below a TLS connection. It closes when the peer's certificate is revoked, or if it is a client's, expires.
 type revocableConn struct {
@@ -44,7 +47,11 @@ func (c *revocableConn) Close() error {
 
 // newAgentDialer returns a dialer for agents that are not revoked.
 func newAgentDialer(node *pki.Credentials, protocol string) dialFunc {
-	dial := newDialer(node.NewClientConfig(pki.RoleAgent), protocol)
+	return newAgentDialerOver(connectTCP, node, protocol)
+}
+
+func newAgentDialerOver(connect dialFunc, node *pki.Credentials, protocol string) dialFunc {
+	dial := newDialerOver(connect, node.NewClientConfig(pki.RoleAgent), protocol)
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, address)
 		if err != nil {
@@ -53,7 +60,7 @@ func newAgentDialer(node *pki.Credentials, protocol string) dialFunc {
 		secure := conn.(*tls.Conn)
 		if _, err := secure.NetConn().(*batchingConn).Conn.(*revocableConn).watchPeer(secure, node); err != nil {
 			conn.Close()
-			return nil, fmt.Errorf("verify agent: %w", err)
+			return nil, fmt.Errorf("%w: %w", errAgentRejected, err)
 		}
 		return conn, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ const (
 
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 10 * time.Second
+	// noKeepalive is the interval at which gRPC sends no pings. A Resumer detects silence itself.
+	noKeepalive = time.Duration(math.MaxInt64)
 )
 
 // NewGRPCServer returns a server for the ProtocolGRPC listener of a Mux. The keys of access are
@@ -52,6 +55,11 @@ func NewGRPCServer(node *pki.Credentials, access map[string][]pki.Role, options 
 			return handler(service, stream)
 		}),
 	}, options...)...)
+}
+
+// NewResumableGRPCServer is NewGRPCServer for a Resumer.
+func NewResumableGRPCServer(node *pki.Credentials, access map[string][]pki.Role) *grpc.Server {
+	return NewGRPCServer(node, access, grpc.KeepaliveParams(keepalive.ServerParameters{Time: noKeepalive}))
 }
 
 // NewJoinServer returns a server for the ProtocolJoin listener of a Mux. Its callers are not
@@ -91,13 +99,18 @@ func authorizeCall(ctx context.Context, node *pki.Credentials, access map[string
 	return nil
 }
 
+// secureConn is a connection whose TLS handshake is complete.
+type secureConn interface {
+	ConnectionState() tls.ConnectionState
+}
+
 // muxCredentials gives gRPC the result of the handshake that a Mux has already performed.
 type muxCredentials struct{}
 
 func (muxCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	tlsConn, ok := conn.(*tls.Conn)
+	tlsConn, ok := conn.(secureConn)
 	if !ok {
-		return nil, nil, fmt.Errorf("connection has type %T, expected *tls.Conn from a Mux", conn)
+		return nil, nil, fmt.Errorf("connection has type %T, expected one from a Mux or a Resumer", conn)
 	}
 	return conn, credentials.TLSInfo{
 		State:          tlsConn.ConnectionState(),

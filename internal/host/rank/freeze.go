@@ -35,6 +35,12 @@ func (r *Rank) Freeze(ctx context.Context) error {
 	return r.classifyCaptureError(err)
 }
 
+// IsHalted implements worker.HaltObserver.
+func (r *Rank) IsHalted() bool {
+	machine := r.getMachine()
+	return machine == nil || !r.IsRunning() || machine.IsHalted()
+}
+
 // checkLostMount restarts the job unless path is empty. The guest may have missed its files there, so its state must not be saved.
 func (r *Rank) checkLostMount(path string) error {
 	if path == "" {

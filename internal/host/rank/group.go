@@ -37,8 +37,8 @@ type Host struct {
 	HiddenPaths []string
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
-	// DialDirectory opens a connection for worker.DirectoryProtocol to the agent at address.
-	DialDirectory  func(ctx context.Context, address string) (net.Conn, error)
+	// DialDirectory opens a connection for service to the agent at address.
+	DialDirectory  func(ctx context.Context, address string, service worker.DirectoryService) (net.Conn, error)
 	FailureTimeout *liveness.Timeout
 	Logger         *slog.Logger
 
@@ -103,7 +103,7 @@ func (g *group) SetPlacement(operation uint64, job *gangpb.Job) {
 }
 
 func (g *group) CheckStreams() error {
-	return g.network.CheckStreams()
+	return classifyError(g.network.CheckStreams())
 }
 
 func (g *group) ListUnreachableHosts() []string {

@@ -79,7 +79,7 @@ func (c *sharedClient) dial(ctx context.Context, address string, service worker.
 	if _, err := protodelim.MarshalTo(&header, c.job); err != nil {
 		return nil, err
 	}
-	conn, err := c.host.DialDirectory(ctx, address)
+	conn, err := c.host.DialDirectory(ctx, address, service)
 	if err != nil {
 		return nil, err
 	}

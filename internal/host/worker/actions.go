@@ -106,6 +106,7 @@ func (j *job) runAction(ctx context.Context, action *sequencer.Action, current *
 	case sequencer.FreezeRanks:
 		if action.Operation == 0 {
 			defer wake(j.reportDue) // The coordinator ends a hold with a cut.
+			defer j.watchForHalt(action)()
 		}
 		return forEachMember(ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Freeze(ctx) })
 	case sequencer.ResumeRanks:

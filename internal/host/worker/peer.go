@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/retry"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -84,6 +85,14 @@ func (c *Config) probePeers(ctx context.Context, step *workerpb.Receive) error {
 		})
 	}
 	return probes.Wait()
+}
+
+// waitForStreamCheck repeats Group.CheckStreams while a host is silent, until ctx ends.
+func (j *job) waitForStreamCheck(ctx context.Context) error {
+	return retry.Until(ctx, peerPingInterval, func() (bool, error) {
+		err := j.group.CheckStreams()
+		return err == nil || errors.As(err, new(*workerpb.Failure)), err
+	})
 }
 
 // getCause returns the failure with which watchPeer ended ctx, or else err.

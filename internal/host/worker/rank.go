@@ -36,7 +36,8 @@ type Group interface {
 	// AddRank reserves a slot for a rank, which will load an image if isRestored is set.
 	AddRank(ctx context.Context, index int, isRestored bool) (Rank, error)
 	SetPlacement(operation uint64, job *gangpb.Job)
-	// CheckStreams returns an error if a stream ended other than by its guest's close or exit.
+	// CheckStreams returns a *workerpb.Failure if a stream ended other than by its guest's close or exit, and
+	// another error if a host that it must ask is silent.
 	CheckStreams() error
 	ListUnreachableHosts() []string
 	GetStagingMemory() StagingMemory
@@ -99,6 +100,13 @@ type Rank interface {
 	// ListSamples omits the MPI ranks that are not running.
 	ListSamples() []*stragglerpb.RankSample
 	Signal(syscall.Signal)
+}
+
+// HaltObserver is a Rank whose Freeze can wait for system calls, such as a file operation during an outage.
+type HaltObserver interface {
+	// IsHalted reports whether the rank can execute no instruction before a running Freeze has returned, or
+	// before Resume. It may be called at any time.
+	IsHalted() bool
 }
 
 // Snapshot is state captured at a cut. After WriteTo or instead of it, exactly one of Accept and

@@ -71,7 +71,7 @@ func (j *job) buildReport() *workerpb.Report {
 	}
 	j.mu.Unlock()
 	if group != nil {
-		report.UnreachableHosts = append(group.ListUnreachableHosts(), j.volumeLinks.takeUnreachableHosts()...)
+		report.UnreachableHosts = append(group.ListUnreachableHosts(), j.volumeLinks.listUnreachableHosts()...)
 		report.MayOverflowStaging = group.GetStagingMemory().mayOverflow()
 	}
 	return report

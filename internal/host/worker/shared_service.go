@@ -14,18 +14,14 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/protocol/pmipb"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/storage/joblog"
 )
 
-// DirectoryProtocol is the transport protocol of job directories. A connection starts with a
-// size-delimited gangpb.JobIncarnation and one byte, a DirectoryService.
-const DirectoryProtocol = "gang-directory/2"
-
-// DirectoryService is the part of a job directory that a connection is for.
+// DirectoryService is the part of a job directory that a connection is for. A connection starts with a
+// size-delimited gangpb.JobIncarnation and this byte.
 type DirectoryService byte
 
 // The server is on the coordinator's host, and every host with ranks has a volume.
@@ -118,18 +114,18 @@ func (h *Host) ReadStdin(ctx context.Context, request *workerpb.ReadStdinRequest
 	}
 }
 
-// ServeDirectories serves DirectoryProtocol until listener, which comes from a transport.Mux, is closed.
+// ServeDirectories calls ServeDirectory for each connection until listener is closed.
 func (h *Host) ServeDirectories(listener net.Listener) error {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
 		}
-		go h.ServeDirectory(transport.NewBatchedConn(conn))
+		go h.ServeDirectory(conn)
 	}
 }
 
-// ServeDirectory serves DirectoryProtocol on one connection, and closes it.
+// ServeDirectory serves a DirectoryService on one connection, and closes it.
 func (h *Host) ServeDirectory(conn net.Conn) {
 	defer conn.Close()
 	if err := h.serveDirectory(conn); err != nil {

@@ -203,7 +203,7 @@ func (j *job) killRanks(current *operation, step *workerpb.Stop) error {
 	if step.GracePeriod.AsDuration() <= 0 {
 		err := j.checkUnbroken()
 		if err == nil && j.group != nil {
-			err = j.group.CheckStreams()
+			err = j.waitForStreamCheck(current.ctx)
 		}
 		if err != nil {
 			return err

@@ -2,12 +2,11 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
 // volumeLinks is the state of the links over which ranks read the files of other hosts. Two hosts may
@@ -16,7 +15,7 @@ type volumeLinks struct {
 	mu sync.Mutex
 	// hostNames is by control address.
 	hostNames map[string]string
-	// checkedHosts have a check in progress.
+	// checkedHosts have a check in progress, and unreachableHosts are those of them that are silent.
 	checkedHosts     []string
 	unreachableHosts []string
 }
@@ -42,34 +41,41 @@ func (l *volumeLinks) beginCheck(address string) string {
 	return host
 }
 
-func (l *volumeLinks) endCheck(host string, isUnreachable bool) {
+func (l *volumeLinks) markUnreachable(host string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.checkedHosts = slices.DeleteFunc(l.checkedHosts, func(other string) bool { return other == host })
-	if isUnreachable && !slices.Contains(l.unreachableHosts, host) {
-		l.unreachableHosts = append(l.unreachableHosts, host)
-	}
+	l.unreachableHosts = append(l.unreachableHosts, host)
 }
 
-// takeUnreachableHosts returns the hosts whose checks have failed since the previous call.
-func (l *volumeLinks) takeUnreachableHosts() (hosts []string) {
+func (l *volumeLinks) endCheck(host string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	hosts, l.unreachableHosts = l.unreachableHosts, nil
-	return hosts
+	isHost := func(other string) bool { return other == host }
+	l.checkedHosts, l.unreachableHosts = slices.DeleteFunc(l.checkedHosts, isHost), slices.DeleteFunc(l.unreachableHosts, isHost)
 }
 
-// checkVolumeLink pings the host at address in the background, until it answers or has been silent for
-// the failure timeout.
+func (l *volumeLinks) listUnreachableHosts() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.unreachableHosts)
+}
+
+// checkVolumeLink pings the host at address in the background until it answers. From the failure timeout
+// until then, the host is unreachable.
 func (j *job) checkVolumeLink(address string) {
 	host := j.volumeLinks.beginCheck(address)
 	if host == "" {
 		return
 	}
 	go func() {
-		ctx, stopWatching := j.config.watchPeer(j.ctx, host, address, 0)
-		j.config.pingRepeatedly(ctx, address, stopWatching)
-		_, isUnreachable := errors.AsType[*workerpb.Failure](context.Cause(ctx))
-		j.volumeLinks.endCheck(host, isUnreachable)
+		defer j.volumeLinks.endCheck(host)
+		ctx, recordAnswer := context.WithCancel(j.ctx)
+		defer recordAnswer()
+		go j.config.pingRepeatedly(ctx, address, recordAnswer)
+		go j.config.watchStore(ctx, address, recordAnswer)
+		if new(liveness.Watchdog).WaitForSilence(ctx, j.config.FailureTimeout.Get) {
+			j.volumeLinks.markUnreachable(host)
+			<-ctx.Done()
+		}
 	}()
 }

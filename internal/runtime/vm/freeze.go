@@ -60,6 +60,7 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 		vm.waits = f.waits
 		return nil
 	})
+	vm.isHalted.Store(err == nil)
 	if err != nil {
 		vm.isFrozen.Store(false)
 		if errors.Is(err, ptrace.ErrClosed) {
@@ -81,6 +82,7 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 }
 
 func (vm *VM) beginFreeze() (*ptrace.Tracer, error) {
+	vm.isHalted.CompareAndSwap(true, vm.isFrozen.Load())
 	switch {
 	case vm.hasExited():
 		return nil, ErrExited
@@ -121,8 +123,22 @@ func (f *freezer) waitForSeized(ctx context.Context) error {
 		if !slices.ContainsFunc(f.seized, func(thread *ptrace.Thread) bool { return thread.IsStopping() && !isInVfork(thread.TID) }) {
 			return nil
 		}
+		f.vm.isHalted.Store(f.hasSeizedAllThreads())
 	}
 }
+
+// hasSeizedAllThreads reports whether each thread is stopped, or will stop before it leaves the kernel.
+func (f *freezer) hasSeizedAllThreads() bool {
+	for _, pid := range proctree.ListTree(f.vm.sandbox.GetInitPID())[1:] {
+		if slices.ContainsFunc(proctree.ListThreads(pid), func(tid int) bool { return f.threads[tid] == nil }) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsHalted reports whether the VM is frozen, or Freeze only waits for threads that are blocked in system calls.
+func (vm *VM) IsHalted() bool { return vm.isFrozen.Load() && vm.isHalted.Load() }
 
 func (f *freezer) newVforkError() error {
 	return &UnsupportedError{

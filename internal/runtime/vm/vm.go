@@ -154,6 +154,8 @@ type VM struct {
 	freezeMu sync.Mutex // held while the VM changes between running and frozen
 
 	isFrozen atomic.Bool
+	// isHalted is valid while isFrozen is set.
+	isHalted atomic.Bool
 	tracer   *ptrace.Tracer
 
 	mu sync.Mutex

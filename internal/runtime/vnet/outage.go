@@ -12,24 +12,54 @@ import (
 // TCP doubles its retransmission timeout during an outage, so a stream could stay idle for as long again after the
 // link returns. A permanent limit is no option: Linux then aborts a closed socket after 2 s of a full window, and an
 // open one after 15 window probes without an answer. So only retransmitting sockets get it, and only during the outage.
+//
+// Linux before 6.15 has no such limit, but never sets the timer beyond TCP_USER_TIMEOUT. That is kept userTimeoutLead ahead of
+// the time for which the socket has been retransmitting. If the agent stalls for that long, Linux aborts the socket and the job restarts.
 const (
 	// optionMaxRetransmitTimeout is TCP_RTO_MAX_MS, of Linux 6.15.
 	optionMaxRetransmitTimeout = 44
 	// outageTimeoutMilliseconds is the least value of that option.
 	outageTimeoutMilliseconds = 1000
+	userTimeoutLead           = 3 * time.Second
+	// maxDoublingCount is the number of retransmissions after which the timeout has grown from 200 ms to its maximum of 120 s.
+	maxDoublingCount = 9
 	// maxProbeGap is how long a host that probes this one may be quiet before it counts as silent.
 	maxProbeGap = maxProbeInterval + minProbeInterval
 )
 
 // limitedSocket is a duplicate of a guest's socket. It keeps the socket open until the limit is removed.
 type limitedSocket struct {
-	descriptor           int
-	peerHost             string
-	originalMilliseconds int
+	descriptor                   int
+	peerHost                     string
+	option, originalMilliseconds int
+	// stallTime is, for TCP_USER_TIMEOUT, no later than the first retransmission.
+	stallTime time.Time
+}
+
+// newLimitedSocket uses maxTimeoutOption if the kernel has it.
+func newLimitedSocket(descriptor int, peerHost string, counters tcpCounters, maxTimeoutOption int) limitedSocket {
+	s := limitedSocket{descriptor: descriptor, peerHost: peerHost, option: maxTimeoutOption}
+	var err error
+	if s.originalMilliseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, s.option); err != nil {
+		// The doubled timeouts add up to less than twice the current one. ICMP errors and the maximum prevent a doubling.
+		undoubledCount := max(int(counters.Retransmits)-min(int(counters.Backoff), maxDoublingCount), 0)
+		s.option, s.originalMilliseconds = unix.TCP_USER_TIMEOUT, streamUserTimeoutMilliseconds
+		s.stallTime = time.Now().Add(-time.Duration(counters.Rto) * time.Microsecond * time.Duration(2+undoubledCount))
+	}
+	return s
+}
+
+// renewLimit and release fail only for a socket that has ended.
+func (s limitedSocket) renewLimit() {
+	milliseconds := outageTimeoutMilliseconds
+	if s.option == unix.TCP_USER_TIMEOUT {
+		milliseconds = int((time.Since(s.stallTime) + userTimeoutLead).Milliseconds())
+	}
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, s.option, milliseconds)
 }
 
 func (s limitedSocket) release() {
-	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, optionMaxRetransmitTimeout, s.originalMilliseconds) // Linux has accepted it before.
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, s.option, s.originalMilliseconds)
 	closeDescriptors(s.descriptor)
 }
 
@@ -78,6 +108,8 @@ func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, i
 		if counters, err := readTCPCounters(s.descriptor); err != nil || !isStalled(counters) || !isSilent[s.peerHost] {
 			s.release()
 			delete(limited, end)
+		} else {
+			s.renewLimit()
 		}
 	}
 	if len(isSilent) == 0 {
@@ -95,11 +127,7 @@ func (j *Job) limitRetransmitTimeouts(limited map[connectionEnd]limitedSocket, i
 		if !isOpen {
 			continue
 		}
-		original, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, optionMaxRetransmitTimeout)
-		if err != nil || unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, optionMaxRetransmitTimeout, outageTimeoutMilliseconds) != nil {
-			closeDescriptors(descriptor)
-			return // The kernel lacks the option.
-		}
-		limited[w.end] = limitedSocket{descriptor, w.peerHost, original}
+		limited[w.end] = newLimitedSocket(descriptor, w.peerHost, report.tcpCounters, optionMaxRetransmitTimeout)
+		limited[w.end].renewLimit()
 	}
 }

@@ -2,6 +2,7 @@ package vnet
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,4 +44,38 @@ func TestRetransmitTimeoutIsLimitedOnlyDuringOutage(t *testing.T) {
 			waitUntil(t, "the limit is removed", func() bool { return sender.getMaxRetransmitTimeout() == original })
 		})
 	}
+}
+
+// Linux before 6.15 rejects TCP_RTO_MAX_MS as it rejects unknownOption.
+func TestUserTimeoutLimitsRetransmitTimeoutOnOldKernel(t *testing.T) {
+	t.Parallel()
+	const unknownOption = 1000
+	c := newCluster(t, 2, 0, 1)
+	sender, _ := c.connectRanks(0, 1)
+	sender.getGuest().useSocket(sender.descriptor, func(descriptor int) {
+		getUserTimeout := func() time.Duration {
+			milliseconds, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+			checkNoError(t, err)
+			return time.Duration(milliseconds) * time.Millisecond
+		}
+		original := getUserTimeout()
+		for _, test := range []struct {
+			counters unix.TCPInfo
+			stall    time.Duration
+		}{
+			{unix.TCPInfo{Retransmits: 3, Backoff: 3, Rto: 1_600_000}, 2800 * time.Millisecond},
+			{unix.TCPInfo{Retransmits: 50, Backoff: 1, Rto: 400_000}, 20 * time.Second},
+			{unix.TCPInfo{Retransmits: 12, Backoff: 12, Rto: 120_000_000}, 564 * time.Second},
+		} {
+			duplicate, err := unix.Dup(descriptor)
+			checkNoError(t, err)
+			s := newLimitedSocket(duplicate, "peer", tcpCounters{TCPInfo: &test.counters}, unknownOption)
+			if s.renewLimit(); getUserTimeout() < test.stall+userTimeoutLead || getUserTimeout() >= original {
+				t.Errorf("TCP_USER_TIMEOUT is %v after a stall of %v, expected a limit at least %v beyond it", getUserTimeout(), test.stall, userTimeoutLead)
+			}
+			if s.release(); getUserTimeout() != original {
+				t.Errorf("TCP_USER_TIMEOUT is %v after the outage, expected %v", getUserTimeout(), original)
+			}
+		}
+	})
 }

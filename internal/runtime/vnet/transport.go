@@ -161,12 +161,14 @@ func (j *Job) convertSession(s *session, connectionID uint64, peerHost string, f
 	return result, nil
 }
 
+const streamUserTimeoutMilliseconds = math.MaxInt32
+
 // configureTCP disables every timer that could end a connection during a pause or partition.
 func configureTCP(descriptor int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0),
-		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, math.MaxInt32),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, streamUserTimeoutMilliseconds),
 		// A low net.ipv4.tcp_notsent_lowat would stop preloading before the buffer is full.
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32),
 	)

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/base/retry"
+	"github.com/gang-cluster/gang/internal/base/transport"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
@@ -16,7 +19,7 @@ import (
 
 const (
 	// A read starts over after readRetryDelay if an object has moved or its host does not answer. After
-	// readRetryPeriod of such failures, the job restarts.
+	// readRetryPeriod of such failures, or transport.MaxOutage of silence, the job restarts.
 	readRetryDelay  = 20 * time.Millisecond
 	readRetryPeriod = time.Minute
 )
@@ -50,8 +53,8 @@ type remoteRead struct {
 	extent       sparse.Extent
 	// isForMapping is set if a page fault may wait for the read.
 	isForMapping bool
-	// firstFailureTime is zero in the first attempt.
-	firstFailureTime time.Time
+	// firstFailureTime and firstSilenceTime begin the current series of each kind of error, or are zero.
+	firstFailureTime, firstSilenceTime time.Time
 }
 
 // read asks the server for a range, and completes the answer from the volumes that hold parts of it.
@@ -80,17 +83,27 @@ func (c *connection) completeRead(read remoteRead, response *jobfspb.Response, s
 		extents.listGaps(start, end).scatter(buffer.Bytes(), start, serverData.Bytes())
 		err = c.readFromVolumes(read.inode, extents, response.VolumeAddresses, buffer.Bytes(), start)
 	}
+	firstErrorTime, retryPeriod := &read.firstFailureTime, readRetryPeriod
+	if isSilence(err) {
+		read.firstFailureTime, firstErrorTime, retryPeriod = time.Time{}, &read.firstSilenceTime, transport.MaxOutage
+	}
 	switch {
 	case err == nil:
 		handler(response, buffer.Bytes())
-	case read.firstFailureTime.IsZero():
-		read.firstFailureTime = time.Now()
+	case firstErrorTime.IsZero():
+		*firstErrorTime = time.Now()
 		c.read(read, handler)
-	case time.Since(read.firstFailureTime) >= readRetryPeriod:
-		c.fail(fmt.Errorf("read inode %d for %v: %w", read.inode, readRetryPeriod, err))
+	case time.Since(*firstErrorTime) >= retryPeriod:
+		c.fail(fmt.Errorf("read inode %d for %v: %w", read.inode, retryPeriod, err))
 	case retry.Sleep(c.ctx, readRetryDelay) == nil:
 		c.read(read, handler)
 	}
+}
+
+// isSilence reports whether err is what an outage causes. The coordinator decides how long to wait for that.
+func isSilence(err error) bool {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError && networkError.Timeout() || errors.Is(err, unix.EHOSTUNREACH) || errors.Is(err, unix.ENETUNREACH) || errors.As(err, new(*net.DNSError))
 }
 
 // readFromVolumes fills the extents of buffer, which starts at offset.

@@ -24,8 +24,43 @@ func (s *Sequencer) GetHoldClock() guard.HoldClock {
 	return *s.clock
 }
 
-func (s *Sequencer) mayRun() bool {
+// outagePause is the Pause command with the highest sequence. It stops the ranks as the hold does.
+type outagePause struct {
+	sequence uint64
+	isActive bool
+}
+
+func (p *outagePause) update(sequence uint64, isActive bool) {
+	if sequence >= p.sequence {
+		*p = outagePause{sequence, isActive}
+	}
+}
+
+// RecordHalt stops the hold clock although freeze, an action of the hold, has not completed: no rank can
+// execute an instruction before it does. It has no effect after that.
+func (s *Sequencer) RecordHalt(now time.Time, freeze *Action) Effects {
+	if s.now = now; s.freezer == freeze && s.clock != nil {
+		s.clock.Stop(now)
+	}
+	return s.advance()
+}
+
+// abandonOutagePause lets the ranks run on after a freeze has failed that the hold did not require.
+func (s *Sequencer) abandonOutagePause() {
+	s.outagePause.isActive = false
+	if s.isPaused {
+		s.clock.Start(s.now)
+	} else {
+		s.clock.Stop(s.now) // enforceHold then resumes the ranks that were frozen.
+	}
+}
+
+func (s *Sequencer) hasTimeLeft() bool {
 	return s.clock != nil && s.clock.GetRemaining(s.now) > 0
+}
+
+func (s *Sequencer) mayRun() bool {
+	return s.hasTimeLeft() && !s.outagePause.isActive
 }
 
 func (s *Sequencer) canHold() bool {

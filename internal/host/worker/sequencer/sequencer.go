@@ -8,7 +8,7 @@
 //   - At most one operation owns the host's ranks. It does so from its first action that uses them until
 //     it resumes them or is released. Saves and pre-copies run without them.
 //   - An operation begins only after those that are over have been released.
-//   - Ranks run only while no operation pauses them and guard.HoldClock has time left.
+//   - Ranks run only while neither an operation nor a Pause command pauses them, and guard.HoldClock has time left.
 //   - No signal is delivered during a pause, so an image includes exactly the signals up to its freeze.
 package sequencer
 
@@ -64,6 +64,7 @@ type Sequencer struct {
 	// clock is nil until ranks start or arrive here.
 	clock         *guard.HoldClock
 	hasHoldFailed bool
+	outagePause   outagePause
 
 	assignment assignment
 }
@@ -109,7 +110,7 @@ func New(host string, incarnation uint64) *Sequencer {
 	return &Sequencer{host: host, incarnation: incarnation}
 }
 
-// Submit takes a command of an operation, or a Signal with the job's signals. Effects.Answered lists
+// Submit takes a command of an operation, a Pause, or a Signal with the job's signals. Effects.Answered lists
 // step once, now or after a later event.
 func (s *Sequencer) Submit(now time.Time, step *Step) Effects {
 	s.now = now
@@ -167,6 +168,11 @@ func (s *Sequencer) admit(step *Step) error {
 	if signal := command.GetSignal(); signal != nil {
 		s.signals.Update(signal.Signals)
 		s.tasks = append(s.tasks, &task{step: step, remaining: []Kind{DeliverSignals}})
+		return nil
+	}
+	if pause := command.GetPause(); pause != nil {
+		s.outagePause.update(command.Sequence, pause.IsPaused)
+		s.answer(step, nil)
 		return nil
 	}
 	staleErr := s.fence.Admit(command)

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/gang-cluster/gang/api/gangpb"
@@ -172,6 +173,7 @@ func (s *Sequencer) prepareAction(action *Action) {
 		// The ranks get their whole grace period. No restart repeats that work, so P2 does not count it.
 		if s.clock != nil {
 			s.clock.Lift()
+			s.outagePause.update(math.MaxUint64, false)
 			s.enforceHold()
 		}
 	default:
@@ -198,6 +200,8 @@ func (s *Sequencer) finishAction(action *Action, err error) {
 			t.operation.hasCaptureFailed = true
 		}
 		s.endTask(t, cmp.Or(err, errClosed))
+	case err != nil && action.Kind == FreezeRanks && s.hasTimeLeft():
+		s.abandonOutagePause()
 	case err != nil:
 		// Ranks that cannot be held would break the bound on lost work.
 		s.hasHoldFailed, s.effects.Failure = true, err
