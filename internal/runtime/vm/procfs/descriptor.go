@@ -21,6 +21,7 @@ type DescriptorInfo struct {
 	ClockID        int    // timerfd
 	TimerFlags     uint64 // timerfd
 	Ticks          uint64 // timerfd
+	IsTimerArmed   bool   // timerfd
 	// QueuedFileCount is the number of SCM_RIGHTS files in the queue of an AF_UNIX socket.
 	QueuedFileCount uint64
 }
@@ -67,6 +68,8 @@ func parseDescriptorInfo(text string) (DescriptorInfo, error) {
 			info.ClockID = int(parser.parseSigned(value))
 		case "settime flags":
 			info.TimerFlags = parser.parseUnsigned(value, 8)
+		case "it_value":
+			info.IsTimerArmed = value != "(0, 0)"
 		case "ticks":
 			info.Ticks = parser.parseUnsigned(value, 10)
 		case "scm_fds":

@@ -48,6 +48,14 @@ func (c WaitingCall) HasTimeout() bool {
 	return false
 }
 
+// ReadAwaitedSignals returns the signals for which thread tid waits in sigwait, and none for another call.
+func (c WaitingCall) ReadAwaitedSignals(tid int) (signals uint64) {
+	if c.Number == unix.SYS_RT_SIGTIMEDWAIT {
+		_, _ = binary.Decode(readMemory(tid, c.Arguments[0], uint64(binary.Size(signals))), binary.NativeEndian, &signals) // An exited thread has none.
+	}
+	return signals
+}
+
 // ListPolledDescriptors returns the descriptors for which thread tid waits in a poll, select or epoll call, and none for another call.
 func (c WaitingCall) ListPolledDescriptors(tid int) (descriptors []int) {
 	switch c.Number {

@@ -3,17 +3,14 @@ package sandbox
 import "time"
 
 // mpirun returns without waiting for processes that have closed the standard streams, and they run on. Here they
-// end with the sandbox, so it waits for those that work, and kills those that only wait for requests or poll.
+// end with the sandbox, so it waits for those that work or sleep, and kills those that only wait for requests.
 
 const (
 	// backgroundPeriod is the running time between two verdicts.
 	backgroundPeriod = 10 * time.Second
 	// Processes that are runnable for busyShare of a period work, and get unlimited time.
 	busyShare = 0.75
-	// Processes are a polling daemon once they have not worked for pollingTimeout, and have woken in minWakePeriodCount periods.
-	pollingTimeout     = time.Minute
-	minWakePeriodCount = 3
-	// maxSleepDuration bounds the wait for the end of a single timeout.
+	// maxSleepDuration bounds the wait for processes that sleep or poll without working.
 	maxSleepDuration = 10 * time.Minute
 )
 
@@ -21,7 +18,7 @@ const (
 type activity int
 
 const (
-	// activityBlocked waits without a timeout.
+	// activityBlocked waits without a timeout or a timer.
 	activityBlocked activity = iota
 	activitySleeping
 	// activityTraced is a ptrace stop: a short one for the agent, or the group stop of a supervised process.
@@ -48,17 +45,15 @@ const (
 
 type processHistory struct {
 	processSample
-	wakeTime time.Duration
 	// isInterrupted is set from a freeze until the process waits again.
 	isInterrupted bool
 }
 
 // backgroundWatch classifies the background processes from samples. Its times are running times.
 type backgroundWatch struct {
-	now, workTime   time.Duration
-	processes       map[int]processHistory
-	wakePeriodCount int
-	period          backgroundActivity
+	now, workTime time.Duration
+	processes     map[int]processHistory
+	period        backgroundActivity
 }
 
 // backgroundActivity summarizes the samples of one period.
@@ -89,7 +84,7 @@ func (w *backgroundWatch) recordSamples(interval time.Duration, samples []proces
 			}
 		}
 		if !isKnown || !history.isInterrupted && sample.switchCount != history.switchCount {
-			history.wakeTime, w.period.hasWoken = w.now, w.period.hasWoken || previous != nil
+			w.period.hasWoken = w.period.hasWoken || previous != nil
 		}
 		history.processSample, history.isInterrupted = sample, history.isInterrupted && sample.activity == activityBusy
 		w.processes[sample.pid], isBusy = history, isBusy || sample.activity == activityBusy
@@ -108,30 +103,22 @@ func (w *backgroundWatch) decide(isLastPeriod bool) backgroundVerdict {
 	w.period = backgroundActivity{}
 	isWorking := period.busyDuration.Seconds() >= busyShare*period.duration.Seconds()
 	if isWorking {
-		w.workTime, w.wakePeriodCount = w.now, 0
-	} else if period.hasWoken {
-		w.wakePeriodCount++
+		w.workTime = w.now
 	}
-	sleepDuration, isBlocked := w.summarizeWaits()
 	switch {
-	case isLastPeriod && (isWorking || sleepDuration >= period.duration/2), !isWorking && sleepDuration >= maxSleepDuration:
+	case !isWorking && !period.hasWoken && w.isEveryProcessBlocked():
+		return verdictDaemon
+	case isLastPeriod, w.now-w.workTime >= maxSleepDuration:
 		return verdictUnfinished
-	case isLastPeriod, isBlocked && !period.hasWoken && !isWorking:
-		return verdictDaemon
-	case w.now-w.workTime >= pollingTimeout && w.wakePeriodCount >= minWakePeriodCount && sleepDuration < pollingTimeout/2:
-		return verdictDaemon
 	}
 	return verdictUndecided
 }
 
-// summarizeWaits returns the longest time for which a process has been waiting for one timeout, and whether all are blocked.
-func (w *backgroundWatch) summarizeWaits() (sleepDuration time.Duration, isBlocked bool) {
-	isBlocked = true
+func (w *backgroundWatch) isEveryProcessBlocked() bool {
 	for _, history := range w.processes {
-		if history.activity == activitySleeping {
-			sleepDuration = max(sleepDuration, w.now-history.wakeTime)
+		if history.activity != activityBlocked {
+			return false
 		}
-		isBlocked = isBlocked && history.activity == activityBlocked
 	}
-	return sleepDuration, isBlocked
+	return true
 }

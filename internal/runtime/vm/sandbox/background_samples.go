@@ -57,10 +57,29 @@ func readActivity(tid int, state string) activity {
 	if function == "request_wait_answer" || strings.Contains(function, "seccomp") && !isWaitingForPeer(call) {
 		return activityBusy
 	}
-	if isWaiting && call.HasTimeout() {
+	if isWaiting && call.HasTimeout() || mayHaveTimer(tid, call) {
 		return activitySleeping
 	}
 	return activityBlocked
+}
+
+// mayHaveTimer reports whether a timer may end the wait of thread tid in call. Linux shows neither whether a POSIX
+// timer is armed nor that alarm has been called, so a process that expects SIGALRM counts as having a timer.
+func mayHaveTimer(tid int, call procfs.WaitingCall) bool {
+	status, _ := procfs.ReadStatus(tid) // A thread that has exited has no signals, timers or descriptors.
+	timers, _ := procfs.ReadTimers(tid)
+	expectedSignals := status.CaughtSignals | call.ReadAwaitedSignals(tid)
+	descriptors := call.ListPolledDescriptors(tid)
+	if call.Number == unix.SYS_READ {
+		descriptors = []int{int(call.Arguments[0])}
+	}
+	for _, descriptor := range descriptors {
+		info, _ := procfs.ReadDescriptorInfo(tid, descriptor)
+		if expectedSignals |= info.SignalMask; info.IsTimerArmed {
+			return true
+		}
+	}
+	return len(timers) > 0 || expectedSignals&(1<<(unix.SIGALRM-1)) != 0
 }
 
 // isWaitingForPeer reports whether the agent may hold call for an unlimited time.

@@ -20,6 +20,9 @@ func TestBackgroundVerdicts(t *testing.T) {
 	stopRepeatedly := func(now time.Duration) processSample {
 		return processSample{pid: 1, activity: activityTraced, switchCount: uint64(now)}
 	}
+	blockAgain := func(now time.Duration) processSample {
+		return processSample{pid: 1, switchCount: uint64(now / (2 * time.Second))}
+	}
 	type processes = []func(time.Duration) processSample
 	for name, test := range map[string]struct {
 		processes       processes
@@ -31,13 +34,14 @@ func TestBackgroundVerdicts(t *testing.T) {
 		"blocked server":              {processes: processes{keep(1, activityBlocked)}, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
 		"stopped by a signal":         {processes: processes{keep(1, activityTraced)}, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
 		"corrected by the tracer":     {processes: processes{stopRepeatedly}, expectedTime: observationLimit},
-		"monitor":                     {processes: processes{sleepInLoop(1, time.Second)}, expectedVerdict: verdictDaemon, expectedTime: pollingTimeout},
-		"slow monitor":                {processes: processes{sleepInLoop(1, 5*time.Minute)}, expectedVerdict: verdictDaemon, expectedTime: 15 * time.Minute},
+		"monitor":                     {processes: processes{sleepInLoop(1, time.Second)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration},
+		"slow monitor":                {processes: processes{sleepInLoop(1, 5*time.Minute)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration},
 		"computation":                 {processes: processes{keep(1, activityBusy), sleepInLoop(2, time.Second)}, expectedTime: observationLimit},
-		"single sleep":                {processes: processes{keep(1, activityBlocked), keep(2, activitySleeping)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration + backgroundPeriod},
-		"single sleep with a monitor": {processes: processes{sleepInLoop(1, time.Second), keep(2, activitySleeping)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration + backgroundPeriod},
-		"single sleep with freezes":   {processes: processes{sleepInLoop(1, 2*time.Second)}, freezePeriod: 2 * time.Second, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration + backgroundPeriod},
-		"monitor without main":        {processes: processes{sleepInLoop(1, time.Second)}, isLastPeriod: true, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
+		"single sleep":                {processes: processes{keep(1, activityBlocked), keep(2, activitySleeping)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration},
+		"single sleep with a monitor": {processes: processes{sleepInLoop(1, time.Second), keep(2, activitySleeping)}, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration},
+		"blocked server with freezes": {processes: processes{blockAgain}, freezePeriod: 2 * time.Second, expectedVerdict: verdictDaemon, expectedTime: backgroundPeriod},
+		"single sleep with freezes":   {processes: processes{sleepInLoop(1, 2*time.Second)}, freezePeriod: 2 * time.Second, expectedVerdict: verdictUnfinished, expectedTime: maxSleepDuration},
+		"monitor without main":        {processes: processes{sleepInLoop(1, time.Second)}, isLastPeriod: true, expectedVerdict: verdictUnfinished, expectedTime: backgroundPeriod},
 		"computation without main":    {processes: processes{keep(1, activityBusy)}, isLastPeriod: true, expectedVerdict: verdictUnfinished, expectedTime: backgroundPeriod},
 	} {
 		watch, verdict := &backgroundWatch{}, verdictUndecided
@@ -60,7 +64,15 @@ func TestBackgroundVerdicts(t *testing.T) {
 }
 
 func TestActivityOfRealProcesses(t *testing.T) {
-	for script, expected := range map[string]activity{"exec sleep 1000": activitySleeping, "exec cat": activityBlocked, "while :; do :; done": activityBusy} {
+	const python = "exec python3 -c 'import ctypes, os, signal as s; libc = ctypes.CDLL(None); "
+	for script, expected := range map[string]activity{
+		"exec sleep 1000": activitySleeping, "exec cat": activityBlocked, "while :; do :; done": activityBusy,
+		python + "s.signal(s.SIGALRM, print); s.alarm(1000); s.pause()'":                                                                           activitySleeping,
+		python + "s.alarm(1000); s.sigwait([s.SIGALRM])'":                                                                                          activitySleeping,
+		python + "timer = libc.timerfd_create(1, 0); libc.timerfd_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 1000, 0), None); os.read(timer, 8)'": activitySleeping,
+		python + "os.read(libc.timerfd_create(1, 0), 8)'":                                                                                          activityBlocked,
+		"exec timeout 1000 cat": activitySleeping,
+	} {
 		command := exec.Command("sh", "-c", script)
 		reader, writer, err := os.Pipe()
 		check(t, err)

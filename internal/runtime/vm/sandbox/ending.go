@@ -150,7 +150,7 @@ func (e *ending) buildReply() reply {
 		leftovers.Failure = fmt.Sprintf("exited %v before its background processes, which cannot be checkpointed without it: %v; wait for them in the program",
 			e.config.OrphanTimeout, leftovers.Processes)
 	case e.verdict == verdictUnfinished:
-		leftovers.Failure = fmt.Sprintf("left background processes that slept for %v and were killed: %v; wait for them in the program, or kill them",
+		leftovers.Failure = fmt.Sprintf("left background processes that slept or polled for %v and were killed: %v; wait for them in the program, or kill them",
 			maxSleepDuration, leftovers.Processes)
 	}
 	return reply{Exit: e.status, Leftovers: leftovers}
