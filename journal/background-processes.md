@@ -14,18 +14,19 @@ Whether a process will end is undecidable, so each rule errs somewhere. The choi
 | Fail if any process is killed | Named | Fail, although they work under `mpirun` |
 | A new session means a daemon | `setsid ./archive &` is lost | A monitor started with `&` hangs |
 | Let sleeps expire early | Changes what the program does | A loop still never ends |
-| Sample what the processes do (chosen) | Lost only if they poll for over 60 s | Work, 10 to 60 s later |
+| Sample what the processes do, and kill pollers after 60 s (the second version) | Lost if they poll for over 60 s | Work, 10 to 60 s later |
+| Sample what the processes do, and fail after 10 minutes of polling (chosen) | Complete, or named | Idle ones work. One that polls fails the job |
 
 ## The rule
 
 Every 100 ms the init reads each thread's state, system call and count of context switches. Processes that are runnable, or wait for the job directory, for
-75% of 10 s are working, and get unlimited time. One that waits for a timeout has something left to do, until it has been seen to wake and wait again. If
-all wait without a timeout, nothing in the VM can wake them. A single sleep of 10 minutes fails the job by name.
+75% of 10 s are working, and get unlimited time. One that waits for a timeout has something left to do. If
+all wait without a timeout or a timer, nothing in the VM can wake them. Ten minutes without work fail the job by name.
 
 A freeze interrupts every wait, so with checkpoints every 3 s a single long sleep would look like polling. `restart_syscall` does not identify the
 interrupted waits, because an absolute sleep, as Python's, is restarted as itself. The agent therefore reports freezes, only while the init watches such processes.
 
-One run each, with a checkpoint every 3 s except in the batch job:
+One run each of the second version, with a checkpoint every 3 s except in the batch job:
 
 | Background command | Job ends after | File |
 |---|---|---|
@@ -39,9 +40,18 @@ One run each, with a checkpoint every 3 s except in the batch job:
 The first version counted a wait for the agent as idle. A static program that only called `stat` was then killed as a monitor after 60 s, and the job succeeded without its file.
 Such waits and the tracer's stops now count as work, except in calls such as `accept`, which wait for a peer.
 
+## Loops and timers
+
+The second version took a process that had woken three times in 60 s for a monitor. `for i in $(seq 150); do sleep 1; done; echo 42 >level` makes the same calls as a
+monitor until its last iteration, so no observation separates them, and its job succeeded without the file. One of the two has to lose. A forgotten monitor now costs
+10 minutes and a failure that names it, and its job's files are still written. The other error lost a result with exit code 0.
+
+`alarm(30); pause()` counted as idle. `/proc` shows whether a timerfd is armed, and that a POSIX timer exists, but nothing about `alarm`. Injecting `getitimer` would be exact,
+but the init would compete with the agent for ptrace. So a process that catches or awaits `SIGALRM` counts as sleeping.
+
 ## What remains
 
-- A process that waits without a timeout for its own timer, as in `alarm(30); pause()`, counts as idle. It is killed after 10 s, with a warning.
-- A loop that mostly sleeps and would end after more than 60 s cannot be told from a monitor. It is killed, with a warning, and the job succeeds. Failing instead would fail every script with a monitor.
-- A daemon that computes without end holds the job until its time limit. A monitor delays the end by 60 s, where one without an open output file took 10 s.
+- A process that leaves `SIGALRM` at its default action, and waits for its `alarm` to kill it, counts as idle. It is killed after 10 s, with a warning.
+- An idle server whose event loop has a timeout, or that catches `SIGALRM`, fails the job like a monitor.
+- A daemon that computes without end holds the job until its time limit.
 - An idle server is killed even if ranks in other VMs still run and would call it later, as before.

@@ -10,3 +10,6 @@ pipe. Not fixed: the data still does not pass between VMs. That needs a relay th
 Test: test/regression/directory/pipe-between-ranks-hangs, and `TestOnlyAPipeBetweenVMsIsRefused`.
 
 Cost: a read of /proc for each lookup of a pipe.
+
+A job that ended within those 10 s succeeded, although a nonblocking reader had got no data. The answer to Stop now carries the pending error, and it replaces a success.
+Failing at the open would refuse ranks that each use a pipe of the same name for themselves. A restart within the 10 s still forgets the opens before its checkpoint.

@@ -65,3 +65,16 @@ quieter of three alternating runs:
 A preloaded `times` hid a library's variable `times`, and the program crashed. The library now exports such short names only under glibc's symbol version, which a reference to a
 program's own symbol lacks. It does not do that for all names, because `dlsym` then misses them, and another preloaded library would bypass the CPU clocks. In the other direction,
 a program's variable `access` captured the library's own calls, so its first constructor rebinds those.
+
+## dlopen, and batch jobs
+
+After a restore the loader's `fstat` is notified, so a handler for `SIGCHLD` or `SIGTERM` could still fail `dlopen`.
+
+| Option | Verdict |
+|---|---|
+| Supervise every restored process with such a handler | Exact, but that is nearly every rank and shell. Not built |
+| Block signals in `dlopen`, or repeat it | Constructors would run with that mask, and a wrapper changes the caller, whose `RUNPATH` the loader uses. Not built |
+| Patch the loader's `fstat` | It has no symbol, and its code differs between releases. Not built |
+| **Request supervision in `dlopen`, and jump to glibc's** | Chosen. It costs 13 calls of `sigaction` in a restored VM. Modules that glibc loads by itself bypass it |
+
+A batch job has no guest library, and its `rename` is notified if two roots share a file system. Preloading a library would miss static programs, so such a job gets the tracer without the rest of a VM.

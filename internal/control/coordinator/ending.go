@@ -99,7 +99,11 @@ func (e *ending) fail(failure *workerpb.Failure) {
 	if e.stopRequest != nil {
 		e.decideFromStopRequest(failure.Message)
 	}
-	e.decide(&gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: failure.ExitCode, Reason: failure.Message, Cause: stepfailure.BuildCause(failure)}, 0)
+	e.decide(buildFailedResult(failure), 0)
+}
+
+func buildFailedResult(failure *workerpb.Failure) *gangpb.JobResult {
+	return &gangpb.JobResult{State: gangpb.JobState_JOB_STATE_FAILED, ExitCode: failure.ExitCode, Reason: failure.Message, Cause: stepfailure.BuildCause(failure)}
 }
 
 func (e *ending) recordExit(now time.Time, exit *workerpb.RankExit) {

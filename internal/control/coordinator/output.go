@@ -41,6 +41,9 @@ func (*stop) isInterruptible() bool { return false }
 func (s *stop) completeStep(c *Coordinator, answers results) {
 	c.ending.outputHosts = []string{c.job.Coordinator}
 	for index, host := range c.listHosts() {
+		if failure := answers[index].ProgramFailure; failure != nil && c.ending.result.State == gangpb.JobState_JOB_STATE_SUCCEEDED {
+			c.ending.result = buildFailedResult(failure)
+		}
 		if answers[index].HasDirectoryVolume && host != c.job.Coordinator {
 			c.ending.outputHosts = append(c.ending.outputHosts, host)
 		}

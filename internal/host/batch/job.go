@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gang-cluster/gang/api/gangpb"
-	"github.com/gang-cluster/gang/internal/host/crossroot"
 	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/zone"
 	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
@@ -185,7 +184,7 @@ func (j *job) runInZone(directory *jobDirectory) (end ending, err error) {
 		return end, err
 	}
 	config.Hostname, config.Attach = j.config.HostName, group.Attach
-	config.NotifySyscalls = crossroot.ListSyscalls(j.description.Spec)
+	config.NotifySyscalls = listNotifiedSyscalls(j.description.Spec)
 	end.status, err = j.runInSandbox(config, directory.mount)
 	end.cpuTime, end.wasOOMKilled = group.GetCPUTime(), group.WasOOMKilled()
 	return end, err
@@ -203,7 +202,7 @@ func (j *job) runInSandbox(config sandbox.Config, mount *jobfs.Mount) (status sa
 		ctx, cancel := context.WithCancel(j.ctx)
 		defer cancel()
 		go func() {
-			if err := vnet.ServeCalls(ctx, listener, crossroot.NewServer(j.description.Spec, mount).ServeCall); err != nil && ctx.Err() == nil {
+			if err := vnet.ServeCalls(ctx, listener, newCallHandler(j.description.Spec, box, mount)); err != nil && ctx.Err() == nil {
 				j.kill(fmt.Errorf("serve the command's system calls: %w", err))
 			}
 		}()

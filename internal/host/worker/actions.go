@@ -168,6 +168,7 @@ func (j *job) runStepAction(action *sequencer.Action, current *operation) error 
 	case sequencer.KillRanks:
 		err := j.killRanks(current, command.GetStop())
 		result.HasDirectoryVolume = j.volume != nil && !j.volume.IsEmpty()
+		result.ProgramFailure = j.findProgramFailure()
 		return err
 	default:
 		return fmt.Errorf("%v has no implementation", action)

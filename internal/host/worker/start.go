@@ -214,6 +214,16 @@ func (j *job) killRanks(current *operation, step *workerpb.Stop) error {
 	return forEachMember(current.ctx, j.listMembers(), func(ctx context.Context, m *member) error { return m.Stop(ctx) })
 }
 
+// findProgramFailure returns the value of workerpb.Result.ProgramFailure.
+func (j *job) findProgramFailure() *workerpb.Failure {
+	if j.shared != nil {
+		if err := j.shared.files.CheckPipes(); err != nil {
+			return stepfailure.New(workerpb.Fatal, err)
+		}
+	}
+	return nil
+}
+
 func (j *job) waitForExits(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -1663,8 +1663,10 @@ type Result struct {
 	// From Save: the host's part of the job directory, if it has one.
 	DirectoryVolume *gangpb.SavedImage `protobuf:"bytes,70,opt,name=directory_volume,json=directoryVolume" json:"directory_volume,omitempty"`
 	// From Stop: the host has such a part, so it must take part in saving the output.
-	HasDirectoryVolume bool   `protobuf:"varint,71,opt,name=has_directory_volume,json=hasDirectoryVolume" json:"has_directory_volume,omitempty"`
-	StoredBytes        uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes" json:"stored_bytes,omitempty"`
+	HasDirectoryVolume bool `protobuf:"varint,71,opt,name=has_directory_volume,json=hasDirectoryVolume" json:"has_directory_volume,omitempty"`
+	// From Stop: an error of the program that fails the job although its ranks have succeeded.
+	ProgramFailure *Failure `protobuf:"bytes,700,opt,name=program_failure,json=programFailure" json:"program_failure,omitempty"`
+	StoredBytes    uint64   `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes" json:"stored_bytes,omitempty"`
 	// From Throttle: the neighbor had a process.
 	ThrottledWork bool `protobuf:"varint,8,opt,name=throttled_work,json=throttledWork" json:"throttled_work,omitempty"`
 	// From Repin: the ranks for which a quieter CPU existed.
@@ -1775,6 +1777,13 @@ func (x *Result) GetHasDirectoryVolume() bool {
 		return x.HasDirectoryVolume
 	}
 	return false
+}
+
+func (x *Result) GetProgramFailure() *Failure {
+	if x != nil {
+		return x.ProgramFailure
+	}
+	return nil
 }
 
 func (x *Result) GetStoredBytes() uint64 {
@@ -2746,7 +2755,7 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\fRepinnedRank\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1b\n" +
 	"\tfrom_cpus\x18\x02 \x03(\x05R\bfromCpus\x12\x17\n" +
-	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\xcd\a\n" +
+	"\ato_cpus\x18\x03 \x03(\x05R\x06toCpus\"\x90\b\n" +
 	"\x06Result\x121\n" +
 	"\afailure\x18\x01 \x01(\v2\x17.gang.worker.v1.FailureR\afailure\x124\n" +
 	"\x04pids\x18\x02 \x03(\v2 .gang.worker.v1.Result.PidsEntryR\x04pids\x128\n" +
@@ -2757,7 +2766,8 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"host_files\x18\x0f \x01(\v2\x13.gang.v1.SavedImageR\thostFiles\x12>\n" +
 	"\x10directory_volume\x18F \x01(\v2\x13.gang.v1.SavedImageR\x0fdirectoryVolume\x120\n" +
-	"\x14has_directory_volume\x18G \x01(\bR\x12hasDirectoryVolume\x12!\n" +
+	"\x14has_directory_volume\x18G \x01(\bR\x12hasDirectoryVolume\x12A\n" +
+	"\x0fprogram_failure\x18\xbc\x05 \x01(\v2\x17.gang.worker.v1.FailureR\x0eprogramFailure\x12!\n" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
 	"\x0ethrottled_work\x18\b \x01(\bR\rthrottledWork\x128\n" +
 	"\brepinned\x18( \x03(\v2\x1c.gang.worker.v1.RepinnedRankR\brepinned\x12<\n" +
@@ -2964,47 +2974,48 @@ var file_internal_protocol_workerpb_worker_proto_depIdxs = []int32{
 	46, // 44: gang.worker.v1.Result.logs:type_name -> gang.v1.SavedImage
 	46, // 45: gang.worker.v1.Result.host_files:type_name -> gang.v1.SavedImage
 	46, // 46: gang.worker.v1.Result.directory_volume:type_name -> gang.v1.SavedImage
-	23, // 47: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
-	16, // 48: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
-	13, // 49: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
-	47, // 50: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
-	46, // 51: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
-	26, // 52: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
-	27, // 53: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
-	0,  // 54: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
-	48, // 55: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
-	49, // 56: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
-	50, // 57: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
-	30, // 58: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
-	43, // 59: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
-	28, // 60: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
-	51, // 61: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
-	38, // 62: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
-	39, // 63: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
-	39, // 64: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
-	52, // 65: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
-	39, // 66: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
-	53, // 67: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
-	39, // 68: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
-	1,  // 69: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
-	39, // 70: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
-	39, // 71: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
-	32, // 72: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
-	33, // 73: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
-	34, // 74: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
-	35, // 75: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
-	24, // 76: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
-	29, // 77: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
-	31, // 78: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
-	54, // 79: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
-	55, // 80: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
-	56, // 81: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
-	54, // 82: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
-	76, // [76:83] is the sub-list for method output_type
-	69, // [69:76] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	28, // 47: gang.worker.v1.Result.program_failure:type_name -> gang.worker.v1.Failure
+	23, // 48: gang.worker.v1.Result.repinned:type_name -> gang.worker.v1.RepinnedRank
+	16, // 49: gang.worker.v1.Result.work_at_risk:type_name -> gang.worker.v1.WorkAtRisk
+	13, // 50: gang.worker.v1.Result.changes:type_name -> gang.worker.v1.MemoryChange
+	47, // 51: gang.worker.v1.Result.prepare_times:type_name -> gang.v1.PrepareTimes
+	46, // 52: gang.worker.v1.RankImage.image:type_name -> gang.v1.SavedImage
+	26, // 53: gang.worker.v1.RankImage.volume:type_name -> gang.worker.v1.MovingVolume
+	27, // 54: gang.worker.v1.MovingVolume.committed:type_name -> gang.worker.v1.VolumeCopies
+	0,  // 55: gang.worker.v1.Failure.kind:type_name -> gang.worker.v1.FailureKind
+	48, // 56: gang.worker.v1.Failure.cause:type_name -> gang.v1.Cause
+	49, // 57: gang.worker.v1.Report.samples:type_name -> gang.straggler.v1.RankSample
+	50, // 58: gang.worker.v1.Report.signals:type_name -> gang.straggler.v1.HostSignals
+	30, // 59: gang.worker.v1.Report.exits:type_name -> gang.worker.v1.RankExit
+	43, // 60: gang.worker.v1.Report.work_at_risk:type_name -> google.protobuf.Duration
+	28, // 61: gang.worker.v1.Report.failure:type_name -> gang.worker.v1.Failure
+	51, // 62: gang.worker.v1.RankExit.time:type_name -> google.protobuf.Timestamp
+	38, // 63: gang.worker.v1.HostFileList.data_sets:type_name -> gang.worker.v1.HostFileList.DataSet
+	39, // 64: gang.worker.v1.ReadHostFileRequest.job:type_name -> gang.v1.JobIncarnation
+	39, // 65: gang.worker.v1.BarrierRequest.job:type_name -> gang.v1.JobIncarnation
+	52, // 66: gang.worker.v1.BarrierRequest.barrier:type_name -> gang.pmi.v1.BarrierRequest
+	39, // 67: gang.worker.v1.AppendLogRequest.job:type_name -> gang.v1.JobIncarnation
+	53, // 68: gang.worker.v1.AppendLogRequest.output:type_name -> gang.v1.LogRecord
+	39, // 69: gang.worker.v1.ReadStdinRequest.job:type_name -> gang.v1.JobIncarnation
+	1,  // 70: gang.worker.v1.Worker.Execute:input_type -> gang.worker.v1.Command
+	39, // 71: gang.worker.v1.Worker.Watch:input_type -> gang.v1.JobIncarnation
+	39, // 72: gang.worker.v1.Worker.ListHostFiles:input_type -> gang.v1.JobIncarnation
+	32, // 73: gang.worker.v1.Worker.ReadHostFile:input_type -> gang.worker.v1.ReadHostFileRequest
+	33, // 74: gang.worker.v1.Shared.Barrier:input_type -> gang.worker.v1.BarrierRequest
+	34, // 75: gang.worker.v1.Shared.AppendLog:input_type -> gang.worker.v1.AppendLogRequest
+	35, // 76: gang.worker.v1.Shared.ReadStdin:input_type -> gang.worker.v1.ReadStdinRequest
+	24, // 77: gang.worker.v1.Worker.Execute:output_type -> gang.worker.v1.Result
+	29, // 78: gang.worker.v1.Worker.Watch:output_type -> gang.worker.v1.Report
+	31, // 79: gang.worker.v1.Worker.ListHostFiles:output_type -> gang.worker.v1.HostFileList
+	54, // 80: gang.worker.v1.Worker.ReadHostFile:output_type -> gang.v1.Chunk
+	55, // 81: gang.worker.v1.Shared.Barrier:output_type -> gang.pmi.v1.BarrierResponse
+	56, // 82: gang.worker.v1.Shared.AppendLog:output_type -> google.protobuf.Empty
+	54, // 83: gang.worker.v1.Shared.ReadStdin:output_type -> gang.v1.Chunk
+	77, // [77:84] is the sub-list for method output_type
+	70, // [70:77] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_workerpb_worker_proto_init() }

@@ -17,13 +17,13 @@ const errRestartSyscall = unix.Errno(512)
 
 // attach calls request, which attaches the tracer to a thread. It waits until the watchdog has handed the thread
 // over, and repeats any other failure once, because that tracer may have detached before its ID was read.
-func (vm *VM) attach(threadID int, request func() error) error {
+func (s *Supervisor) attach(threadID int, request func() error) error {
 	for failureCount := 0; ; {
 		err := request()
 		if !errors.Is(err, unix.EPERM) {
 			return err
 		}
-		if status, _ := procfs.ReadStatus(threadID); vm.config.Watchdog.ReleaseTracees(status.TracerTID) {
+		if status, _ := procfs.ReadStatus(threadID); s.watchdog.ReleaseTracees(status.TracerTID) {
 			failureCount = 0
 		} else if failureCount++; failureCount == 2 {
 			return err
@@ -31,8 +31,8 @@ func (vm *VM) attach(threadID int, request func() error) error {
 	}
 }
 
-func (vm *VM) intercept(threadID int, release func(), correct func(*ptrace.Thread)) error {
-	return vm.attach(threadID, func() error { return vm.tracer.Intercept(threadID, release, correct) })
+func (s *Supervisor) intercept(threadID int, release func(), correct func(*ptrace.Thread)) error {
+	return s.attach(threadID, func() error { return s.tracer.Intercept(threadID, release, correct) })
 }
 
 // runAndCorrect lets the thread make call itself, so that paths, permissions and errors are exactly its own,

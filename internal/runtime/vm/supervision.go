@@ -14,6 +14,8 @@ import (
 	"github.com/gang-cluster/gang/internal/runtime/vm/fileview"
 	"github.com/gang-cluster/gang/internal/runtime/vm/procfs"
 	"github.com/gang-cluster/gang/internal/runtime/vm/ptrace"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+	"github.com/gang-cluster/gang/internal/runtime/vm/watchdog"
 )
 
 // A signal handler without SA_RESTART can make a notified call fail with EINTR. The guest library repeats the calls
@@ -35,6 +37,23 @@ const (
 		1<<(unix.SIGIO-1) | 1<<(unix.SIGURG-1) | (1<<64 - 1<<33) // The last are the real-time signals that glibc does not use.
 )
 
+// Supervisor traces the processes of one sandbox. A VM has one, and freezes its processes with the same tracer.
+type Supervisor struct {
+	tracer   *ptrace.Tracer
+	initPID  int
+	watchdog *watchdog.Watchdog // may be nil
+}
+
+// NewSupervisor is for a sandbox that is not a VM. Its tracer ends once every process of box is gone.
+func NewSupervisor(box *sandbox.Sandbox) *Supervisor {
+	s := &Supervisor{tracer: ptrace.NewTracer(), initPID: box.GetInitPID()}
+	go func() {
+		box.Wait()
+		s.tracer.Close()
+	}()
+	return s
+}
+
 // lacksGuestLibrary returns false if the thread has exited.
 func lacksGuestLibrary(threadID int) bool {
 	mappings, err := procfs.ReadFile(threadID, "maps")
@@ -42,28 +61,28 @@ func lacksGuestLibrary(threadID int) bool {
 }
 
 // ServeProgramStart answers a call of ProgramStartSyscall.
-func (vm *VM) ServeProgramStart(call fileview.Call) {
+func (s *Supervisor) ServeProgramStart(call fileview.Call) {
 	if threadID, _, arguments := call.GetRequest(); arguments[2] == supervisionMark || lacksGuestLibrary(threadID) {
-		_ = vm.superviseProcess(threadID) // The thread was killed, or a debugger traces it.
+		_ = s.superviseProcess(threadID) // The thread was killed, or a debugger traces it.
 	}
 	call.RunNatively()
 }
 
 // ServeAttach answers a ptrace call that makes a guest the tracer of a thread, as debuggers and LeakSanitizer do. A thread has
 // only one tracer, so the call is repeated until the agent has detached. Waiting inside the call would block a freeze.
-func (vm *VM) ServeAttach(call fileview.Call) {
+func (s *Supervisor) ServeAttach(call fileview.Call) {
 	callerID, _, arguments := call.GetRequest()
 	targetID := callerID
 	if arguments[0] != unix.PTRACE_TRACEME {
-		targetID = vm.findThread(int(int32(arguments[1])))
+		targetID = s.findThread(int(int32(arguments[1])))
 	}
-	if targetID == 0 || !vm.tracer.EndSupervision(targetID) {
+	if targetID == 0 || !s.tracer.EndSupervision(targetID) {
 		call.RunNatively()
 		return
 	}
 	time.Sleep(attachRetryDelay)
 	restart := func() { call.Respond(0, errRestartSyscall) }
-	if err := vm.intercept(callerID, restart, func(*ptrace.Thread) {}); errors.Is(err, ptrace.ErrHeld) {
+	if err := s.intercept(callerID, restart, func(*ptrace.Thread) {}); errors.Is(err, ptrace.ErrHeld) {
 		restart()
 	} else if err != nil {
 		call.RunNatively() // The caller was killed, or a debugger traces it too.
@@ -71,8 +90,8 @@ func (vm *VM) ServeAttach(call fileview.Call) {
 }
 
 // findThread returns the host's ID of a guest thread, or 0.
-func (vm *VM) findThread(guestTID int) int {
-	for _, pid := range proctree.ListTree(vm.sandbox.GetInitPID()) {
+func (s *Supervisor) findThread(guestTID int) int {
+	for _, pid := range proctree.ListTree(s.initPID) {
 		for _, tid := range proctree.ListThreads(pid) {
 			if status, err := procfs.ReadStatus(tid); err == nil && status.GuestTID == guestTID {
 				return tid
@@ -82,8 +101,8 @@ func (vm *VM) findThread(guestTID int) int {
 	return 0
 }
 
-func (vm *VM) superviseProcess(threadID int) error {
-	return vm.attach(threadID, func() error { return vm.tracer.SuperviseProcess(threadID) })
+func (s *Supervisor) superviseProcess(threadID int) error {
+	return s.attach(threadID, func() error { return s.tracer.SuperviseProcess(threadID) })
 }
 
 // superviseRestoredProcesses does what ServeProgramStart did before the processes were saved.

@@ -118,6 +118,7 @@ type Config struct {
 // VM is a running guest. One goroutine at a time may freeze it and use the Frozen; all other
 // methods are safe for concurrent use.
 type VM struct {
+	*Supervisor
 	config  Config
 	sandbox *sandbox.Sandbox
 	pid     int
@@ -156,7 +157,6 @@ type VM struct {
 	isFrozen atomic.Bool
 	// isHalted is valid while isFrozen is set.
 	isHalted atomic.Bool
-	tracer   *ptrace.Tracer
 
 	mu sync.Mutex
 }
@@ -191,8 +191,8 @@ func launch(ctx context.Context, config Config, onListener func(*os.File), run f
 func newVM(config Config, box *sandbox.Sandbox) *VM {
 	config.Watchdog.AddSandbox(box.GetInitPID())
 	vm := &VM{
-		tracer: ptrace.NewTracer(),
-		config: config, sandbox: box, paths: newPathClassifier(config, box.ListHostPaths()).addJobRoots(config), exited: make(chan struct{}),
+		Supervisor: &Supervisor{tracer: ptrace.NewTracer(), initPID: box.GetInitPID(), watchdog: config.Watchdog},
+		config:     config, sandbox: box, paths: newPathClassifier(config, box.ListHostPaths()).addJobRoots(config), exited: make(chan struct{}),
 		externalIDs: map[FileID]bool{}, trackers: map[int32]*trackedProcess{}, hostFiles: hostFileTable{},
 		identities: identityState{hostPaths: map[string]bool{}},
 	}

@@ -60,6 +60,8 @@ type Server struct {
 	// conflict is the first ErrMappingConflict. No snapshot is taken while there are conflictingCalls.
 	conflict         error
 	conflictingCalls []*call
+	// pipeErrors has the named pipes whose ends are in different VMs so far.
+	pipeErrors map[*inode]error
 
 	lockedInodes map[*inode]struct{}
 	lockCount    int

@@ -35,14 +35,32 @@ func (s *Server) recordPipeOpen(node *inode, rank, access uint32) {
 	if sharing.pipeTimer != nil {
 		sharing.pipeTimer.Stop()
 	}
-	path := node.getPath()
+	delete(s.pipeErrors, node)
+	err := checkPipeUses(node.getPath(), sharing.pipeUses)
+	if err == nil {
+		return
+	}
+	if s.pipeErrors == nil {
+		s.pipeErrors = map[*inode]error{}
+	}
+	s.pipeErrors[node] = err
 	sharing.pipeTimer = time.AfterFunc(pipePartnerTimeout, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if err := checkPipeUses(path, sharing.pipeUses); err != nil && s.failure == nil && s.config.OnFatal != nil {
+		if err := s.pipeErrors[node]; err != nil && s.failure == nil && s.config.OnFatal != nil {
 			go s.config.OnFatal(err)
 		}
 	})
+}
+
+// CheckPipes returns an ErrPipeBetweenVMs without waiting for pipePartnerTimeout. It follows the exit of all ranks.
+func (s *Server) CheckPipes() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, err := range s.pipeErrors {
+		return err
+	}
+	return nil
 }
 
 func checkPipeUses(path string, uses map[uint32]pipeUse) error {
