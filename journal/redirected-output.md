@@ -30,3 +30,14 @@ lease on it, and so none caches its blocks. The log remembers the inode, so a re
 
 Such a log is stored twice. With 200 MiB of output to such a file, `gang run` took 4.5, 4.8 and 3.4 s, and b55ae3e 4.4, 4.2 and 3.6 s, alternately on four shared CPUs.
 To a file outside the input it took 4.1, 4.4 and 3.1 s, against 3.7, 4.6 and 3.2 s. The difference is within the noise.
+
+## The default for a pipe
+
+A pipe still keeps a rolled-back number by default, with a message on standard error. None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Print the replay again | The last value is right, but rows with timings are repeated, and a sum over the lines is wrong |
+| Print a revised line again if it is the last of its form | Passes the reproducer, and leaves a series of numbers wrong |
+| Exit with an error if a pipe has got an outdated line | Names the problem. But most models print timings, so with `pipefail` every recovered run would fail |
+| Give a pipe only saved lines, and let pending lines request an early cut within 1% of the running time | Exact, and the planned fix. It needs a budget for requested cuts, and a reading of the saved log that starts at an offset |

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -83,10 +84,13 @@ func (a *scriptedAgent) runSession(agentContext context.Context) {
 	if err != nil {
 		return
 	}
+	var recordVersions atomic.Pointer[map[string]uint64]
+	recordVersions.Store(new(map[string]uint64))
 	go func() {
 		report := &gangpb.HostReport{Description: a.description, StoredJobs: &gangpb.StoredJobs{}, DiskRevisions: a.witness.GetRevisions()}
 		for ctx.Err() == nil {
 			if !a.isPaused.Load() {
+				report.RecordVersions = *recordVersions.Load()
 				_ = stream.Send(report)
 				report = &gangpb.HostReport{Load: &gangpb.HostLoad{CommodityShare: 1}}
 			}
@@ -99,6 +103,11 @@ func (a *scriptedAgent) runSession(agentContext context.Context) {
 			return
 		}
 		a.witness.Observe(directive.GetDiskRevisions())
+		versions := maps.Collect(maps.All(*recordVersions.Load()))
+		for _, retention := range directive.GetRetention() {
+			versions[retention.GetJobId()] = retention.GetRecordVersion()
+		}
+		recordVersions.Store(&versions)
 		for _, job := range directive.GetJobs() {
 			go a.followDirective(agentContext, job)
 		}

@@ -75,10 +75,17 @@ func (s *clusterService) changeJob(ctx context.Context, message jobChange, chang
 		if err := r.execute(ctx, func(core *leader.Core) error { return change(core, r) }); err != nil {
 			return err
 		}
-		return r.await(ctx, r.id, func(core *leader.Core) (bool, error) {
+		var state gangpb.JobState
+		err := r.await(ctx, r.id, func(core *leader.Core) (bool, error) {
 			job, err := core.GetJob(r.caller, r.id)
-			return isDone(job.GetState()), err
+			state = job.GetState()
+			return isDone(state), err
 		})
+		// A restore stops every job, so it undoes a resumption or restart in any case.
+		if update, isUpdate := message.(*gangpb.UpdateJobRequest); err == nil && (state == gangpb.JobState_JOB_STATE_CANCELED || isUpdate && !update.GetResume()) {
+			return r.waitForRecordCopy()
+		}
+		return err
 	})
 }
 

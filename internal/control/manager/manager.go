@@ -183,6 +183,9 @@ func (m *manager) lead(ctx context.Context, store *state.Store, onLeading func()
 	if err != nil {
 		return err
 	}
+	if err := m.awaitRecordedHosts(snapshot); err != nil {
+		return err
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It cannot fail.
 	leaderConfig := leader.Config{Name: m.config.Name, FailureTimeout: m.config.FailureTimeout, EvictionTimeout: m.config.EvictionTimeout, PreemptingUsers: m.config.PreemptingUsers}
@@ -243,7 +246,7 @@ func (m *manager) checkWitnesses(ctx context.Context, d *driver, caller pki.Iden
 	case caller.Role == pki.RoleAgent || !strings.HasPrefix(method, "/"+gangpb.Cluster_ServiceDesc.ServiceName+"/") || slices.Contains(operatorMethods, method):
 		return nil
 	case m.witness.AwaitsFirstHost():
-		return status.Error(codes.Unavailable, "no host has connected since the manager started, so its job records are not known to be current; start an agent")
+		return m.checkAwaitedHosts(ctx, d)
 	case d.isAwaitingRecords.Load():
 		return status.Error(codes.Unavailable, "the managers were restored, and hosts are returning newer job records")
 	}

@@ -1,10 +1,16 @@
 package manager
 
 import (
+	"context"
 	"fmt"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/leader"
 	"github.com/gang-cluster/gang/internal/control/state"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
 )
 
 // recordsCheck finds out whether a term began with records that lack earlier commits. Unlike the check of a
@@ -27,4 +33,42 @@ func (c *recordsCheck) observeHost(host string, revisions *gangpb.DiskRevisions)
 		}
 	}
 	return nil
+}
+
+// awaitRecordedHosts begins a term of a single manager, whose disk only hosts can confirm.
+func (m *manager) awaitRecordedHosts(snapshot *statepb.Snapshot) error {
+	if len(m.config.Peers) > 1 || len(m.config.EtcdEndpoints) > 0 {
+		return nil
+	}
+	var names []string
+	for _, host := range snapshot.GetHosts() {
+		if !host.GetDown() {
+			names = append(names, host.GetDescription().GetName())
+		}
+	}
+	return m.witness.AwaitHosts(names)
+}
+
+// checkAwaitedHosts refuses a call while witness.Manager.AwaitsFirstHost, unless the awaited hosts have been removed.
+func (m *manager) checkAwaitedHosts(ctx context.Context, d *driver) error {
+	var removed []string
+	err := d.execute(ctx, func(core *leader.Core) error {
+		for _, name := range m.witness.ListAwaitedHosts() {
+			if _, err := core.GetHost(name); err != nil {
+				removed = append(removed, name)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = m.witness.ForgetHosts(removed)
+	}
+	if err != nil || !m.witness.AwaitsFirstHost() {
+		return err
+	}
+	remedy := "start an agent"
+	if names := m.witness.ListAwaitedHosts(); len(names) > 0 {
+		remedy = fmt.Sprintf("start one of the %d agents that were up before, such as %s, or remove those hosts", len(names), names[0])
+	}
+	return status.Errorf(codes.Unavailable, "no host has connected since the manager started that knows whether its job records are current; %s", remedy)
 }

@@ -3,6 +3,7 @@ package witness
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,8 +31,10 @@ type Manager struct {
 	hosts map[string]bool
 	// highestReported is the highest revision of this manager in their reports.
 	highestReported uint64
-	// awaitsFirstHost is true until any host reports, unless the disk knew no hosts when it was opened.
-	awaitsFirstHost bool
+	// hasReported holds the names of all hosts that have reported.
+	hasReported map[string]bool
+	// knewHosts says that the disk knew hosts when it was opened.
+	knewHosts bool
 }
 
 // OpenManager reads the record at path for the manager with this name.
@@ -40,7 +43,7 @@ func OpenManager(path, name string) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{path: path, name: name, hosts: map[string]bool{}, awaitsFirstHost: record.GetHostCount() > 0}
+	m := &Manager{path: path, name: name, hosts: map[string]bool{}, hasReported: map[string]bool{}, knewHosts: record.GetHostCount() > 0}
 	m.record.Store(record)
 	return m, nil
 }
@@ -53,7 +56,7 @@ func (m *Manager) GetRecord() *witnesspb.Record { return m.record.Load() }
 func (m *Manager) ObserveHost(host string, revisions *gangpb.DiskRevisions) {
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
-	m.awaitsFirstHost = false
+	m.hasReported[host] = true
 	if revisions != nil && revisions.GetLineage() == m.GetRecord().GetSeen().GetLineage() {
 		m.hosts[host] = true
 		m.highestReported = max(m.highestReported, revisions.GetByManager()[m.name])
@@ -78,6 +81,7 @@ func (m *Manager) Advance(lineage string, revision uint64, hostCount uint32) err
 		if record.GetSeen().GetLineage() != lineage {
 			record.Seen, record.OwnRevision = nil, 0
 		}
+		record.AwaitedHosts = m.ListAwaitedHosts()
 		record.OwnRevision, record.HostCount = max(record.GetOwnRevision(), revision, record.GetSeen().GetByManager()[m.name]), hostCount
 		record.Seen = mergeRevisions(record.GetSeen(), m.buildRevisions(lineage, record.GetOwnRevision()))
 	})
@@ -108,11 +112,42 @@ func (m *Manager) HasHeardHosts() bool {
 	return 2*len(m.hosts) >= int(m.GetRecord().GetHostCount())
 }
 
-// AwaitsFirstHost reports whether the disk knows hosts, of which none has reported yet.
+// AwaitsFirstHost reports whether the disk knows hosts, of which none has reported yet, or none of ListAwaitedHosts.
 func (m *Manager) AwaitsFirstHost() bool {
+	if len(m.ListAwaitedHosts()) > 0 {
+		return true
+	}
 	m.hostsMu.Lock()
 	defer m.hostsMu.Unlock()
-	return m.awaitsFirstHost
+	return m.knewHosts && len(m.hasReported) == 0
+}
+
+// AwaitHosts takes the hosts that are up in the disk's records. One that is down there cannot have seen a later revision
+// unless it has returned since, so its report shows nothing. The list outlasts a restart, by which its hosts may be recorded as down.
+func (m *Manager) AwaitHosts(names []string) error {
+	return m.update(func(record *witnesspb.Record) {
+		if m.knewHosts && len(record.GetAwaitedHosts()) == 0 {
+			record.AwaitedHosts = names
+		}
+	})
+}
+
+// ForgetHosts ends the wait for hosts that have been removed from the cluster.
+func (m *Manager) ForgetHosts(names []string) error {
+	return m.update(func(record *witnesspb.Record) {
+		record.AwaitedHosts = slices.DeleteFunc(record.AwaitedHosts, func(name string) bool { return slices.Contains(names, name) })
+	})
+}
+
+// ListAwaitedHosts returns the hosts of AwaitHosts, or nil once one of them has reported. The result must not be modified.
+func (m *Manager) ListAwaitedHosts() []string {
+	m.hostsMu.Lock()
+	defer m.hostsMu.Unlock()
+	names := m.GetRecord().GetAwaitedHosts()
+	if slices.ContainsFunc(names, func(name string) bool { return m.hasReported[name] }) {
+		return nil
+	}
+	return names
 }
 
 func (m *Manager) getHighestReported() uint64 {

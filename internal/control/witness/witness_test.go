@@ -89,3 +89,27 @@ func TestHostKeepsHighestRevisionAcrossRestart(t *testing.T) {
 		t.Errorf("revisions are %v, expected %v", actual, expected)
 	}
 }
+
+func TestOnlyAHostThatWasUpEndsTheWait(t *testing.T) {
+	for name, endWait := range map[string]func(*Manager){
+		"report":  func(manager *Manager) { manager.ObserveHost("host-2", newRevisions("x", 10)) },
+		"removal": func(manager *Manager) { check(t, manager.ForgetHosts([]string{"host-1", "host-2"})) },
+	} {
+		path := filepath.Join(t.TempDir(), "witness")
+		check(t, openManager(t, path).Advance("x", 10, 3))
+		var manager *Manager
+		// In the second run, the first one has recorded host-3 as the only host that is up.
+		for _, upHosts := range [][]string{{"host-1", "host-2"}, {"host-3"}} {
+			manager = openManager(t, path)
+			check(t, manager.AwaitHosts(upHosts))
+			if manager.ObserveHost("host-3", newRevisions("x", 5)); !manager.AwaitsFirstHost() {
+				t.Fatalf("host-3 ended the wait with the hosts %v up, expected only host-1 or host-2 to end it", upHosts)
+			}
+		}
+		endWait(manager)
+		check(t, manager.Advance("x", 11, 3))
+		if stored := openManager(t, path).ListAwaitedHosts(); manager.AwaitsFirstHost() || len(stored) > 0 {
+			t.Errorf("%s: the wait continues, and the disk lists %v, expected neither", name, stored)
+		}
+	}
+}

@@ -31,7 +31,9 @@ type Record struct {
 	// On a manager: the revision that this disk has reached.
 	OwnRevision uint64 `protobuf:"varint,3,opt,name=own_revision,json=ownRevision,proto3" json:"own_revision,omitempty"`
 	// On a manager: the number of hosts in the cluster at own_revision.
-	HostCount     uint32 `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	HostCount uint32 `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// On a single manager: the hosts that were up in its records when it started, until one of them has reported.
+	AwaitedHosts  []string `protobuf:"bytes,5,rep,name=awaited_hosts,json=awaitedHosts,proto3" json:"awaited_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,17 +96,25 @@ func (x *Record) GetHostCount() uint32 {
 	return 0
 }
 
+func (x *Record) GetAwaitedHosts() []string {
+	if x != nil {
+		return x.AwaitedHosts
+	}
+	return nil
+}
+
 var File_internal_control_witness_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_internal_control_witness_witnesspb_witness_proto_rawDesc = "" +
 	"\n" +
-	"0internal/control/witness/witnesspb/witness.proto\x12\x0fgang.witness.v1\x1a\x18api/gangpb/control.proto\"\x9d\x01\n" +
+	"0internal/control/witness/witnesspb/witness.proto\x12\x0fgang.witness.v1\x1a\x18api/gangpb/control.proto\"\xc2\x01\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12*\n" +
 	"\x04seen\x18\x02 \x01(\v2\x16.gang.v1.DiskRevisionsR\x04seen\x12!\n" +
 	"\fown_revision\x18\x03 \x01(\x04R\vownRevision\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x04 \x01(\rR\thostCountBAZ?github.com/gang-cluster/gang/internal/control/witness/witnesspbb\x06proto3"
+	"host_count\x18\x04 \x01(\rR\thostCount\x12#\n" +
+	"\rawaited_hosts\x18\x05 \x03(\tR\fawaitedHostsBAZ?github.com/gang-cluster/gang/internal/control/witness/witnesspbb\x06proto3"
 
 var (
 	file_internal_control_witness_witnesspb_witness_proto_rawDescOnce sync.Once
