@@ -48,6 +48,7 @@ const (
 	CauseRankFailed       = CauseKind_CAUSE_KIND_RANK_FAILED
 	CauseCannotRun        = CauseKind_CAUSE_KIND_CANNOT_RUN
 	CauseTimeLimit        = CauseKind_CAUSE_KIND_TIME_LIMIT
+	CauseStalled          = CauseKind_CAUSE_KIND_STALLED
 	CauseMemoryLimit      = CauseKind_CAUSE_KIND_MEMORY_LIMIT
 	CauseDependencyFailed = CauseKind_CAUSE_KIND_DEPENDENCY_FAILED
 	CauseCanceled         = CauseKind_CAUSE_KIND_CANCELED

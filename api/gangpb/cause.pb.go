@@ -59,6 +59,8 @@ const (
 	CauseKind_CAUSE_KIND_SIGNAL_MISSED CauseKind = 17
 	// A rank was killed for exceeding its memory limit.
 	CauseKind_CAUSE_KIND_MEMORY_LIMIT CauseKind = 30
+	// All ranks waited in MPI calls for the job's stall_timeout.
+	CauseKind_CAUSE_KIND_STALLED CauseKind = 295
 	// A job that this one runs after did not succeed. Resuming that job queues this one again.
 	CauseKind_CAUSE_KIND_DEPENDENCY_FAILED CauseKind = 60
 )
@@ -66,26 +68,27 @@ const (
 // Enum value maps for CauseKind.
 var (
 	CauseKind_name = map[int32]string{
-		0:  "CAUSE_KIND_UNSPECIFIED",
-		1:  "CAUSE_KIND_HOST_FAILED",
-		2:  "CAUSE_KIND_HOST_UNREACHABLE",
-		3:  "CAUSE_KIND_CONNECTION_LOST",
-		4:  "CAUSE_KIND_HOST_ERROR",
-		5:  "CAUSE_KIND_DISK_FULL",
-		6:  "CAUSE_KIND_IMAGE_LOST",
-		7:  "CAUSE_KIND_UNEXPLAINED_KILL",
-		8:  "CAUSE_KIND_REQUESTED",
-		9:  "CAUSE_KIND_DRAIN",
-		10: "CAUSE_KIND_RANK_FAILED",
-		11: "CAUSE_KIND_CANNOT_RUN",
-		12: "CAUSE_KIND_TIME_LIMIT",
-		13: "CAUSE_KIND_CANCELED",
-		14: "CAUSE_KIND_REFUSED",
-		15: "CAUSE_KIND_RESTART_LIMIT",
-		16: "CAUSE_KIND_UPLOAD_TIMEOUT",
-		17: "CAUSE_KIND_SIGNAL_MISSED",
-		30: "CAUSE_KIND_MEMORY_LIMIT",
-		60: "CAUSE_KIND_DEPENDENCY_FAILED",
+		0:   "CAUSE_KIND_UNSPECIFIED",
+		1:   "CAUSE_KIND_HOST_FAILED",
+		2:   "CAUSE_KIND_HOST_UNREACHABLE",
+		3:   "CAUSE_KIND_CONNECTION_LOST",
+		4:   "CAUSE_KIND_HOST_ERROR",
+		5:   "CAUSE_KIND_DISK_FULL",
+		6:   "CAUSE_KIND_IMAGE_LOST",
+		7:   "CAUSE_KIND_UNEXPLAINED_KILL",
+		8:   "CAUSE_KIND_REQUESTED",
+		9:   "CAUSE_KIND_DRAIN",
+		10:  "CAUSE_KIND_RANK_FAILED",
+		11:  "CAUSE_KIND_CANNOT_RUN",
+		12:  "CAUSE_KIND_TIME_LIMIT",
+		13:  "CAUSE_KIND_CANCELED",
+		14:  "CAUSE_KIND_REFUSED",
+		15:  "CAUSE_KIND_RESTART_LIMIT",
+		16:  "CAUSE_KIND_UPLOAD_TIMEOUT",
+		17:  "CAUSE_KIND_SIGNAL_MISSED",
+		30:  "CAUSE_KIND_MEMORY_LIMIT",
+		295: "CAUSE_KIND_STALLED",
+		60:  "CAUSE_KIND_DEPENDENCY_FAILED",
 	}
 	CauseKind_value = map[string]int32{
 		"CAUSE_KIND_UNSPECIFIED":       0,
@@ -107,6 +110,7 @@ var (
 		"CAUSE_KIND_UPLOAD_TIMEOUT":    16,
 		"CAUSE_KIND_SIGNAL_MISSED":     17,
 		"CAUSE_KIND_MEMORY_LIMIT":      30,
+		"CAUSE_KIND_STALLED":           295,
 		"CAUSE_KIND_DEPENDENCY_FAILED": 60,
 	}
 )
@@ -250,7 +254,7 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\rcheckpoint_id\x18\x04 \x01(\x04R\fcheckpointId\x12%\n" +
 	"\x0eearlier_images\x18\x05 \x03(\tR\rearlierImages\x12A\n" +
 	"\x0fsignal_run_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\rsignalRunTime\x12\"\n" +
-	"\fmissing_path\x18\xda\x05 \x01(\tR\vmissingPath*\xc2\x04\n" +
+	"\fmissing_path\x18\xda\x05 \x01(\tR\vmissingPath*\xdb\x04\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_KIND_HOST_FAILED\x10\x01\x12\x1f\n" +
@@ -271,7 +275,8 @@ const file_api_gangpb_cause_proto_rawDesc = "" +
 	"\x18CAUSE_KIND_RESTART_LIMIT\x10\x0f\x12\x1d\n" +
 	"\x19CAUSE_KIND_UPLOAD_TIMEOUT\x10\x10\x12\x1c\n" +
 	"\x18CAUSE_KIND_SIGNAL_MISSED\x10\x11\x12\x1b\n" +
-	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12 \n" +
+	"\x17CAUSE_KIND_MEMORY_LIMIT\x10\x1e\x12\x17\n" +
+	"\x12CAUSE_KIND_STALLED\x10\xa7\x02\x12 \n" +
 	"\x1cCAUSE_KIND_DEPENDENCY_FAILED\x10<B0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (

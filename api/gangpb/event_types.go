@@ -8,6 +8,7 @@ const (
 	EventJobRecovered = "job_recovered"
 	EventJobSuspended = "job_suspended"
 	EventJobResumed   = "job_resumed"
+	EventJobStalled   = "job_stalled"
 	EventJobHeld      = "job_held"
 	EventJobEnded     = "job_ended"
 	EventJobExpired   = "job_expired"

@@ -101,7 +101,7 @@ func (x *Checkpoint) DescribeUnsavedOutput(cause string) string {
 
 // ListCheckpoints returns every checkpoint that the job keeps.
 func (x *Job) ListCheckpoints() []*Checkpoint {
-	return slices.DeleteFunc([]*Checkpoint{x.GetCheckpoint(), x.GetRetainedCheckpoint(), x.GetPreOomCheckpoint()}, func(checkpoint *Checkpoint) bool { return checkpoint == nil })
+	return slices.DeleteFunc([]*Checkpoint{x.GetCheckpoint(), x.GetRetainedCheckpoint(), x.GetPreOomCheckpoint(), x.GetPreStallCheckpoint()}, func(checkpoint *Checkpoint) bool { return checkpoint == nil })
 }
 
 // ListImages returns every image that the job keeps.

@@ -335,7 +335,10 @@ type JobSpec struct {
 	PublishedLogs []string `protobuf:"bytes,774,rep,name=published_logs,json=publishedLogs" json:"published_logs,omitempty"`
 	// The one program runs once, in the first VM. Its rank_count is the number of slots, on which its
 	// mpirun, mpiexec and srun start steps.
-	RunsOnce      bool `protobuf:"varint,760,opt,name=runs_once,json=runsOnce" json:"runs_once,omitempty"`
+	RunsOnce bool `protobuf:"varint,760,opt,name=runs_once,json=runsOnce" json:"runs_once,omitempty"`
+	// A stall of this duration restarts the job once if its checkpoint precedes the stall, and otherwise fails it.
+	// Unset means that a stall is only reported.
+	StallTimeout  *durationpb.Duration `protobuf:"bytes,295,opt,name=stall_timeout,json=stallTimeout" json:"stall_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +658,13 @@ func (x *JobSpec) GetRunsOnce() bool {
 		return x.RunsOnce
 	}
 	return false
+}
+
+func (x *JobSpec) GetStallTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.StallTimeout
+	}
+	return nil
 }
 
 // Root is a directory or regular file that is part of a job's state, at its true path.
@@ -1368,6 +1378,8 @@ type Job struct {
 	// The newest saved state from before the kernel killed a process at its memory limit, if later ones have been saved.
 	// A job that fails with CAUSE_KIND_MEMORY_LIMIT resumes from it.
 	PreOomCheckpoint *Checkpoint `protobuf:"bytes,600,opt,name=pre_oom_checkpoint,json=preOomCheckpoint" json:"pre_oom_checkpoint,omitempty"`
+	// The newest saved state without may_be_stalled, while later ones have it. Only UpdateJobRequest.is_before_stall uses it.
+	PreStallCheckpoint *Checkpoint `protobuf:"bytes,295,opt,name=pre_stall_checkpoint,json=preStallCheckpoint" json:"pre_stall_checkpoint,omitempty"`
 	// The job has ended, and no copy of its output remains. Filled in replies, not stored.
 	IsOutputLost bool `protobuf:"varint,601,opt,name=is_output_lost,json=isOutputLost" json:"is_output_lost,omitempty"`
 	// The time after start_time in which the job was suspended, ended or queued again. Replies include the current wait.
@@ -1604,6 +1616,13 @@ func (x *Job) GetRetainedCheckpoint() *Checkpoint {
 func (x *Job) GetPreOomCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.PreOomCheckpoint
+	}
+	return nil
+}
+
+func (x *Job) GetPreStallCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.PreStallCheckpoint
 	}
 	return nil
 }
@@ -2084,8 +2103,10 @@ type Checkpoint struct {
 	TimeAccount *TimeAccount `protobuf:"bytes,20,opt,name=time_account,json=timeAccount" json:"time_account,omitempty"`
 	// The kernel had killed a process of some rank at its memory limit before this cut.
 	FollowsOomKill bool `protobuf:"varint,600,opt,name=follows_oom_kill,json=followsOomKill" json:"follows_oom_kill,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// All ranks waited in the same MPI calls from before this cut until its commit was requested.
+	MayBeStalled  bool `protobuf:"varint,295,opt,name=may_be_stalled,json=mayBeStalled" json:"may_be_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -2205,6 +2226,13 @@ func (x *Checkpoint) GetTimeAccount() *TimeAccount {
 func (x *Checkpoint) GetFollowsOomKill() bool {
 	if x != nil {
 		return x.FollowsOomKill
+	}
+	return false
+}
+
+func (x *Checkpoint) GetMayBeStalled() bool {
+	if x != nil {
+		return x.MayBeStalled
 	}
 	return false
 }
@@ -2416,9 +2444,13 @@ type JobProgress struct {
 	// The incarnation that this describes.
 	Incarnation uint64 `protobuf:"varint,290,opt,name=incarnation" json:"incarnation,omitempty"`
 	// Set while the job waits for a silent host or link.
-	Outage        *Outage `protobuf:"bytes,291,opt,name=outage" json:"outage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outage *Outage `protobuf:"bytes,291,opt,name=outage" json:"outage,omitempty"`
+	// Set while the job is stalled: the running time for which all its ranks have waited in MPI calls.
+	StallDuration *durationpb.Duration `protobuf:"bytes,295,opt,name=stall_duration,json=stallDuration" json:"stall_duration,omitempty"`
+	// The anonymous memory of each rank's processes.
+	RankMemoryMebibytes []uint32 `protobuf:"varint,296,rep,packed,name=rank_memory_mebibytes,json=rankMemoryMebibytes" json:"rank_memory_mebibytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *JobProgress) Reset() {
@@ -2514,6 +2546,20 @@ func (x *JobProgress) GetOutage() *Outage {
 	return nil
 }
 
+func (x *JobProgress) GetStallDuration() *durationpb.Duration {
+	if x != nil {
+		return x.StallDuration
+	}
+	return nil
+}
+
+func (x *JobProgress) GetRankMemoryMebibytes() []uint32 {
+	if x != nil {
+		return x.RankMemoryMebibytes
+	}
+	return nil
+}
+
 // TimeAccount divides a job's time since its ranks first ran. Suspensions are not counted.
 type TimeAccount struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -2528,6 +2574,10 @@ type TimeAccount struct {
 	HoldSeconds float64 `protobuf:"fixed64,5,opt,name=hold_seconds,json=holdSeconds" json:"hold_seconds,omitempty"`
 	// The ranks waited for a silent host or link that returned.
 	OutageSeconds float64 `protobuf:"fixed64,290,opt,name=outage_seconds,json=outageSeconds" json:"outage_seconds,omitempty"`
+	// All ranks waited in MPI calls, and no data moved.
+	StallSeconds float64 `protobuf:"fixed64,295,opt,name=stall_seconds,json=stallSeconds" json:"stall_seconds,omitempty"`
+	// The ranks waited longer in MPI than they had before for the same computation, for no known cause.
+	UnexplainedSeconds float64 `protobuf:"fixed64,296,opt,name=unexplained_seconds,json=unexplainedSeconds" json:"unexplained_seconds,omitempty"`
 	// From the newest saved cut until a failure was noticed.
 	RollbackSeconds float64 `protobuf:"fixed64,6,opt,name=rollback_seconds,json=rollbackSeconds" json:"rollback_seconds,omitempty"`
 	// From then until the ranks ran again.
@@ -2609,6 +2659,20 @@ func (x *TimeAccount) GetHoldSeconds() float64 {
 func (x *TimeAccount) GetOutageSeconds() float64 {
 	if x != nil {
 		return x.OutageSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetStallSeconds() float64 {
+	if x != nil {
+		return x.StallSeconds
+	}
+	return 0
+}
+
+func (x *TimeAccount) GetUnexplainedSeconds() float64 {
+	if x != nil {
+		return x.UnexplainedSeconds
 	}
 	return 0
 }
@@ -2766,7 +2830,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\r\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x0e\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2815,7 +2879,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\bdeadline\x18\x84\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12(\n" +
 	"\x0fpublished_paths\x18\x85\x06 \x03(\tR\x0epublishedPaths\x12&\n" +
 	"\x0epublished_logs\x18\x86\x06 \x03(\tR\rpublishedLogs\x12\x1c\n" +
-	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnceJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
+	"\truns_once\x18\xf8\x05 \x01(\bR\brunsOnce\x12?\n" +
+	"\rstall_timeout\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\fstallTimeoutJ\x06\b\x8d\x01\x10\x8e\x01J\x06\b\x8f\x01\x10\x90\x01J\x06\b\x90\x01\x10\x91\x01\"x\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\ais_file\x18\x02 \x01(\bR\x06isFile\x12\x1f\n" +
@@ -2863,7 +2928,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\x8f\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xd7\x10\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04spec\x18\x02 \x01(\v2\x10.gang.v1.JobSpecR\x04spec\x12$\n" +
@@ -2894,7 +2959,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\frequeue_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vrequeueTime\x12#\n" +
 	"\rhas_only_logs\x18\x8c\x01 \x01(\bR\vhasOnlyLogs\x12D\n" +
 	"\x13retained_checkpoint\x18( \x01(\v2\x13.gang.v1.CheckpointR\x12retainedCheckpoint\x12B\n" +
-	"\x12pre_oom_checkpoint\x18\xd8\x04 \x01(\v2\x13.gang.v1.CheckpointR\x10preOomCheckpoint\x12%\n" +
+	"\x12pre_oom_checkpoint\x18\xd8\x04 \x01(\v2\x13.gang.v1.CheckpointR\x10preOomCheckpoint\x12F\n" +
+	"\x14pre_stall_checkpoint\x18\xa7\x02 \x01(\v2\x13.gang.v1.CheckpointR\x12preStallCheckpoint\x12%\n" +
 	"\x0eis_output_lost\x18\xd9\x04 \x01(\bR\fisOutputLost\x12(\n" +
 	"\x0fstopped_seconds\x18\xda\x04 \x01(\x01R\x0estoppedSeconds\x12!\n" +
 	"\fis_resumable\x18) \x01(\bR\visResumable\x12$\n" +
@@ -2940,7 +3006,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\x04R\toperation\"\xfa\x04\n" +
+	"\toperation\x18\x02 \x01(\x04R\toperation\"\xa1\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -2959,7 +3025,8 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"commitTime\x12/\n" +
 	"\x05pause\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05pause\x127\n" +
 	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12)\n" +
-	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\"\xc0\x01\n" +
+	"\x10follows_oom_kill\x18\xd8\x04 \x01(\bR\x0efollowsOomKill\x12%\n" +
+	"\x0emay_be_stalled\x18\xa7\x02 \x01(\bR\fmayBeStalled\"\xc0\x01\n" +
 	"\n" +
 	"SavedImage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\fR\treference\x12)\n" +
@@ -2973,7 +3040,7 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\v2\x13.gang.v1.SavedImageR\x05image\"7\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\x9c\x03\n" +
+	"\bstore_id\x18\x02 \x01(\tR\astoreId\"\x94\x04\n" +
 	"\vJobProgress\x126\n" +
 	"\tstep_time\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bstepTime\x12A\n" +
 	"\x0fquiet_step_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rquietStepTime\x12;\n" +
@@ -2987,14 +3054,18 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	" \x01(\bR\bisEnding\x127\n" +
 	"\ftime_account\x18\x14 \x01(\v2\x14.gang.v1.TimeAccountR\vtimeAccount\x12!\n" +
 	"\vincarnation\x18\xa2\x02 \x01(\x04R\vincarnation\x12(\n" +
-	"\x06outage\x18\xa3\x02 \x01(\v2\x0f.gang.v1.OutageR\x06outage\"\xbe\x03\n" +
+	"\x06outage\x18\xa3\x02 \x01(\v2\x0f.gang.v1.OutageR\x06outage\x12A\n" +
+	"\x0estall_duration\x18\xa7\x02 \x01(\v2\x19.google.protobuf.DurationR\rstallDuration\x123\n" +
+	"\x15rank_memory_mebibytes\x18\xa8\x02 \x03(\rR\x13rankMemoryMebibytes\"\x96\x04\n" +
 	"\vTimeAccount\x12-\n" +
 	"\x12productive_seconds\x18\x01 \x01(\x01R\x11productiveSeconds\x12-\n" +
 	"\x12checkpoint_seconds\x18\x02 \x01(\x01R\x11checkpointSeconds\x12+\n" +
 	"\x11migration_seconds\x18\x03 \x01(\x01R\x10migrationSeconds\x12+\n" +
 	"\x11straggler_seconds\x18\x04 \x01(\x01R\x10stragglerSeconds\x12!\n" +
 	"\fhold_seconds\x18\x05 \x01(\x01R\vholdSeconds\x12&\n" +
-	"\x0eoutage_seconds\x18\xa2\x02 \x01(\x01R\routageSeconds\x12)\n" +
+	"\x0eoutage_seconds\x18\xa2\x02 \x01(\x01R\routageSeconds\x12$\n" +
+	"\rstall_seconds\x18\xa7\x02 \x01(\x01R\fstallSeconds\x120\n" +
+	"\x13unexplained_seconds\x18\xa8\x02 \x01(\x01R\x12unexplainedSeconds\x12)\n" +
 	"\x10rollback_seconds\x18\x06 \x01(\x01R\x0frollbackSeconds\x12)\n" +
 	"\x10recovery_seconds\x18\a \x01(\x01R\x0frecoverySeconds\x12+\n" +
 	"\x11directory_seconds\x18\b \x01(\x01R\x10directorySeconds\x12)\n" +
@@ -3111,60 +3182,63 @@ var file_api_gangpb_job_proto_depIdxs = []int32{
 	33, // 11: gang.v1.JobSpec.slurm:type_name -> gang.v1.SlurmJob
 	34, // 12: gang.v1.JobSpec.begin_time:type_name -> google.protobuf.Timestamp
 	34, // 13: gang.v1.JobSpec.deadline:type_name -> google.protobuf.Timestamp
-	0,  // 14: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
-	1,  // 15: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
-	4,  // 16: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
-	14, // 17: gang.v1.Job.owner:type_name -> gang.v1.Owner
-	3,  // 18: gang.v1.Job.state:type_name -> gang.v1.JobState
-	16, // 19: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
-	21, // 20: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
-	18, // 21: gang.v1.Job.migration:type_name -> gang.v1.Migration
-	34, // 22: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	34, // 23: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
-	34, // 24: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
-	19, // 25: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
-	25, // 26: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
-	28, // 27: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
-	26, // 28: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
-	34, // 29: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
-	21, // 30: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
-	21, // 31: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
-	35, // 32: gang.v1.Job.cause:type_name -> gang.v1.Cause
-	36, // 33: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
-	34, // 34: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
-	12, // 35: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
-	23, // 36: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
-	37, // 37: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
-	9,  // 38: gang.v1.Job.publication:type_name -> gang.v1.Publication
-	3,  // 39: gang.v1.JobResult.state:type_name -> gang.v1.JobState
-	35, // 40: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
-	20, // 41: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
-	22, // 42: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
-	22, // 43: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
-	22, // 44: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
-	22, // 45: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
-	22, // 46: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
-	34, // 47: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
-	34, // 48: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
-	31, // 49: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
-	26, // 50: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
-	24, // 51: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
-	22, // 52: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
-	31, // 53: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
-	31, // 54: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
-	31, // 55: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
-	26, // 56: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
-	38, // 57: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
-	34, // 58: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
-	29, // 59: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
-	30, // 60: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
-	35, // 61: gang.v1.Event.cause:type_name -> gang.v1.Cause
-	17, // 62: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	31, // 14: gang.v1.JobSpec.stall_timeout:type_name -> google.protobuf.Duration
+	0,  // 15: gang.v1.Dependency.condition:type_name -> gang.v1.DependencyCondition
+	1,  // 16: gang.v1.OutputDelivery.state:type_name -> gang.v1.DeliveryState
+	4,  // 17: gang.v1.Job.spec:type_name -> gang.v1.JobSpec
+	14, // 18: gang.v1.Job.owner:type_name -> gang.v1.Owner
+	3,  // 19: gang.v1.Job.state:type_name -> gang.v1.JobState
+	16, // 20: gang.v1.Job.ranks:type_name -> gang.v1.RankPlacement
+	21, // 21: gang.v1.Job.checkpoint:type_name -> gang.v1.Checkpoint
+	18, // 22: gang.v1.Job.migration:type_name -> gang.v1.Migration
+	34, // 23: gang.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	34, // 24: gang.v1.Job.start_time:type_name -> google.protobuf.Timestamp
+	34, // 25: gang.v1.Job.end_time:type_name -> google.protobuf.Timestamp
+	19, // 26: gang.v1.Job.stop_request:type_name -> gang.v1.JobResult
+	25, // 27: gang.v1.Job.progress:type_name -> gang.v1.JobProgress
+	28, // 28: gang.v1.Job.addresses:type_name -> gang.v1.Job.AddressesEntry
+	26, // 29: gang.v1.Job.time_account:type_name -> gang.v1.TimeAccount
+	34, // 30: gang.v1.Job.requeue_time:type_name -> google.protobuf.Timestamp
+	21, // 31: gang.v1.Job.retained_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 32: gang.v1.Job.pre_oom_checkpoint:type_name -> gang.v1.Checkpoint
+	21, // 33: gang.v1.Job.pre_stall_checkpoint:type_name -> gang.v1.Checkpoint
+	35, // 34: gang.v1.Job.cause:type_name -> gang.v1.Cause
+	36, // 35: gang.v1.Job.signals:type_name -> gang.v1.JobSignal
+	34, // 36: gang.v1.Job.unconfirmed_output_time:type_name -> google.protobuf.Timestamp
+	12, // 37: gang.v1.Job.output_delivery:type_name -> gang.v1.OutputDelivery
+	23, // 38: gang.v1.Job.shared_inputs:type_name -> gang.v1.SharedInput
+	37, // 39: gang.v1.Job.step_history:type_name -> gang.v1.StepHistory
+	9,  // 40: gang.v1.Job.publication:type_name -> gang.v1.Publication
+	3,  // 41: gang.v1.JobResult.state:type_name -> gang.v1.JobState
+	35, // 42: gang.v1.JobResult.cause:type_name -> gang.v1.Cause
+	20, // 43: gang.v1.Checkpoint.generation:type_name -> gang.v1.Generation
+	22, // 44: gang.v1.Checkpoint.ranks:type_name -> gang.v1.SavedImage
+	22, // 45: gang.v1.Checkpoint.directory:type_name -> gang.v1.SavedImage
+	22, // 46: gang.v1.Checkpoint.directory_volumes:type_name -> gang.v1.SavedImage
+	22, // 47: gang.v1.Checkpoint.logs:type_name -> gang.v1.SavedImage
+	22, // 48: gang.v1.Checkpoint.host_files:type_name -> gang.v1.SavedImage
+	34, // 49: gang.v1.Checkpoint.cut_time:type_name -> google.protobuf.Timestamp
+	34, // 50: gang.v1.Checkpoint.commit_time:type_name -> google.protobuf.Timestamp
+	31, // 51: gang.v1.Checkpoint.pause:type_name -> google.protobuf.Duration
+	26, // 52: gang.v1.Checkpoint.time_account:type_name -> gang.v1.TimeAccount
+	24, // 53: gang.v1.SavedImage.holders:type_name -> gang.v1.Holder
+	22, // 54: gang.v1.SharedInput.image:type_name -> gang.v1.SavedImage
+	31, // 55: gang.v1.JobProgress.step_time:type_name -> google.protobuf.Duration
+	31, // 56: gang.v1.JobProgress.quiet_step_time:type_name -> google.protobuf.Duration
+	31, // 57: gang.v1.JobProgress.work_at_risk:type_name -> google.protobuf.Duration
+	26, // 58: gang.v1.JobProgress.time_account:type_name -> gang.v1.TimeAccount
+	38, // 59: gang.v1.JobProgress.outage:type_name -> gang.v1.Outage
+	31, // 60: gang.v1.JobProgress.stall_duration:type_name -> google.protobuf.Duration
+	34, // 61: gang.v1.Event.time:type_name -> google.protobuf.Timestamp
+	29, // 62: gang.v1.Event.numbers:type_name -> gang.v1.Event.NumbersEntry
+	30, // 63: gang.v1.Event.labels:type_name -> gang.v1.Event.LabelsEntry
+	35, // 64: gang.v1.Event.cause:type_name -> gang.v1.Cause
+	17, // 65: gang.v1.Job.AddressesEntry.value:type_name -> gang.v1.HostAddress
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_api_gangpb_job_proto_init() }

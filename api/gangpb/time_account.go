@@ -2,7 +2,7 @@ package gangpb
 
 // Loss is the time that a job lost to one cause.
 type Loss struct {
-	// Cause is checkpoint, migration, straggler, directory, hold, outage, rollback or recovery.
+	// Cause is checkpoint, migration, straggler, directory, hold, outage, stall, unexplained, rollback or recovery.
 	Cause   string  `json:"cause"`
 	Seconds float64 `json:"seconds"`
 }
@@ -10,16 +10,18 @@ type Loss struct {
 // Add returns a new account with the sums of x and other. Either may be nil.
 func (x *TimeAccount) Add(other *TimeAccount) *TimeAccount {
 	return &TimeAccount{
-		ProductiveSeconds: x.GetProductiveSeconds() + other.GetProductiveSeconds(),
-		CheckpointSeconds: x.GetCheckpointSeconds() + other.GetCheckpointSeconds(),
-		MigrationSeconds:  x.GetMigrationSeconds() + other.GetMigrationSeconds(),
-		StragglerSeconds:  x.GetStragglerSeconds() + other.GetStragglerSeconds(),
-		DirectorySeconds:  x.GetDirectorySeconds() + other.GetDirectorySeconds(),
-		ProgressSeconds:   x.GetProgressSeconds() + other.GetProgressSeconds(),
-		HoldSeconds:       x.GetHoldSeconds() + other.GetHoldSeconds(),
-		OutageSeconds:     x.GetOutageSeconds() + other.GetOutageSeconds(),
-		RollbackSeconds:   x.GetRollbackSeconds() + other.GetRollbackSeconds(),
-		RecoverySeconds:   x.GetRecoverySeconds() + other.GetRecoverySeconds(),
+		ProductiveSeconds:  x.GetProductiveSeconds() + other.GetProductiveSeconds(),
+		CheckpointSeconds:  x.GetCheckpointSeconds() + other.GetCheckpointSeconds(),
+		MigrationSeconds:   x.GetMigrationSeconds() + other.GetMigrationSeconds(),
+		StragglerSeconds:   x.GetStragglerSeconds() + other.GetStragglerSeconds(),
+		DirectorySeconds:   x.GetDirectorySeconds() + other.GetDirectorySeconds(),
+		ProgressSeconds:    x.GetProgressSeconds() + other.GetProgressSeconds(),
+		HoldSeconds:        x.GetHoldSeconds() + other.GetHoldSeconds(),
+		OutageSeconds:      x.GetOutageSeconds() + other.GetOutageSeconds(),
+		StallSeconds:       x.GetStallSeconds() + other.GetStallSeconds(),
+		UnexplainedSeconds: x.GetUnexplainedSeconds() + other.GetUnexplainedSeconds(),
+		RollbackSeconds:    x.GetRollbackSeconds() + other.GetRollbackSeconds(),
+		RecoverySeconds:    x.GetRecoverySeconds() + other.GetRecoverySeconds(),
 	}
 }
 
@@ -32,6 +34,8 @@ func (x *TimeAccount) ListLosses() []Loss {
 		{"directory", x.GetDirectorySeconds()},
 		{"hold", x.GetHoldSeconds()},
 		{"outage", x.GetOutageSeconds()},
+		{"stall", x.GetStallSeconds()},
+		{"unexplained", x.GetUnexplainedSeconds()},
 		{"rollback", x.GetRollbackSeconds()},
 		{"recovery", x.GetRecoverySeconds()},
 	}

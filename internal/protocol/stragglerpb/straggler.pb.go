@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WaitState int32
+
+const (
+	// It is outside MPI, has completed a call since the previous sample, or was recently seen to compute or to move data.
+	WaitState_WAIT_STATE_ACTIVE WaitState = 0
+	// It is in the same MPI call as at the previous sample, and no work was seen.
+	WaitState_WAIT_STATE_WAITING WaitState = 1
+	// It has called MPI_Finalize, or is a slot without a step.
+	WaitState_WAIT_STATE_FINISHED WaitState = 2
+)
+
+// Enum value maps for WaitState.
+var (
+	WaitState_name = map[int32]string{
+		0: "WAIT_STATE_ACTIVE",
+		1: "WAIT_STATE_WAITING",
+		2: "WAIT_STATE_FINISHED",
+	}
+	WaitState_value = map[string]int32{
+		"WAIT_STATE_ACTIVE":   0,
+		"WAIT_STATE_WAITING":  1,
+		"WAIT_STATE_FINISHED": 2,
+	}
+)
+
+func (x WaitState) Enum() *WaitState {
+	p := new(WaitState)
+	*p = x
+	return p
+}
+
+func (x WaitState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_stragglerpb_straggler_proto_enumTypes[0].Descriptor()
+}
+
+func (WaitState) Type() protoreflect.EnumType {
+	return &file_internal_protocol_stragglerpb_straggler_proto_enumTypes[0]
+}
+
+func (x WaitState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitState.Descriptor instead.
+func (WaitState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_stragglerpb_straggler_proto_rawDescGZIP(), []int{0}
+}
+
 // RankSample holds one rank's counters. They are cumulative within an epoch, so a lost sample
 // loses no time. Only the difference between two samples of one epoch has a meaning.
 type RankSample struct {
@@ -55,7 +107,11 @@ type RankSample struct {
 	DirectoryWaitNanoseconds int64 `protobuf:"varint,15,opt,name=directory_wait_nanoseconds,json=directoryWaitNanoseconds,proto3" json:"directory_wait_nanoseconds,omitempty"`
 	// Not cumulative: the share of time, from 0 to 1, that work outside the zones took in about the last
 	// 200 ms from the most affected of the rank's CPUs and their SMT siblings.
-	CoreNoise     float32 `protobuf:"fixed32,30,opt,name=core_noise,json=coreNoise,proto3" json:"core_noise,omitempty"`
+	CoreNoise float32 `protobuf:"fixed32,30,opt,name=core_noise,json=coreNoise,proto3" json:"core_noise,omitempty"`
+	// Not cumulative, and also valid in epoch zero: how far the rank is from being able to end a stall.
+	WaitState WaitState `protobuf:"varint,295,opt,name=wait_state,json=waitState,proto3,enum=gang.straggler.v1.WaitState" json:"wait_state,omitempty"`
+	// Not cumulative: the anonymous memory of the rank's processes.
+	MemoryBytes   uint64 `protobuf:"varint,296,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +254,20 @@ func (x *RankSample) GetDirectoryWaitNanoseconds() int64 {
 func (x *RankSample) GetCoreNoise() float32 {
 	if x != nil {
 		return x.CoreNoise
+	}
+	return 0
+}
+
+func (x *RankSample) GetWaitState() WaitState {
+	if x != nil {
+		return x.WaitState
+	}
+	return WaitState_WAIT_STATE_ACTIVE
+}
+
+func (x *RankSample) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
 	}
 	return 0
 }
@@ -580,7 +650,7 @@ var File_internal_protocol_stragglerpb_straggler_proto protoreflect.FileDescript
 
 const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\x9b\x05\n" +
+	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xfd\x05\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -603,7 +673,10 @@ const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\x18memory_probe_nanoseconds\x18\x0e \x01(\x03R\x16memoryProbeNanoseconds\x12<\n" +
 	"\x1adirectory_wait_nanoseconds\x18\x0f \x01(\x03R\x18directoryWaitNanoseconds\x12\x1d\n" +
 	"\n" +
-	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\"\xfa\x04\n" +
+	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\x12<\n" +
+	"\n" +
+	"wait_state\x18\xa7\x02 \x01(\x0e2\x1c.gang.straggler.v1.WaitStateR\twaitState\x12\"\n" +
+	"\fmemory_bytes\x18\xa8\x02 \x01(\x04R\vmemoryBytes\"\xfa\x04\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +
@@ -635,7 +708,11 @@ const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\tRestraint\x12\x1a\n" +
 	"\bneighbor\x18\x01 \x01(\tR\bneighbor\x12\x12\n" +
 	"\x04cpus\x18\x02 \x01(\x01R\x04cpus\x121\n" +
-	"\x15disk_bytes_per_second\x18\x03 \x01(\x01R\x12diskBytesPerSecondB<Z:github.com/gang-cluster/gang/internal/protocol/stragglerpbb\x06proto3"
+	"\x15disk_bytes_per_second\x18\x03 \x01(\x01R\x12diskBytesPerSecond*S\n" +
+	"\tWaitState\x12\x15\n" +
+	"\x11WAIT_STATE_ACTIVE\x10\x00\x12\x16\n" +
+	"\x12WAIT_STATE_WAITING\x10\x01\x12\x17\n" +
+	"\x13WAIT_STATE_FINISHED\x10\x02B<Z:github.com/gang-cluster/gang/internal/protocol/stragglerpbb\x06proto3"
 
 var (
 	file_internal_protocol_stragglerpb_straggler_proto_rawDescOnce sync.Once
@@ -649,23 +726,26 @@ func file_internal_protocol_stragglerpb_straggler_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_stragglerpb_straggler_proto_rawDescData
 }
 
+var file_internal_protocol_stragglerpb_straggler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_stragglerpb_straggler_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_stragglerpb_straggler_proto_goTypes = []any{
-	(*RankSample)(nil),    // 0: gang.straggler.v1.RankSample
-	(*HostSignals)(nil),   // 1: gang.straggler.v1.HostSignals
-	(*TraceRecord)(nil),   // 2: gang.straggler.v1.TraceRecord
-	(*NeighborUsage)(nil), // 3: gang.straggler.v1.NeighborUsage
-	(*Restraint)(nil),     // 4: gang.straggler.v1.Restraint
+	(WaitState)(0),        // 0: gang.straggler.v1.WaitState
+	(*RankSample)(nil),    // 1: gang.straggler.v1.RankSample
+	(*HostSignals)(nil),   // 2: gang.straggler.v1.HostSignals
+	(*TraceRecord)(nil),   // 3: gang.straggler.v1.TraceRecord
+	(*NeighborUsage)(nil), // 4: gang.straggler.v1.NeighborUsage
+	(*Restraint)(nil),     // 5: gang.straggler.v1.Restraint
 }
 var file_internal_protocol_stragglerpb_straggler_proto_depIdxs = []int32{
-	3, // 0: gang.straggler.v1.HostSignals.neighbors:type_name -> gang.straggler.v1.NeighborUsage
-	0, // 1: gang.straggler.v1.TraceRecord.samples:type_name -> gang.straggler.v1.RankSample
-	1, // 2: gang.straggler.v1.TraceRecord.signals:type_name -> gang.straggler.v1.HostSignals
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: gang.straggler.v1.RankSample.wait_state:type_name -> gang.straggler.v1.WaitState
+	4, // 1: gang.straggler.v1.HostSignals.neighbors:type_name -> gang.straggler.v1.NeighborUsage
+	1, // 2: gang.straggler.v1.TraceRecord.samples:type_name -> gang.straggler.v1.RankSample
+	2, // 3: gang.straggler.v1.TraceRecord.signals:type_name -> gang.straggler.v1.HostSignals
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_stragglerpb_straggler_proto_init() }
@@ -678,13 +758,14 @@ func file_internal_protocol_stragglerpb_straggler_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_stragglerpb_straggler_proto_rawDesc), len(file_internal_protocol_stragglerpb_straggler_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_protocol_stragglerpb_straggler_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_stragglerpb_straggler_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_stragglerpb_straggler_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_stragglerpb_straggler_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_stragglerpb_straggler_proto = out.File

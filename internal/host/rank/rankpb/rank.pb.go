@@ -43,6 +43,8 @@ type State struct {
 	WasOomKilled bool `protobuf:"varint,9,opt,name=was_oom_killed,json=wasOomKilled" json:"was_oom_killed,omitempty"`
 	// Fields 3 to 7 and 9 describe the VM's first rank. These have the same fields for its other ranks.
 	OtherRanks []*State `protobuf:"bytes,8,rep,name=other_ranks,json=otherRanks" json:"other_ranks,omitempty"`
+	// The guest.Phase of each rank, which its new timing page lacks until its next MPI call returns.
+	MpiPhase int32 `protobuf:"varint,295,opt,name=mpi_phase,json=mpiPhase" json:"mpi_phase,omitempty"`
 	// The guest PID of the main process, or 0 for the default.
 	MainPid       int32 `protobuf:"varint,30,opt,name=main_pid,json=mainPid" json:"main_pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -142,6 +144,13 @@ func (x *State) GetOtherRanks() []*State {
 	return nil
 }
 
+func (x *State) GetMpiPhase() int32 {
+	if x != nil {
+		return x.MpiPhase
+	}
+	return 0
+}
+
 func (x *State) GetMainPid() int32 {
 	if x != nil {
 		return x.MainPid
@@ -206,7 +215,7 @@ var File_internal_host_rank_rankpb_rank_proto protoreflect.FileDescriptor
 
 const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\n" +
-	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\xa7\x03\n" +
+	"$internal/host/rank/rankpb/rank.proto\x12\fgang.rank.v1\x1a!internal/protocol/pmipb/pmi.proto\x1a'internal/protocol/vnetpb/endpoint.proto\x1a'internal/protocol/workerpb/worker.proto\"\xc5\x03\n" +
 	"\x05State\x12,\n" +
 	"\x04exit\x18\x01 \x01(\v2\x18.gang.worker.v1.RankExitR\x04exit\x122\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x16.gang.vnet.v1.EndpointR\bendpoint\x12+\n" +
@@ -217,7 +226,8 @@ const file_internal_host_rank_rankpb_rank_proto_rawDesc = "" +
 	"\texit_code\x18\a \x01(\x05B\x05\xaa\x01\x02\b\x01R\bexitCode\x12$\n" +
 	"\x0ewas_oom_killed\x18\t \x01(\bR\fwasOomKilled\x124\n" +
 	"\vother_ranks\x18\b \x03(\v2\x13.gang.rank.v1.StateR\n" +
-	"otherRanks\x12\x19\n" +
+	"otherRanks\x12\x1c\n" +
+	"\tmpi_phase\x18\xa7\x02 \x01(\x05R\bmpiPhase\x12\x19\n" +
 	"\bmain_pid\x18\x1e \x01(\x05R\amainPidJ\x04\b\f\x10\r\"7\n" +
 	"\tLibraries\x12\x18\n" +
 	"\apreload\x18\x01 \x01(\fR\apreload\x12\x10\n" +
