@@ -837,8 +837,10 @@ func (x *HostRequest) GetHost() string {
 }
 
 type ListHostsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts" json:"hosts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []*Host                `protobuf:"bytes,1,rep,name=hosts" json:"hosts,omitempty"`
+	// The directories that the operator has declared shared by all hosts.
+	SharedPaths   []string `protobuf:"bytes,860,rep,name=shared_paths,json=sharedPaths" json:"shared_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (*ListHostsResponse) Descriptor() ([]byte, []int) {
 func (x *ListHostsResponse) GetHosts() []*Host {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ListHostsResponse) GetSharedPaths() []string {
+	if x != nil {
+		return x.SharedPaths
 	}
 	return nil
 }
@@ -1060,9 +1069,10 @@ const file_api_gangpb_cluster_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\x0e2\x15.gang.v1.SignalTargetR\x06target\x12=\n" +
 	"\rinitial_state\x18\x0f \x01(\v2\x18.gang.v1.InitialJobStateR\finitialState\"!\n" +
 	"\vHostRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"8\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"\\\n" +
 	"\x11ListHostsResponse\x12#\n" +
-	"\x05hosts\x18\x01 \x03(\v2\r.gang.v1.HostR\x05hosts\"\x9f\x01\n" +
+	"\x05hosts\x18\x01 \x03(\v2\r.gang.v1.HostR\x05hosts\x12\"\n" +
+	"\fshared_paths\x18\xdc\x06 \x03(\tR\vsharedPaths\"\x9f\x01\n" +
 	"\x11ListEventsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +

@@ -68,6 +68,113 @@ func (LogStream) EnumDescriptor() ([]byte, []int) {
 	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{0}
 }
 
+type CheckSharedDirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute, and without symbolic links.
+	Path string `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	// Computed by the client library.
+	Identity string `protobuf:"bytes,2,opt,name=identity" json:"identity,omitempty"`
+	// The path lies in one of ListHostsResponse.shared_paths.
+	IsDeclaredShared bool `protobuf:"varint,3,opt,name=is_declared_shared,json=isDeclaredShared" json:"is_declared_shared,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CheckSharedDirectoryRequest) Reset() {
+	*x = CheckSharedDirectoryRequest{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckSharedDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckSharedDirectoryRequest) ProtoMessage() {}
+
+func (x *CheckSharedDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckSharedDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*CheckSharedDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckSharedDirectoryRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *CheckSharedDirectoryRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *CheckSharedDirectoryRequest) GetIsDeclaredShared() bool {
+	if x != nil {
+		return x.IsDeclaredShared
+	}
+	return false
+}
+
+type CheckSharedDirectoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsShared      bool                   `protobuf:"varint,1,opt,name=is_shared,json=isShared" json:"is_shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckSharedDirectoryResponse) Reset() {
+	*x = CheckSharedDirectoryResponse{}
+	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckSharedDirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckSharedDirectoryResponse) ProtoMessage() {}
+
+func (x *CheckSharedDirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckSharedDirectoryResponse.ProtoReflect.Descriptor instead.
+func (*CheckSharedDirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckSharedDirectoryResponse) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
 type UploadInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first message.
@@ -80,7 +187,7 @@ type UploadInputRequest struct {
 
 func (x *UploadInputRequest) Reset() {
 	*x = UploadInputRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[0]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +199,7 @@ func (x *UploadInputRequest) String() string {
 func (*UploadInputRequest) ProtoMessage() {}
 
 func (x *UploadInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[0]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +212,7 @@ func (x *UploadInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadInputRequest.ProtoReflect.Descriptor instead.
 func (*UploadInputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{0}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UploadInputRequest) GetJobId() string {
@@ -138,7 +245,7 @@ type PutFileRequest struct {
 
 func (x *PutFileRequest) Reset() {
 	*x = PutFileRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +257,7 @@ func (x *PutFileRequest) String() string {
 func (*PutFileRequest) ProtoMessage() {}
 
 func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[1]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +270,7 @@ func (x *PutFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFileRequest.ProtoReflect.Descriptor instead.
 func (*PutFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{1}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PutFileRequest) GetJobId() string {
@@ -219,7 +326,7 @@ type DownloadOutputRequest struct {
 
 func (x *DownloadOutputRequest) Reset() {
 	*x = DownloadOutputRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +338,7 @@ func (x *DownloadOutputRequest) String() string {
 func (*DownloadOutputRequest) ProtoMessage() {}
 
 func (x *DownloadOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[2]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +351,7 @@ func (x *DownloadOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOutputRequest.ProtoReflect.Descriptor instead.
 func (*DownloadOutputRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{2}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DownloadOutputRequest) GetJobId() string {
@@ -270,7 +377,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +389,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[3]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +402,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{3}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -318,7 +425,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +437,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[4]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +450,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{4}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadLogsRequest) GetJobId() string {
@@ -382,7 +489,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +501,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[5]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +514,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{5}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogRecord) GetRank() uint32 {
@@ -447,7 +554,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +566,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[6]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +579,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{6}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogBatch) GetRecords() []*LogRecord {
@@ -496,7 +603,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +615,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[7]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +628,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{7}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteStdinRequest) GetJobId() string {
@@ -561,7 +668,7 @@ type HoldStdinRequest struct {
 
 func (x *HoldStdinRequest) Reset() {
 	*x = HoldStdinRequest{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +680,7 @@ func (x *HoldStdinRequest) String() string {
 func (*HoldStdinRequest) ProtoMessage() {}
 
 func (x *HoldStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[8]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +693,7 @@ func (x *HoldStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldStdinRequest.ProtoReflect.Descriptor instead.
 func (*HoldStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{8}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldStdinRequest) GetJobId() string {
@@ -607,7 +714,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +726,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_gangpb_job_data_proto_msgTypes[9]
+	mi := &file_api_gangpb_job_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +739,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{9}
+	return file_api_gangpb_job_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteStdinResponse) GetSize() uint64 {
@@ -653,7 +760,13 @@ var File_api_gangpb_job_data_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"?\n" +
+	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"{\n" +
+	"\x1bCheckSharedDirectoryRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12,\n" +
+	"\x12is_declared_shared\x18\x03 \x01(\bR\x10isDeclaredShared\";\n" +
+	"\x1cCheckSharedDirectoryResponse\x12\x1b\n" +
+	"\tis_shared\x18\x01 \x01(\bR\bisShared\"?\n" +
 	"\x12UploadInputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x01\n" +
@@ -694,7 +807,7 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\vend_of_file\x18\x02 \x01(\bR\tendOfFile*9\n" +
 	"\tLogStream\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x00\x12\x15\n" +
-	"\x11LOG_STREAM_STDERR\x10\x012\xd2\x03\n" +
+	"\x11LOG_STREAM_STDERR\x10\x012\xb7\x04\n" +
 	"\aJobData\x12D\n" +
 	"\vUploadInput\x12\x1b.gang.v1.UploadInputRequest\x1a\x16.google.protobuf.Empty(\x01\x12B\n" +
 	"\x0eDownloadOutput\x12\x1e.gang.v1.DownloadOutputRequest\x1a\x0e.gang.v1.Chunk0\x01\x129\n" +
@@ -703,7 +816,8 @@ const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"WriteStdin\x12\x1a.gang.v1.WriteStdinRequest\x1a\x1b.gang.v1.WriteStdinResponse\x12>\n" +
 	"\tHoldStdin\x12\x19.gang.v1.HoldStdinRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\aPutFile\x12\x17.gang.v1.PutFileRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n" +
-	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.TimelineB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\vGetTimeline\x12\x1b.gang.v1.GetTimelineRequest\x1a\x11.gang.v1.Timeline\x12c\n" +
+	"\x14CheckSharedDirectory\x12$.gang.v1.CheckSharedDirectoryRequest\x1a%.gang.v1.CheckSharedDirectoryResponseB0Z'github.com/gang-cluster/gang/api/gangpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_gangpb_job_data_proto_rawDescOnce sync.Once
@@ -718,42 +832,46 @@ func file_api_gangpb_job_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_gangpb_job_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_gangpb_job_data_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_gangpb_job_data_proto_goTypes = []any{
-	(LogStream)(0),                // 0: gang.v1.LogStream
-	(*UploadInputRequest)(nil),    // 1: gang.v1.UploadInputRequest
-	(*PutFileRequest)(nil),        // 2: gang.v1.PutFileRequest
-	(*DownloadOutputRequest)(nil), // 3: gang.v1.DownloadOutputRequest
-	(*Chunk)(nil),                 // 4: gang.v1.Chunk
-	(*ReadLogsRequest)(nil),       // 5: gang.v1.ReadLogsRequest
-	(*LogRecord)(nil),             // 6: gang.v1.LogRecord
-	(*LogBatch)(nil),              // 7: gang.v1.LogBatch
-	(*WriteStdinRequest)(nil),     // 8: gang.v1.WriteStdinRequest
-	(*HoldStdinRequest)(nil),      // 9: gang.v1.HoldStdinRequest
-	(*WriteStdinResponse)(nil),    // 10: gang.v1.WriteStdinResponse
-	(*GetTimelineRequest)(nil),    // 11: gang.v1.GetTimelineRequest
-	(*emptypb.Empty)(nil),         // 12: google.protobuf.Empty
-	(*Timeline)(nil),              // 13: gang.v1.Timeline
+	(LogStream)(0),                       // 0: gang.v1.LogStream
+	(*CheckSharedDirectoryRequest)(nil),  // 1: gang.v1.CheckSharedDirectoryRequest
+	(*CheckSharedDirectoryResponse)(nil), // 2: gang.v1.CheckSharedDirectoryResponse
+	(*UploadInputRequest)(nil),           // 3: gang.v1.UploadInputRequest
+	(*PutFileRequest)(nil),               // 4: gang.v1.PutFileRequest
+	(*DownloadOutputRequest)(nil),        // 5: gang.v1.DownloadOutputRequest
+	(*Chunk)(nil),                        // 6: gang.v1.Chunk
+	(*ReadLogsRequest)(nil),              // 7: gang.v1.ReadLogsRequest
+	(*LogRecord)(nil),                    // 8: gang.v1.LogRecord
+	(*LogBatch)(nil),                     // 9: gang.v1.LogBatch
+	(*WriteStdinRequest)(nil),            // 10: gang.v1.WriteStdinRequest
+	(*HoldStdinRequest)(nil),             // 11: gang.v1.HoldStdinRequest
+	(*WriteStdinResponse)(nil),           // 12: gang.v1.WriteStdinResponse
+	(*GetTimelineRequest)(nil),           // 13: gang.v1.GetTimelineRequest
+	(*emptypb.Empty)(nil),                // 14: google.protobuf.Empty
+	(*Timeline)(nil),                     // 15: gang.v1.Timeline
 }
 var file_api_gangpb_job_data_proto_depIdxs = []int32{
 	0,  // 0: gang.v1.LogRecord.stream:type_name -> gang.v1.LogStream
-	6,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
-	1,  // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
-	3,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
-	5,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
-	8,  // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
-	9,  // 6: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
-	2,  // 7: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
-	11, // 8: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
-	12, // 9: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
-	4,  // 10: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
-	7,  // 11: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
-	10, // 12: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
-	12, // 13: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
-	12, // 14: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
-	13, // 15: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
+	8,  // 1: gang.v1.LogBatch.records:type_name -> gang.v1.LogRecord
+	3,  // 2: gang.v1.JobData.UploadInput:input_type -> gang.v1.UploadInputRequest
+	5,  // 3: gang.v1.JobData.DownloadOutput:input_type -> gang.v1.DownloadOutputRequest
+	7,  // 4: gang.v1.JobData.ReadLogs:input_type -> gang.v1.ReadLogsRequest
+	10, // 5: gang.v1.JobData.WriteStdin:input_type -> gang.v1.WriteStdinRequest
+	11, // 6: gang.v1.JobData.HoldStdin:input_type -> gang.v1.HoldStdinRequest
+	4,  // 7: gang.v1.JobData.PutFile:input_type -> gang.v1.PutFileRequest
+	13, // 8: gang.v1.JobData.GetTimeline:input_type -> gang.v1.GetTimelineRequest
+	1,  // 9: gang.v1.JobData.CheckSharedDirectory:input_type -> gang.v1.CheckSharedDirectoryRequest
+	14, // 10: gang.v1.JobData.UploadInput:output_type -> google.protobuf.Empty
+	6,  // 11: gang.v1.JobData.DownloadOutput:output_type -> gang.v1.Chunk
+	9,  // 12: gang.v1.JobData.ReadLogs:output_type -> gang.v1.LogBatch
+	12, // 13: gang.v1.JobData.WriteStdin:output_type -> gang.v1.WriteStdinResponse
+	14, // 14: gang.v1.JobData.HoldStdin:output_type -> google.protobuf.Empty
+	14, // 15: gang.v1.JobData.PutFile:output_type -> google.protobuf.Empty
+	15, // 16: gang.v1.JobData.GetTimeline:output_type -> gang.v1.Timeline
+	2,  // 17: gang.v1.JobData.CheckSharedDirectory:output_type -> gang.v1.CheckSharedDirectoryResponse
+	10, // [10:18] is the sub-list for method output_type
+	2,  // [2:10] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -771,7 +889,7 @@ func file_api_gangpb_job_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_gangpb_job_data_proto_rawDesc), len(file_api_gangpb_job_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,13 +20,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	JobData_UploadInput_FullMethodName    = "/gang.v1.JobData/UploadInput"
-	JobData_DownloadOutput_FullMethodName = "/gang.v1.JobData/DownloadOutput"
-	JobData_ReadLogs_FullMethodName       = "/gang.v1.JobData/ReadLogs"
-	JobData_WriteStdin_FullMethodName     = "/gang.v1.JobData/WriteStdin"
-	JobData_HoldStdin_FullMethodName      = "/gang.v1.JobData/HoldStdin"
-	JobData_PutFile_FullMethodName        = "/gang.v1.JobData/PutFile"
-	JobData_GetTimeline_FullMethodName    = "/gang.v1.JobData/GetTimeline"
+	JobData_UploadInput_FullMethodName          = "/gang.v1.JobData/UploadInput"
+	JobData_DownloadOutput_FullMethodName       = "/gang.v1.JobData/DownloadOutput"
+	JobData_ReadLogs_FullMethodName             = "/gang.v1.JobData/ReadLogs"
+	JobData_WriteStdin_FullMethodName           = "/gang.v1.JobData/WriteStdin"
+	JobData_HoldStdin_FullMethodName            = "/gang.v1.JobData/HoldStdin"
+	JobData_PutFile_FullMethodName              = "/gang.v1.JobData/PutFile"
+	JobData_GetTimeline_FullMethodName          = "/gang.v1.JobData/GetTimeline"
+	JobData_CheckSharedDirectory_FullMethodName = "/gang.v1.JobData/CheckSharedDirectory"
 )
 
 // JobDataClient is the client API for JobData service.
@@ -54,6 +55,8 @@ type JobDataClient interface {
 	PutFile(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PutFileRequest, emptypb.Empty], error)
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(ctx context.Context, in *GetTimelineRequest, opts ...grpc.CallOption) (*Timeline, error)
+	// CheckSharedDirectory compares a directory of the caller's machine with the one that the caller's jobs find on this host.
+	CheckSharedDirectory(ctx context.Context, in *CheckSharedDirectoryRequest, opts ...grpc.CallOption) (*CheckSharedDirectoryResponse, error)
 }
 
 type jobDataClient struct {
@@ -158,6 +161,16 @@ func (c *jobDataClient) GetTimeline(ctx context.Context, in *GetTimelineRequest,
 	return out, nil
 }
 
+func (c *jobDataClient) CheckSharedDirectory(ctx context.Context, in *CheckSharedDirectoryRequest, opts ...grpc.CallOption) (*CheckSharedDirectoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckSharedDirectoryResponse)
+	err := c.cc.Invoke(ctx, JobData_CheckSharedDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // JobDataServer is the server API for JobData service.
 // All implementations must embed UnimplementedJobDataServer
 // for forward compatibility.
@@ -183,6 +196,8 @@ type JobDataServer interface {
 	PutFile(grpc.ClientStreamingServer[PutFileRequest, emptypb.Empty]) error
 	// GetTimeline returns the ranks' recent timings, on the coordinator's host.
 	GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error)
+	// CheckSharedDirectory compares a directory of the caller's machine with the one that the caller's jobs find on this host.
+	CheckSharedDirectory(context.Context, *CheckSharedDirectoryRequest) (*CheckSharedDirectoryResponse, error)
 	mustEmbedUnimplementedJobDataServer()
 }
 
@@ -213,6 +228,9 @@ func (UnimplementedJobDataServer) PutFile(grpc.ClientStreamingServer[PutFileRequ
 }
 func (UnimplementedJobDataServer) GetTimeline(context.Context, *GetTimelineRequest) (*Timeline, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTimeline not implemented")
+}
+func (UnimplementedJobDataServer) CheckSharedDirectory(context.Context, *CheckSharedDirectoryRequest) (*CheckSharedDirectoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckSharedDirectory not implemented")
 }
 func (UnimplementedJobDataServer) mustEmbedUnimplementedJobDataServer() {}
 func (UnimplementedJobDataServer) testEmbeddedByValue()                 {}
@@ -325,6 +343,24 @@ func _JobData_GetTimeline_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _JobData_CheckSharedDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckSharedDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JobDataServer).CheckSharedDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: JobData_CheckSharedDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JobDataServer).CheckSharedDirectory(ctx, req.(*CheckSharedDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // JobData_ServiceDesc is the grpc.ServiceDesc for JobData service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -343,6 +379,10 @@ var JobData_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTimeline",
 			Handler:    _JobData_GetTimeline_Handler,
+		},
+		{
+			MethodName: "CheckSharedDirectory",
+			Handler:    _JobData_CheckSharedDirectory_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -19,6 +19,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/nodepaths"
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/control/manager"
 )
@@ -46,6 +47,8 @@ type Manager struct {
 	FailureTimeout, EvictionTimeout config.Duration
 	// PreemptingUsers may preempt the jobs of other users while this manager leads.
 	PreemptingUsers []string
+	// SharedPaths are absolute directories that all hosts share.
+	SharedPaths []string
 }
 
 // Run serves until ctx ends.
@@ -60,6 +63,9 @@ func (m Manager) Run(ctx context.Context) error {
 	}
 	failureTimeout := cmp.Or(time.Duration(m.FailureTimeout), liveness.DefaultTimeout)
 	if err := liveness.ValidateTimeout(failureTimeout); err != nil {
+		return err
+	}
+	if err := pathname.CheckSharedPaths(m.SharedPaths); err != nil {
 		return err
 	}
 	evictionTimeout := cmp.Or(time.Duration(m.EvictionTimeout), liveness.DefaultEvictionTimeout)
@@ -96,6 +102,7 @@ func (m Manager) Run(ctx context.Context) error {
 			FailureTimeout:       failureTimeout,
 			EvictionTimeout:      evictionTimeout,
 			PreemptingUsers:      m.PreemptingUsers,
+			SharedPaths:          m.SharedPaths,
 			Metrics:              registry,
 			ListenAddress:        m.ListenAddress,
 			PeerListenAddress:    m.PeerListenAddress,

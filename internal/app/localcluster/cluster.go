@@ -61,6 +61,9 @@ func (c cluster) listManagers() []node {
 		if c.Options.FailureTimeout != 0 {
 			own = append(own, "--failure-timeout", c.Options.FailureTimeout.String())
 		}
+		for _, directory := range c.Options.SharedPaths {
+			own = append(own, "--shared-paths", directory)
+		}
 		if c.Options.EvictionTimeout != 0 {
 			own = append(own, "--eviction-timeout", c.Options.EvictionTimeout.String())
 		}

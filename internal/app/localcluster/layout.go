@@ -19,6 +19,7 @@ import (
 	"github.com/gang-cluster/gang/internal/base/atomicfile"
 	"github.com/gang-cluster/gang/internal/base/config"
 	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/base/pathname"
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
 
@@ -54,10 +55,15 @@ type Options struct {
 	StorageBandwidth config.Size     `json:"storage_bandwidth"`
 	FailureTimeout   config.Duration `json:"failure_timeout,omitzero"`
 	EvictionTimeout  config.Duration `json:"eviction_timeout,omitzero"`
+	SharedPaths      []string        `json:"shared_paths,omitempty"`
 }
 
 func (o Options) merge(stored Options) Options {
+	if o.SharedPaths == nil {
+		o.SharedPaths = stored.SharedPaths
+	}
 	return Options{
+		SharedPaths:      o.SharedPaths,
 		HostCount:        cmp.Or(o.HostCount, stored.HostCount, defaultHostCount),
 		ManagerCount:     cmp.Or(o.ManagerCount, stored.ManagerCount, 1),
 		HostCPUCount:     cmp.Or(o.HostCPUCount, stored.HostCPUCount),
@@ -81,6 +87,9 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--host-cpus is %d and --reserved-cpus is %d, expected at most %d", o.HostCPUCount, o.ReservedCPUCount, maxHostCPUCount)
 	case o.HostCPUCount > 0 && o.ReservedCPUCount > o.HostCPUCount:
 		return fmt.Errorf("--reserved-cpus is %d, which exceeds --host-cpus %d", o.ReservedCPUCount, o.HostCPUCount)
+	}
+	if err := pathname.CheckSharedPaths(o.SharedPaths); err != nil {
+		return err
 	}
 	if err := liveness.ValidateTimeout(cmp.Or(time.Duration(o.FailureTimeout), liveness.DefaultTimeout)); err != nil {
 		return err

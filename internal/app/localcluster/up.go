@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -101,7 +102,7 @@ func openCluster(directory string, settings Config) (cluster, error) {
 		return c, err
 	}
 	hasLostCPUs := slices.ContainsFunc(layout.Resources.MachineCPUs, func(cpu int) bool { return !slices.Contains(cpus, cpu) })
-	if isRunning || options == layout.Options && !hasLostCPUs {
+	if isRunning || reflect.DeepEqual(options, layout.Options) && !hasLostCPUs {
 		return c, nil
 	}
 	memoryBytes, err := machine.GetMemoryBytes()
@@ -119,7 +120,7 @@ func openCluster(directory string, settings Config) (cluster, error) {
 
 func (c cluster) checkChange(options Options, isRunning bool) error {
 	switch stored := c.Options; {
-	case stored == options || stored == Options{}:
+	case reflect.DeepEqual(stored, options) || reflect.DeepEqual(stored, Options{}):
 		return nil
 	case options.ManagerCount != stored.ManagerCount:
 		return fmt.Errorf("--managers is %d, but the cluster in %s has %d; use another --data-dir", options.ManagerCount, c.directory, stored.ManagerCount)

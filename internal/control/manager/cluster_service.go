@@ -112,7 +112,7 @@ func (s *clusterService) RemoveJob(ctx context.Context, request *gangpb.JobReque
 
 func (s *clusterService) ListHosts(ctx context.Context, _ *emptypb.Empty) (*gangpb.ListHostsResponse, error) {
 	return callCoreAfterStartup(ctx, s.manager, func(core *leader.Core, _ pki.Identity) (*gangpb.ListHostsResponse, error) {
-		return &gangpb.ListHostsResponse{Hosts: core.ListHosts()}, nil
+		return &gangpb.ListHostsResponse{Hosts: core.ListHosts(), SharedPaths: s.manager.config.SharedPaths}, nil
 	})
 }
 

@@ -30,6 +30,8 @@ type Config struct {
 	EvictionTimeout time.Duration
 	// PreemptingUsers may preempt the jobs of other users, as administrators may.
 	PreemptingUsers []string
+	// SharedPaths are directories that all hosts share. Each is a root of every job that is submitted where it is shared too.
+	SharedPaths []string
 	// Metrics, if set, receives the manager's metrics.
 	Metrics prometheus.Registerer
 	// ListenAddress receives the calls of clients and agents.
