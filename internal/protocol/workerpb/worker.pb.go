@@ -932,7 +932,9 @@ func (x *Presave) GetReplicaTimeout() *durationpb.Duration {
 
 // Precopy writes the images of running ranks that the latest Scan has selected.
 type Precopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transfer is not paced, as in a blackout.
+	IsUrgent      bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +967,13 @@ func (x *Precopy) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Precopy.ProtoReflect.Descriptor instead.
 func (*Precopy) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_workerpb_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Precopy) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // Probe measures on a destination how fast it can read from the source.
@@ -1108,8 +1117,10 @@ type Scan struct {
 	// For each rank, its destination's store, which receives the new blocks of this operation's images
 	// while they are written. It reads from the source whatever did not arrive.
 	DestinationAddresses []string `protobuf:"bytes,2,rep,name=destination_addresses,json=destinationAddresses" json:"destination_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In the first Scan: Precopy leaves out all large anonymous mappings, and the blackout carries them.
+	IsDirect      bool `protobuf:"varint,3,opt,name=is_direct,json=isDirect" json:"is_direct,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scan) Reset() {
@@ -1156,6 +1167,13 @@ func (x *Scan) GetDestinationAddresses() []string {
 	return nil
 }
 
+func (x *Scan) GetIsDirect() bool {
+	if x != nil {
+		return x.IsDirect
+	}
+	return false
+}
+
 // Receive loads images of moving ranks on their destination. They do not run before Place.
 type Receive struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1165,7 +1183,9 @@ type Receive struct {
 	// The images are from frozen ranks, not from Precopy.
 	Final bool `protobuf:"varint,4,opt,name=final" json:"final,omitempty"`
 	// With final: that of the source.
-	WorkAtRisk    *WorkAtRisk `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
+	WorkAtRisk *WorkAtRisk `protobuf:"bytes,5,opt,name=work_at_risk,json=workAtRisk" json:"work_at_risk,omitempty"`
+	// As in Precopy.
+	IsUrgent      bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1253,13 @@ func (x *Receive) GetWorkAtRisk() *WorkAtRisk {
 		return x.WorkAtRisk
 	}
 	return nil
+}
+
+func (x *Receive) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // WorkAtRisk is how long a host's ranks have run since each cut that a restart may use.
@@ -2711,8 +2738,9 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x06Finish\"z\n" +
 	"\aPresave\x12+\n" +
 	"\x04plan\x18\x01 \x01(\v2\x17.gang.v1.CheckpointPlanR\x04plan\x12B\n" +
-	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"\t\n" +
-	"\aPrecopy\"\xa7\x01\n" +
+	"\x0freplica_timeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ereplicaTimeout\"&\n" +
+	"\aPrecopy\x12\x1b\n" +
+	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\xa7\x01\n" +
 	"\x05Probe\x12%\n" +
 	"\x0esource_address\x18\x01 \x01(\tR\rsourceAddress\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x1b\n" +
@@ -2722,17 +2750,19 @@ const file_internal_protocol_workerpb_worker_proto_rawDesc = "" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x1d\n" +
 	"\n" +
 	"copy_bytes\x18\x02 \x01(\x04R\tcopyBytes\x12#\n" +
-	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"Q\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"n\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\rR\x05ranks\x123\n" +
-	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\"\xc8\x01\n" +
+	"\x15destination_addresses\x18\x02 \x03(\tR\x14destinationAddresses\x12\x1b\n" +
+	"\tis_direct\x18\x03 \x01(\bR\bisDirect\"\xe5\x01\n" +
 	"\aReceive\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x121\n" +
 	"\x06images\x18\x02 \x03(\v2\x19.gang.worker.v1.RankImageR\x06images\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x14\n" +
 	"\x05final\x18\x04 \x01(\bR\x05final\x12<\n" +
 	"\fwork_at_risk\x18\x05 \x01(\v2\x1a.gang.worker.v1.WorkAtRiskR\n" +
-	"workAtRisk\"\xc3\x01\n" +
+	"workAtRisk\x12\x1b\n" +
+	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\"\xc3\x01\n" +
 	"\n" +
 	"WorkAtRisk\x12A\n" +
 	"\x0fsince_saved_cut\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\rsinceSavedCut\x12+\n" +
