@@ -22,6 +22,7 @@ import (
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/app/daemon"
 	"github.com/gang-cluster/gang/internal/base/config"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/base/pki"
 	"github.com/gang-cluster/gang/internal/host/machine"
 )
@@ -135,7 +136,7 @@ func (c *cluster) createNodes(subnet string) {
 		c.managers, addresses, peers = append(c.managers, n), append(addresses, n.address+":7400"), append(peers, n.name+"="+n.address+":7401")
 	}
 	for _, n := range c.managers {
-		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory}
+		n.arguments = []string{"manager", "--peers", strings.Join(peers, ","), "--authority-dir", authorityDirectory, "--eviction-timeout", liveness.DefaultTimeout.String()}
 	}
 	requireSuccess(c.t, daemon.WriteAdminConfig(c.authority, c.directory, addresses, 0, 0))
 	cpus, err := machine.ListCPUs()

@@ -1,12 +1,18 @@
 package fault
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gang-cluster/gang/api/gangpb"
 )
 
 // formatDropRule returns an nftables rule that drops the packets from senders to receivers that
@@ -52,10 +58,24 @@ func (i *injection) isolateHostOneWay() {
 	i.waitForReplacement(victim)
 }
 
+// separateHostFromManagers restarts only the jobs that the host coordinates or is starting. The others keep it.
 func (i *injection) separateHostFromManagers() {
 	victim := i.pickVictim()
 	defer i.dropPackets(formatPartition([]*node{victim}, i.managers, ""))()
-	i.waitForReplacement(victim)
+	i.waitForSuspicion(victim)
+	i.waitForJobs(i.history.GetTime() + 200*time.Millisecond)
+}
+
+// waitForSuspicion returns once the leader shows the host as suspected or down.
+func (c *cluster) waitForSuspicion(victim *node) {
+	requireSuccess(c.t, waitUntil("the suspicion of "+victim.name, func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+		defer cancel()
+		response, _ := c.workload.Client.ListHosts(ctx, &emptypb.Empty{})
+		return slices.ContainsFunc(response.GetHosts(), func(host *gangpb.Host) bool {
+			return host.Description.Name == victim.name && (host.State == gangpb.HostState_HOST_STATE_SUSPECTED || host.State == gangpb.HostState_HOST_STATE_DOWN)
+		})
+	}))
 }
 
 // separateHosts leaves every heartbeat to the managers intact.

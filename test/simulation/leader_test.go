@@ -47,7 +47,7 @@ func (s *simulation) startLeader() {
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(s.random.Uint64()))
-	t := &term{simulation: s, process: s.leaderNode.startProcess(), core: leader.New(leader.Config{Name: "manager", HasOtherManagers: true}, snapshot, seed, s.getTime())}
+	t := &term{simulation: s, process: s.leaderNode.startProcess(), core: leader.New(leader.Config{Name: "manager", HasOtherManagers: true, EvictionTimeout: s.evictionTimeout}, snapshot, seed, s.getTime())}
 	s.term = t
 	s.repeat(t.process, tickPeriod, func() bool {
 		t.apply(func() {})

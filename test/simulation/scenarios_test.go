@@ -23,7 +23,7 @@ type scenario struct {
 // after restartCount restarts.
 func runScenario(t *testing.T, restartCount int, script func(*scenario)) {
 	for seed := range uint64(scenarioSeedCount) {
-		s := &scenario{simulation: newSimulation(seed, maxHostCount, true)}
+		s := &scenario{simulation: newSimulation(seed, maxHostCount, noWait, true)}
 		s.rates, s.slotsPerHost, s.maxDiskTime = faultRates{}, 1, 20*time.Millisecond
 		s.job = &job{name: "job", rankCount: 3, stepCount: 60, interval: 10 * time.Second, coordinatedIncarnations: map[uint64]bool{}}
 		s.job.hashes, s.jobs = computeHashes(s.job.rankCount, s.job.stepCount), []*job{s.job}

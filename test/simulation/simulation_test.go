@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 	"github.com/gang-cluster/gang/internal/control/state/statepb"
 	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 )
@@ -18,6 +19,8 @@ const (
 	warmupPeriod   = time.Second
 	faultPeriod    = 10 * time.Second
 	recoveryPeriod = 4 * time.Minute
+	// noWait is the eviction timeout with which a job restarts at the failure timeout.
+	noWait = liveness.DefaultTimeout
 )
 
 // job is a job as its user and the checks know it.
@@ -40,9 +43,10 @@ type job struct {
 // simulation is one schedule.
 type simulation struct {
 	engine
-	rates        faultRates
-	slotsPerHost int
-	maxDiskTime  time.Duration
+	rates           faultRates
+	slotsPerHost    int
+	maxDiskTime     time.Duration
+	evictionTimeout time.Duration
 
 	hosts       []*host
 	hostsByName map[string]*host
@@ -63,8 +67,9 @@ type simulation struct {
 }
 
 // newSimulation returns a cluster with minHostCount to maxHostCount hosts.
-func newSimulation(seed uint64, minHostCount int, isTracing bool) *simulation {
+func newSimulation(seed uint64, minHostCount int, evictionTimeout time.Duration, isTracing bool) *simulation {
 	s := &simulation{
+		evictionTimeout:   evictionTimeout,
 		engine:            engine{random: rand.New(rand.NewPCG(seed, 0)), isTracing: isTracing},
 		hostsByName:       map[string]*host{},
 		leaderNode:        node{name: "leader", index: maxHostCount},
@@ -115,7 +120,8 @@ func runSchedule(seed uint64, isTracing bool) *simulation {
 }
 
 func newSchedule(seed uint64, isTracing bool) *simulation {
-	s := newSimulation(seed, 3, isTracing)
+	evictionTimeouts := [...]time.Duration{liveness.DefaultEvictionTimeout, noWait}
+	s := newSimulation(seed, 3, evictionTimeouts[seed%2], isTracing)
 	for _, h := range s.hosts {
 		h.lacksStaging = s.drawBool(0.1)
 	}

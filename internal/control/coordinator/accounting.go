@@ -22,6 +22,10 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 	if !c.isRunning() {
 		return
 	}
+	if c.isInOutage() {
+		c.ledger.AddOutage(elapsed)
+		return
+	}
 	if c.isHeld() {
 		c.ledger.AddHold(elapsed)
 		return
@@ -46,7 +50,7 @@ func (c *Coordinator) accountTime(elapsed time.Duration) {
 
 // recordSamples skips ranks that host no longer runs, which the source of a migration may report.
 func (c *Coordinator) recordSamples(host string, samples []*stragglerpb.RankSample) {
-	isStopped := c.isHeld() || c.getPause() != noPause
+	isStopped := c.isHeld() || c.isInOutage() || c.getPause() != noPause
 	for _, sample := range samples {
 		if c.job.FindRankHost(sample.Rank) == host {
 			c.timeline.Observe(c.now, sample, isStopped)

@@ -64,6 +64,9 @@ type Coordinator struct {
 	hosts    map[string]*hostState
 	// heldHosts are the keys of hosts whose ranks wait for a commit.
 	heldHosts []string
+	// outage is nil unless the running job waits for silent hosts or links. pauses is by host, former ones included.
+	outage *outage
+	pauses map[string]pauseState
 	// isRestored is set if the ranks continue from images.
 	isRestored bool
 	phase      jobPhase
@@ -100,6 +103,7 @@ func New(now time.Time, job *gangpb.Job) (*Coordinator, Effects) {
 		isRestored:         len(job.Checkpoint.GetRanks()) > 0,
 		switchoverOverhead: defaultSwitchoverOverhead,
 		continuations:      map[uint64]func(Reply){},
+		pauses:             map[string]pauseState{},
 		hosts:              map[string]*hostState{},
 		ending:             ending{exits: map[uint32]*workerpb.RankExit{}},
 		timeline:           timeline.NewRecorder(len(job.ListRankPlacements())),
@@ -127,11 +131,11 @@ func (c *Coordinator) Apply(now time.Time, event Event) Effects {
 	if c.isRunning() {
 		c.sendSignals()
 	}
-	if !c.isOver() {
+	if !c.isOver() && !c.isInOutage() {
 		c.advanceEnding()
 	}
 	c.advanceOperations()
-	if c.isRunning() && !c.ending.isPending() {
+	if c.isRunning() && !c.ending.isPending() && !c.isInOutage() {
 		c.startOperations()
 	}
 	return c.takeEffects()
@@ -158,6 +162,7 @@ func (c *Coordinator) GetProgress() *gangpb.JobProgress {
 	progress := c.mitigator.GetProgress()
 	progress.WorkAtRisk = durationpb.New(c.getWorkAtRisk())
 	progress.Held, progress.IsEnding = c.isHeld(), c.ending.isPending()
+	progress.Incarnation, progress.Outage = c.job.Incarnation, c.describeOutage()
 	progress.TimeAccount = c.ledger.ComputeAccount()
 	return progress
 }

@@ -110,7 +110,7 @@ func (t Tick) applyTo(c *Coordinator) {
 	if !c.isOver() {
 		c.checkLiveness()
 	}
-	if c.isRunning() && !c.ending.isPending() {
+	if c.isRunning() && !c.ending.isPending() && !c.isInOutage() {
 		c.mitigate()
 	}
 }

@@ -40,7 +40,8 @@ func formatRequest(message proto.Message) string {
 	}
 	switch request := message.(type) {
 	case *workerpb.Command:
-		appendIf(true, "operation=%d", request.Operation)
+		appendIf(request.GetPause() == nil, "operation=%d", request.Operation)
+		appendIf(request.GetPause() != nil, "is_paused=%t", request.GetPause().GetIsPaused())
 		appendIf(request.GetFinish() != nil && request.SavedOperation == request.Operation, "committed")
 		appendIf(request.GetReceive().GetFinal(), "final work_at_risk=%v", request.GetReceive().GetWorkAtRisk().GetSinceSavedCut().AsDuration())
 	case *gangpb.PlanCheckpointRequest:

@@ -30,6 +30,10 @@ func (d *failureDetector) getTimeouts() liveness.Timeouts {
 type hostState struct {
 	reportUptime time.Duration
 	workAtRisk   time.Duration
+	// isSuspected is set from a silence of the failure timeout until the next report.
+	isSuspected bool
+	// unreachableHosts is that of the newest report.
+	unreachableHosts []string
 	// releaseTime is when the latest commit ended the host's hold.
 	releaseTime        time.Time
 	mayOverflowStaging bool
@@ -50,6 +54,7 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 	wasHeld := c.isHeld()
 	c.detector.overload.RecordAnswer(c.detector.uptime, c.detector.uptime-state.reportUptime, c.detector.configuredTimeout)
 	state.reportUptime, state.workAtRisk = c.detector.uptime, report.WorkAtRisk.AsDuration()
+	state.isSuspected, state.unreachableHosts = false, report.UnreachableHosts
 	state.mayOverflowStaging = report.MayOverflowStaging
 	c.heldHosts = slices.DeleteFunc(c.heldHosts, func(other string) bool { return other == host })
 	if report.Held && c.now.Sub(state.releaseTime) > holdReportDelay {
@@ -78,6 +83,9 @@ func (c *Coordinator) observeHost(host string, report *workerpb.Report) {
 		c.handleFailure(report.Failure)
 	}
 	c.confirmOutput(state)
+	if c.isRunning() {
+		return
+	}
 	if peers := slices.DeleteFunc(slices.Clone(report.UnreachableHosts), func(peer string) bool { return c.hosts[peer] == nil }); len(peers) > 0 {
 		c.reportBrokenLinks(fmt.Sprintf("host %s cannot reach host %s", host, peers[0]), peers[0], host, peers)
 	}
@@ -114,9 +122,12 @@ func (c *Coordinator) confirmOutput(reporter *hostState) {
 	c.effects.OutputConfirmed = true
 }
 
+// checkLiveness restarts a job whose ranks have not run yet, since it has no work to lose.
 func (c *Coordinator) checkLiveness() {
 	timeouts := c.detector.getTimeouts()
-	if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
+	if c.isRunning() {
+		c.updateOutage()
+	} else if silent := c.listSilentHosts(timeouts.Failure); len(silent) > 0 {
 		// The hosts that fell silent together reach the timeout a few reports apart.
 		c.reportBrokenLinks(fmt.Sprintf("host %s did not answer for %v", silent[0], timeouts.Failure), silent[0], c.job.Coordinator, c.listSilentHosts(timeouts.Suspicion))
 		return
@@ -142,7 +153,12 @@ func (c *Coordinator) releaseHolds() {
 func (c *Coordinator) getWorkAtRisk() time.Duration {
 	var longest time.Duration
 	for _, state := range c.hosts {
-		longest = max(longest, state.workAtRisk+c.detector.uptime-state.reportUptime)
+		sinceReport := c.detector.uptime - state.reportUptime
+		if c.isInOutage() {
+			// The ranks only polled from the start of the silence until their pause.
+			sinceReport = -min(max(state.reportUptime-c.outage.startUptime, 0), c.outage.pauseUptime-c.outage.startUptime)
+		}
+		longest = max(longest, state.workAtRisk+sinceReport)
 	}
 	return min(longest, c.getInterval())
 }

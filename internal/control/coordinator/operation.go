@@ -214,7 +214,7 @@ func (c *Coordinator) checkOperationDeadlines() {
 	for _, open := range slices.Clone(c.operations) {
 		switch current := open.getOperation().step; {
 		case !c.isOpen(open) || current == nil:
-		case c.now.After(current.deadline):
+		case c.now.After(current.deadline) && !c.isInOutage():
 			c.timeOutStep(open, current)
 		default:
 			c.checkRequiredHosts(open)

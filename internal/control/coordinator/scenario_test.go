@@ -35,7 +35,8 @@ import (
 //	advance DURATION overflowing=(a)          these hosts report too little staging memory
 //	advance DURATION [silent=(a)] [held=(a)]  let time pass, while the other hosts report; transferring=(a) makes saves advance
 //	advance DURATION timeout=SECONDS          the same, with a failure timeout that the leader has extended
-//	report host=HOST unreachable=HOST
+//	advance DURATION unreachable=(a,b)        the same, while the first host reports that it cannot reach the second
+//	outage                                    print the outage in the job's progress, and the time lost to outages
 //	signal at=SECONDS [kill]                  record a signal that incarnation 1 got at this running time
 //	exit rank=N [code=N] [killed]
 //	checkpoint [suspend] | migrate rank=N to=HOST | cancel [forced]
@@ -89,9 +90,9 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) {
 		}
 	case "advance":
 		s.advanceTime(t, data)
-	case "report":
-		report := &workerpb.Report{UnreachableHosts: []string{getArgument[string](t, data, "unreachable")}}
-		s.apply(coordinator.HostReport{Host: getArgument[string](t, data, "host"), Report: report})
+	case "outage":
+		progress := s.core.GetProgress()
+		s.lines = []string{fmt.Sprintf("for %v: %v; lost %.1fs", progress.Outage.GetDuration().AsDuration(), progress.Outage.ListHosts(), progress.TimeAccount.OutageSeconds)}
 	case "exit":
 		code := int32(getArgument[int](t, data, "code"))
 		s.apply(coordinator.HostReport{Host: s.hosts[rank], Report: &workerpb.Report{Exits: []*workerpb.RankExit{{
@@ -159,11 +160,15 @@ func (s *scenario) advanceTime(t *testing.T, data *datadriven.TestData) {
 	silent, held := getArgument[[]string](t, data, "silent"), getArgument[[]string](t, data, "held")
 	overflowing := getArgument[[]string](t, data, "overflowing")
 	transferring := getArgument[[]string](t, data, "transferring")
+	link := getArgument[[]string](t, data, "unreachable")
 	for range duration / coordinator.TickInterval {
 		s.now = s.now.Add(coordinator.TickInterval)
 		for host := range s.watched {
 			if !slices.Contains(silent, host) {
 				report := &workerpb.Report{Held: slices.Contains(held, host), MayOverflowStaging: slices.Contains(overflowing, host)}
+				if len(link) > 0 && link[0] == host {
+					report.UnreachableHosts = link[1:]
+				}
 				if slices.Contains(transferring, host) {
 					report.TransferredBytes = uint64(s.now.UnixMilli())
 				}

@@ -131,7 +131,7 @@ func New(config Config, snapshot *statepb.Snapshot, seed [32]byte, now time.Time
 		termClock:            termClock{now: now, clock: liveness.NewClock(now)},
 		hostSet:              hostSet{hostsByName: map[string]*host{}},
 		jobSet:               jobSet{jobsByID: map[string]*job{}, jobsByNumber: map[uint64]*job{}, lastJobNumber: snapshot.GetLastJobNumber()},
-		detector:             newFailureDetector(config.FailureTimeout),
+		detector:             newFailureDetector(config.FailureTimeout, config.EvictionTimeout),
 		isolation:            isolation{hasOtherManagers: config.HasOtherManagers, followsResignation: endsWithResignation(snapshot.GetEvents())},
 		managerName:          config.Name,
 		preemptingUsers:      config.PreemptingUsers,
@@ -194,6 +194,7 @@ func (c *Core) Flush() Effects {
 // reconcile derives all pending work from the current state, so a new leader continues whatever
 // its predecessor left unfinished.
 func (c *Core) reconcile() {
+	c.evictSilentHosts()
 	c.sendWarnings()
 	c.enforceDeadlines()
 	c.openReleaseGates()

@@ -65,9 +65,9 @@ type harness struct {
 	// calls are outstanding. Pings to agents that are not paused complete at the next step.
 	calls   []leader.Call
 	counter uint64
-	// failureTimeout and hasOtherManagers apply from the next failOver.
-	failureTimeout   time.Duration
-	hasOtherManagers bool
+	// The timeouts and hasOtherManagers apply from the next failOver.
+	failureTimeout, evictionTimeout time.Duration
+	hasOtherManagers                bool
 	// trace digests every effect.
 	trace hash.Hash
 }
@@ -103,7 +103,7 @@ func (h *harness) generateID() string {
 
 // failOver replaces the Core with one that knows only what is stored.
 func (h *harness) failOver() {
-	h.core = leader.New(leader.Config{Name: "manager", HasOtherManagers: h.hasOtherManagers, FailureTimeout: h.failureTimeout, PreemptingUsers: []string{dutyUser.Name}}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
+	h.core = leader.New(leader.Config{Name: "manager", HasOtherManagers: h.hasOtherManagers, FailureTimeout: h.failureTimeout, EvictionTimeout: h.evictionTimeout, PreemptingUsers: []string{dutyUser.Name}}, h.stored.buildSnapshot(), sha256.Sum256([]byte(h.generateID())), h.now)
 	h.calls = nil
 	for _, a := range h.agents {
 		a.session = 0

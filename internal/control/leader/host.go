@@ -56,6 +56,8 @@ type host struct {
 	// session is 0 while the agent is not connected.
 	session  SessionID
 	liveness hostLiveness
+	// returnedAt is the uptime of the first report after the newest silence, or of the first in this term.
+	returnedAt time.Duration
 	// endedIncarnations go into every directive, because any one may be lost. The newest is first.
 	endedIncarnations []*gangpb.JobIncarnation
 	// avoidCopiesUntil is the uptime before which repairs prefer other hosts.
@@ -91,12 +93,18 @@ func (c *Core) markHostVerified(h *host) {
 	c.updateHost(h, func(record *statepb.HostRecord) { record.NeedsVerification = false })
 }
 
-// failHost marks the host as down. That is no failure if the host is drained.
-func (c *Core) failHost(h *host, cause string) {
-	eventType, reason := gangpb.EventHostFailed, fmt.Sprintf("host %s failed: %s", h.name, cause)
+// describeFailure returns the message and the event type for the end of h. That is no failure if the host is drained.
+func describeFailure(h *host, cause string) (reason, eventType string) {
 	if h.record.GetDrain() == drainComplete {
-		eventType, reason = gangpb.EventHostStopped, fmt.Sprintf("the drained host %s stopped: %s", h.name, cause)
-	} else {
+		return fmt.Sprintf("the drained host %s stopped: %s", h.name, cause), gangpb.EventHostStopped
+	}
+	return fmt.Sprintf("host %s failed: %s", h.name, cause), gangpb.EventHostFailed
+}
+
+// failHost marks the host as down.
+func (c *Core) failHost(h *host, cause string) {
+	reason, eventType := describeFailure(h, cause)
+	if eventType == gangpb.EventHostFailed {
 		c.hostFailureCount++
 	}
 	c.markHostDown(h, reason, &gangpb.Event{Type: eventType, Host: h.name, Message: reason})
@@ -115,6 +123,7 @@ func (c *Core) recordNewInstance(h *host) {
 // markHostDown stores the host's jobs first, so that no stored state has a job on a host that is down.
 func (c *Core) markHostDown(h *host, reason string, events ...*gangpb.Event) {
 	c.cancelCall(&h.liveness.ping)
+	c.cancelCall(&h.liveness.probe)
 	c.cancelCall(&h.duplicateProbe)
 	c.explainRestarts(h, reason)
 	for _, j := range h.listJobs() {
@@ -133,6 +142,9 @@ func (c *Core) RemoveHost(name string) error {
 	h, err := c.findHost(name)
 	if err != nil {
 		return err
+	}
+	if h.isSuspected() {
+		c.failHost(h, "an administrator removed it")
 	}
 	if !h.isDown() {
 		return status.Errorf(codes.FailedPrecondition, "host %s is not down: drain it and stop its agent first", name)

@@ -88,9 +88,9 @@ func (s *hostSet) isHostLive(name string) bool {
 	return h != nil && h.isLive()
 }
 
-func (s *hostSet) isHostDown(name string) bool {
+func (s *hostSet) isHostAbsent(name string) bool {
 	h := s.hostsByName[name]
-	return h != nil && h.isDown()
+	return h != nil && h.isAbsent()
 }
 
 // findHostWithMostDiskSpace returns the first such host among names, or nil if there is none.

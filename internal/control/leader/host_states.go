@@ -21,6 +21,8 @@ const (
 	hostSilent hostState = "silent"
 	// hostUnreachable is silent and has no session.
 	hostUnreachable hostState = "unreachable"
+	// hostSuspected has been silent for timeouts.Failure. It keeps its ranks and slots, and may have a session.
+	hostSuspected hostState = "suspected"
 	// hostDown has lost its ranks. It may still have a session.
 	hostDown hostState = "down"
 )
@@ -31,7 +33,9 @@ type hostProperties struct {
 	isLive bool
 	// isSilent: cuts send their copies elsewhere.
 	isSilent bool
-	// isDown: no job is placed on it, its calls are canceled, and repairs replace its copies.
+	// isAbsent: its calls are canceled, repairs replace its copies, and only its own jobs wait for it.
+	isAbsent bool
+	// isDown: no job is placed on it.
 	isDown bool
 }
 
@@ -40,7 +44,8 @@ var hostPropertiesByState = map[hostState]hostProperties{
 	hostDisconnected: {},
 	hostSilent:       {isSilent: true},
 	hostUnreachable:  {isSilent: true},
-	hostDown:         {isDown: true},
+	hostSuspected:    {isSilent: true, isAbsent: true},
+	hostDown:         {isAbsent: true, isDown: true},
 }
 
 // hostTrigger is evidence about a host.
@@ -52,21 +57,24 @@ const (
 	triggerBeginSilence hostTrigger = "begin silence"
 	// triggerExtendTimeout means that timeouts.Suspicion has grown beyond the host's silence.
 	triggerExtendTimeout hostTrigger = "extend timeout"
+	triggerSuspect       hostTrigger = "suspect"
 	triggerEvict         hostTrigger = "evict"
 )
 
 type hostStates = []hostState
 
 var hostTransitions = transitionTable[hostState, hostTrigger]{
-	{triggerReport, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable, hostDown}, hostLive},
+	{triggerReport, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable, hostSuspected, hostDown}, hostLive},
 	{triggerDisconnect, hostStates{hostLive, hostDisconnected}, hostDisconnected},
 	{triggerDisconnect, hostStates{hostSilent, hostUnreachable}, hostUnreachable},
+	{triggerDisconnect, hostStates{hostSuspected}, hostSuspected},
 	{triggerDisconnect, hostStates{hostDown}, hostDown},
 	{triggerBeginSilence, hostStates{hostLive}, hostSilent},
 	{triggerBeginSilence, hostStates{hostDisconnected}, hostUnreachable},
 	{triggerExtendTimeout, hostStates{hostSilent}, hostLive},
 	{triggerExtendTimeout, hostStates{hostUnreachable}, hostDisconnected},
-	{triggerEvict, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable}, hostDown},
+	{triggerSuspect, hostStates{hostSilent, hostUnreachable}, hostSuspected},
+	{triggerEvict, hostStates{hostLive, hostDisconnected, hostSilent, hostUnreachable, hostSuspected}, hostDown},
 }
 
 // The drain states, under short names. They are stored.
@@ -96,12 +104,14 @@ var drainTransitions = transitionTable[statepb.Drain, drainTrigger]{
 	{triggerEndDrain, drainStates{drainInProgress, drainComplete}, drainNone},
 }
 
-func (h *host) isLive() bool   { return h.properties.isLive }
-func (h *host) isSilent() bool { return h.properties.isSilent }
-func (h *host) isDown() bool   { return h.properties.isDown }
+func (h *host) isLive() bool      { return h.properties.isLive }
+func (h *host) isSilent() bool    { return h.properties.isSilent }
+func (h *host) isAbsent() bool    { return h.properties.isAbsent }
+func (h *host) isSuspected() bool { return h.isAbsent() && !h.isDown() }
+func (h *host) isDown() bool      { return h.properties.isDown }
 
-// isSuspect reports whether the host is neither known to work nor down.
-func (h *host) isSuspect() bool      { return !h.isDown() && !h.isLive() }
+// isUndecided reports whether the host is neither known to work nor absent. That lasts for seconds.
+func (h *host) isUndecided() bool    { return !h.isAbsent() && !h.isLive() }
 func (h *host) isUnresponsive() bool { return h.isDown() || h.isSilent() }
 func (h *host) isDraining() bool     { return h.record.GetDrain() != drainNone }
 func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
@@ -119,13 +129,15 @@ func getInitialHostState(record *statepb.HostRecord) hostState {
 	return hostDisconnected
 }
 
-// changeHostState applies trigger. If that changes the host's record, it stores the record with events.
+// changeHostState applies trigger, and stores events with the host's record if that changes.
 func (c *Core) changeHostState(h *host, trigger hostTrigger, events ...*gangpb.Event) {
 	next, err := hostTransitions.findNextState(h.state, trigger)
 	c.reportInvalidTransition("host", h.name, err)
 	h.setState(next)
 	if h.isDown() != h.record.GetDown() {
 		c.updateHost(h, func(record *statepb.HostRecord) { record.Down = h.isDown() }, events...)
+	} else if len(events) > 0 {
+		c.record(&statepb.Change{}, events...)
 	}
 }
 

@@ -69,9 +69,9 @@ func (r *taskRunner) resetTask(task *hostTask) {
 	*task = hostTask{}
 }
 
-// isTaskIdle reports whether the task has no outstanding call. It cancels one whose host is down.
+// isTaskIdle reports whether the task has no outstanding call. It cancels one whose host is absent.
 func (r *taskRunner) isTaskIdle(task *hostTask) bool {
-	if task.call != 0 && task.host.isDown() {
+	if task.call != 0 && task.host.isAbsent() {
 		r.cancelTask(task)
 	}
 	return task.call == 0

@@ -40,6 +40,10 @@ type job struct {
 	// waitingSince is when the job began to wait for hosts, or when its upload was last renewed.
 	waitingSince  time.Duration
 	overtakeCount int
+	// wait is the zero value unless the job waits for a silent host or link.
+	wait jobWait
+	// startDuration is how long the newest incarnation took to start, if this term has seen that.
+	startDuration time.Duration
 	// startAt delays the next incarnation.
 	startAt time.Duration
 	// migrationSource is the source of the incarnation's latest migration in this term, or "".
@@ -127,9 +131,9 @@ func (c *Core) getRunTime(j *job) time.Duration {
 	return runTime
 }
 
-// excludeHeldTime keeps the time between two reports of a hold out of the job's running time.
+// excludeHeldTime keeps the time between two reports of a hold or an outage out of the job's running time.
 func (c *Core) excludeHeldTime(j *job, progress *gangpb.JobProgress) {
-	if j.progress.GetHeld() && progress.GetHeld() {
+	if j.progress.GetHeld() && progress.GetHeld() || j.progress.GetOutage() != nil && progress.GetOutage() != nil {
 		j.savedAt = min(j.savedAt+c.uptime-j.progressAt, c.uptime)
 	}
 	j.progressAt = c.uptime

@@ -78,6 +78,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	j.Migration, j.NetworkSecret = nil, nil
 	j.progress, j.cut, j.waitReason, j.waitingSince = nil, nil, "", c.uptime
 	c.setReplicas(j, nil)
+	c.endWait(j)
 	c.cancelCall(&j.drainCall)
 	c.cancelCall(&j.suspendCall)
 	c.tasks.resetTask(&j.task)
@@ -145,6 +146,8 @@ func (c *Core) ReportStarted(caller string, request *gangpb.ReportStartedRequest
 	for index := range j.GetRanks() {
 		j.SetPIDs([]uint32{uint32(index)}, request.GetPids()[index*j.GetSpec().GetVMSize():])
 	}
+	times := request.GetTimes()
+	j.startDuration = times.GetOpen().AsDuration() + times.GetPrepare().AsDuration() + times.GetConnect().AsDuration()
 	c.changeJobState(j, triggerConfirmStart)
 	j.Reason = ""
 	c.saveJob(j, events...)

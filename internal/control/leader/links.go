@@ -18,17 +18,25 @@ const (
 	linkProbeInterval  = 250 * time.Millisecond
 )
 
+// newLink returns the link on which reporter cannot reach peer.
+func (j *job) newLink(reporter, peer string) *statepb.Link {
+	// Leaving the coordinator's host would move the job directory, so the other end goes first.
+	if peer == j.GetCoordinator() {
+		return &statepb.Link{Hosts: []string{reporter, peer}}
+	}
+	return &statepb.Link{Hosts: []string{peer, reporter}}
+}
+
 // recordBrokenLinks adds the links from reporter to each of peers to the job's. The caller saves it.
 func recordBrokenLinks(j *job, reporter string, peers []string) {
 	var links []*statepb.Link
 	for _, peer := range peers {
-		// Leaving the coordinator's host would move the job directory, so the other end goes first.
-		if peer == j.GetCoordinator() {
-			links = append(links, &statepb.Link{Hosts: []string{reporter, peer}})
-		} else {
-			links = append(links, &statepb.Link{Hosts: []string{peer, reporter}})
-		}
+		links = append(links, j.newLink(reporter, peer))
 	}
+	j.addBrokenLinks(links)
+}
+
+func (j *job) addBrokenLinks(links []*statepb.Link) {
 	links = append(links, j.record.GetBrokenLinks()...)
 	j.record.BrokenLinks = links[:min(len(links), maxBrokenLinkCount)]
 	j.record.LinkFailureCount++
@@ -49,10 +57,14 @@ func (c *Core) listBrokenLinks(j *job) []*statepb.Link {
 	})
 }
 
-// listSuspects returns the hosts that the job should do without, the likeliest culprit first. Either
-// end of a broken link may be cut off from further hosts, unless one is known to be.
+// listSuspects returns the hosts that the job should do without, the likeliest culprit first.
 func (c *Core) listSuspects(j *job) []string {
-	links := c.listBrokenLinks(j)
+	return mergeNames(rankLinkEnds(c.listBrokenLinks(j)), j.record.GetSuspectHosts())
+}
+
+// rankLinkEnds returns the likeliest culprits first. Either end of a broken link may be cut off from further
+// hosts, unless one is known to be.
+func rankLinkEnds(links []*statepb.Link) []string {
 	var ends, suspects []string
 	for _, link := range links {
 		ends = append(ends, link.GetHosts()...)
@@ -67,7 +79,7 @@ func (c *Core) listSuspects(j *job) []string {
 		}
 	}
 	slices.SortStableFunc(suspects, func(a, b string) int { return cmp.Compare(linkCounts[b], linkCounts[a]) })
-	return mergeNames(suspects, j.record.GetSuspectHosts())
+	return suspects
 }
 
 // mergeNames returns the names in order, without repeats.
@@ -93,13 +105,26 @@ func (j *job) listUnreachablePeers(name string) (peers []string) {
 // checkLinks returns an error if hosts has both ends of a broken link, and probes that link, so that
 // the job restarts as soon as other slots are free or the link works again.
 func (c *Core) checkLinks(j *job, hosts []string) error {
-	for _, link := range c.listBrokenLinks(j) {
-		if ends := link.GetHosts(); slices.Contains(hosts, ends[0]) && slices.Contains(hosts, ends[1]) {
-			c.probeLink(j, link)
-			return fmt.Errorf("waiting for slots that avoid host %s or %s, which cannot reach each other", ends[0], ends[1])
+	link := findUsedLink(c.listBrokenLinks(j), hosts)
+	if link == nil {
+		return nil
+	}
+	c.probeLink(j, link)
+	return newLinkError(link)
+}
+
+// findUsedLink returns the first of links that has both ends in hosts, or nil.
+func findUsedLink(links []*statepb.Link, hosts []string) *statepb.Link {
+	for _, link := range links {
+		if slices.Contains(hosts, link.GetHosts()[0]) && slices.Contains(hosts, link.GetHosts()[1]) {
+			return link
 		}
 	}
 	return nil
+}
+
+func newLinkError(link *statepb.Link) error {
+	return fmt.Errorf("waiting for slots that avoid host %s or %s, which cannot reach each other", link.GetHosts()[0], link.GetHosts()[1])
 }
 
 func (c *Core) probeLink(j *job, link *statepb.Link) {

@@ -36,6 +36,11 @@ type hostLiveness struct {
 	pingAt  time.Duration
 	// hasRefusedPing is set if the newest ping found no process at the address.
 	hasRefusedPing bool
+	// probe is the outstanding probe from another host, and probedAt the time of the newest that succeeded.
+	probe                 CallID
+	probedAt, nextProbeAt time.Duration
+	// isAbandoned is set once a job has restarted without the suspected host.
+	isAbandoned bool
 }
 
 type failureDetector struct {
@@ -43,6 +48,7 @@ type failureDetector struct {
 	configuredTimeout time.Duration
 	overload          liveness.Overload
 	timeouts          liveness.Timeouts
+	limits            liveness.EvictionLimits
 	checkAt           time.Duration
 	// graceUntil suspends timeouts.Failure.
 	graceUntil time.Duration
@@ -50,9 +56,10 @@ type failureDetector struct {
 	hasSurvivor bool
 }
 
-func newFailureDetector(failureTimeout time.Duration) failureDetector {
+func newFailureDetector(failureTimeout, evictionTimeout time.Duration) failureDetector {
 	initial := liveness.ComputeTimeouts(cmp.Or(failureTimeout, liveness.DefaultTimeout))
-	return failureDetector{configuredTimeout: initial.Failure, timeouts: initial, graceUntil: initial.FailoverGrace}
+	limits := liveness.ComputeEvictionLimits(initial.Failure, cmp.Or(evictionTimeout, liveness.DefaultEvictionTimeout))
+	return failureDetector{configuredTimeout: initial.Failure, timeouts: initial, limits: limits, graceUntil: initial.FailoverGrace}
 }
 
 // adaptTimeouts derives the timeouts from the overload at uptime, and reports whether they changed.
@@ -67,8 +74,8 @@ func (d *failureDetector) adaptTimeouts(uptime time.Duration) (hasChanged bool) 
 
 // recordSilence extends the grace period if many hosts are silent at once, because the fault is then
 // more likely the leader's or the network's.
-func (d *failureDetector) recordSilence(uptime time.Duration, suspectCount, memberCount int) {
-	if suspectCount > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
+func (d *failureDetector) recordSilence(uptime time.Duration, undecidedCount, memberCount int) {
+	if undecidedCount > min(max(memberCount/2, 1), max(memberCount/massSilenceRatio, minMassSilenceCount)) {
 		d.graceUntil = max(d.graceUntil, uptime+d.timeouts.MassSilenceGrace)
 	}
 }
@@ -81,27 +88,37 @@ func (c *Core) isColdStart() bool {
 
 // IsStarting reports whether this leader is so new that agents are still on their way to it.
 func (c *Core) IsStarting() bool {
-	return c.uptime < startupPeriod && slices.ContainsFunc(c.hosts, (*host).isSuspect)
+	return c.uptime < startupPeriod && slices.ContainsFunc(c.hosts, (*host).isUndecided)
 }
 
 // isAwaited reports whether it will soon be known if the host is there.
 func (c *Core) isAwaited(name string) bool {
 	h := c.hostsByName[name]
-	return h != nil && (h.isSuspect() || !h.liveness.isConfirmed && c.isColdStart())
+	return h != nil && (h.isUndecided() || !h.liveness.isConfirmed && c.isColdStart())
 }
 
 func (c *Core) recordReport(h *host) {
 	c.cancelCall(&h.liveness.ping)
+	c.cancelCall(&h.liveness.probe)
 	if h.isSilent() {
 		c.requestReconcile()
 	}
+	if h.isSilent() || !h.liveness.isConfirmed {
+		h.returnedAt = c.uptime
+	}
+	silence := c.uptime - h.liveness.reportedAt
 	if h.liveness.isConfirmed {
-		c.detector.overload.RecordAnswer(c.uptime, c.uptime-h.liveness.reportedAt, c.detector.configuredTimeout)
+		c.detector.overload.RecordAnswer(c.uptime, silence, c.detector.configuredTimeout)
 	}
 	h.liveness = hostLiveness{isConfirmed: true, reportedAt: c.uptime, heardAt: c.uptime}
 	var events []*gangpb.Event
 	if h.isDown() {
 		events = append(events, &gangpb.Event{Type: gangpb.EventHostJoined, Host: h.name, Message: fmt.Sprintf("host %s joined", h.name)})
+	} else if h.isSuspected() {
+		events = append(events, &gangpb.Event{
+			Type: gangpb.EventHostReturned, Host: h.name, Numbers: map[string]float64{"silence_seconds": silence.Seconds()},
+			Message: fmt.Sprintf("host %s returned after %v", h.name, silence.Round(100*time.Millisecond)),
+		})
 	}
 	c.changeHostState(h, triggerReport, events...)
 }
@@ -135,8 +152,8 @@ func (c *Core) detectFailures() {
 	}
 	c.detector.checkAt = c.uptime + TickInterval/2
 	c.adaptTimeouts()
-	var suspects []*host
-	memberCount := 0
+	var unheard []*host
+	memberCount, undecidedCount := 0, 0
 	for _, h := range c.hosts {
 		if h.isDown() {
 			continue
@@ -145,30 +162,48 @@ func (c *Core) detectFailures() {
 		switch isOverdue := c.uptime-h.liveness.reportedAt >= c.detector.timeouts.Suspicion; {
 		case isOverdue && !h.isSilent():
 			c.changeHostState(h, triggerBeginSilence)
-		case !isOverdue && h.isSilent():
+		case !isOverdue && h.isSilent() && !h.isSuspected():
 			c.changeHostState(h, triggerExtendTimeout)
 		}
-		if h.isSuspect() {
-			suspects = append(suspects, h)
+		if h.isUndecided() {
+			undecidedCount++
+		}
+		if !h.isLive() {
+			unheard = append(unheard, h)
 		}
 	}
-	c.detector.recordSilence(c.uptime, len(suspects), memberCount)
-	c.updateIsolation(suspects, memberCount)
-	for _, h := range suspects {
-		c.checkSuspect(h)
+	c.detector.recordSilence(c.uptime, undecidedCount, memberCount)
+	c.updateIsolation(unheard, memberCount)
+	for _, h := range unheard {
+		c.checkUnheardHost(h)
 	}
 }
 
-func (c *Core) checkSuspect(h *host) {
+func (c *Core) checkUnheardHost(h *host) {
 	isInGracePeriod := c.uptime < c.detector.graceUntil || !h.liveness.isConfirmed && c.isColdStart()
 	switch limits := c.detector.timeouts; {
-	case c.uptime-h.liveness.heardAt >= limits.Failure && !isInGracePeriod:
-		c.failHost(h, fmt.Sprintf("no answer for %v", limits.Failure))
-	case c.uptime-h.liveness.reportedAt >= limits.Session:
-		c.evictOrResign(h)
+	case h.isUndecided() && c.uptime-h.liveness.heardAt >= limits.Failure && !isInGracePeriod:
+		c.suspectHost(h)
+	case h.isUndecided() && c.uptime-h.liveness.reportedAt >= limits.Session:
+		c.suspectOrResign(h)
 	case c.uptime >= h.liveness.pingAt && (h.liveness.isConfirmed || c.uptime >= startupPeriod):
 		c.pingHost(h)
 	}
+	if h.isSilent() {
+		c.probeIndirectly(h)
+	}
+}
+
+// suspectHost begins the wait for a silent host, or evicts it if nothing would wait.
+func (c *Core) suspectHost(h *host) {
+	if c.isEvictionDue(h) {
+		c.failHost(h, c.describeSilence(h))
+		return
+	}
+	c.changeHostState(h, triggerSuspect, &gangpb.Event{
+		Type: gangpb.EventHostSuspected, Host: h.name, Message: fmt.Sprintf("host %s is suspected: %s", h.name, c.describeSilence(h)),
+	})
+	c.requestReconcile()
 }
 
 func (c *Core) pingHost(h *host) {

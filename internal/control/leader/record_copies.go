@@ -94,7 +94,7 @@ func (c *Core) closeReleaseGate(j *job) {
 func (c *Core) isReleaseGateOpen(j *job) bool {
 	return c.uptime-j.release.closedAt >= RecordCopyTimeout || !slices.ContainsFunc(listRecordHolders(j.saved.GetJob()), func(name string) bool {
 		h := c.hostsByName[name]
-		return !h.isDown() && h.recordVersions[j.GetId()] < j.release.version
+		return !h.isAbsent() && h.recordVersions[j.GetId()] < j.release.version
 	})
 }
 

@@ -111,7 +111,7 @@ func (r *repairer) repairImages() {
 // isCounted reports whether holder counts toward requiredCopyCount.
 func (r *repairer) isCounted(holder *gangpb.Holder) bool {
 	h := r.hostsByName[holder.GetHost()]
-	return !h.isDraining() && (!h.isDown() || r.core.isAwaited(h.name))
+	return !h.isDraining() && (!h.isAbsent() || r.core.isAwaited(h.name))
 }
 
 func (r *repairer) listCountedHolders(image *gangpb.SavedImage) []string {
@@ -157,7 +157,7 @@ func (c *Core) listRepairedImages(j *job, reader string) (repaired []*gangpb.Ima
 }
 
 func (r *repairer) cancelObsoleteCopies() {
-	isUp := func(name string) bool { return r.hostsByName[name] != nil && !r.hostsByName[name].isDown() }
+	isUp := func(name string) bool { return r.hostsByName[name] != nil && !r.hostsByName[name].isAbsent() }
 	r.cancelCopies(func(pending *imageCopy) bool {
 		isUseful, sources := r.jobsByID[pending.job.GetId()] != nil && pending.findImage() != nil, pending.hosts[1:]
 		return !isUseful || !isUp(pending.hosts[0]) || len(sources) > 0 && !slices.ContainsFunc(sources, isUp)

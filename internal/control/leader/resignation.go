@@ -10,7 +10,7 @@ import (
 )
 
 // A leader that hears few hosts cannot tell whether they have failed or its own link has. So where it would
-// evict one of them for its silence, it resigns. If its successor hears few hosts too, that one evicts them.
+// suspect one of them, it resigns. If its successor hears few hosts too, that one waits for the eviction timeout.
 // See journal/isolated-leader.md.
 
 // isolation is the evidence that this manager may be cut off from the hosts.
@@ -33,10 +33,10 @@ func endsWithResignation(events []*gangpb.Event) bool {
 	return false
 }
 
-// updateIsolation takes the suspects among the memberCount hosts that are not down.
-func (c *Core) updateIsolation(suspects []*host, memberCount int) {
+// updateIsolation takes the hosts that are not live, among the memberCount hosts that are not down.
+func (c *Core) updateIsolation(unheard []*host, memberCount int) {
 	unheardCount := 0
-	for _, h := range suspects {
+	for _, h := range unheard {
 		// A refused connection shows that the leader reaches the host.
 		if !h.liveness.hasRefusedPing {
 			unheardCount++
@@ -49,12 +49,15 @@ func (c *Core) updateIsolation(suspects []*host, memberCount int) {
 	}
 }
 
-// evictOrResign follows a silence of h that has lasted for timeouts.Session.
-func (c *Core) evictOrResign(h *host) {
+// mayBeIsolated reports whether most hosts are unheard, or were a moment ago.
+func (c *Core) mayBeIsolated() bool { return c.uptime < c.isolation.suspectedUntil }
+
+// suspectOrResign follows a silence of h that has lasted for timeouts.Session.
+func (c *Core) suspectOrResign(h *host) {
 	silence := c.detector.timeouts.Session.Round(time.Second)
 	switch {
 	case c.effects.HasResigned:
-	case c.isolation.hasOtherManagers && !c.isolation.followsResignation && c.uptime < c.isolation.suspectedUntil:
+	case c.isolation.hasOtherManagers && !c.isolation.followsResignation && c.mayBeIsolated():
 		c.effects.HasResigned = true
 		c.record(&statepb.Change{}, &gangpb.Event{
 			Type:    gangpb.EventLeaderResigned,
@@ -62,6 +65,6 @@ func (c *Core) evictOrResign(h *host) {
 			Labels:  map[string]string{"manager": c.managerName},
 		})
 	default:
-		c.failHost(h, fmt.Sprintf("no report for %v", silence))
+		c.suspectHost(h)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/base/liveness"
 )
 
 // newReplicatedHarness returns a harness with five hosts, whose leader can resign.
@@ -14,6 +15,13 @@ func newReplicatedHarness(t *testing.T) *harness {
 	h.failOver()
 	h.advance(15 * time.Second)
 	return h
+}
+
+// turnOffWait starts a term that evicts at the failure timeout.
+func (h *harness) turnOffWait() {
+	h.evictionTimeout = liveness.DefaultTimeout
+	h.failOver()
+	h.advance(15 * time.Second)
 }
 
 func (h *harness) expectVerdicts(resignationCount, failureCount int) {
@@ -35,6 +43,7 @@ func TestLeaderThatHearsFewHostsResignsEachTime(t *testing.T) {
 
 func TestSuccessorEvictsHostsThatItDoesNotHearEither(t *testing.T) {
 	h := newReplicatedHarness(t)
+	h.turnOffWait()
 	h.pauseAgents(h.names[:3], 21*time.Second)
 	h.expectVerdicts(1, 3)
 }
@@ -47,6 +56,7 @@ func TestLeaderThatHearsMostHostsEvictsTheOthers(t *testing.T) {
 
 func TestSingleManagerDoesNotResign(t *testing.T) {
 	h := newHarness(t, 5)
+	h.turnOffWait()
 	h.pauseAgents(h.names[:3], 11*time.Second)
 	h.expectVerdicts(0, 3)
 }

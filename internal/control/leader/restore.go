@@ -110,7 +110,7 @@ func (j *job) predatesRestore(generation *gangpb.Generation) bool {
 
 // MayReportRecords reports whether FinishRestore must wait, because a host that is not down may still call ReportRecord.
 func (c *Core) MayReportRecords() bool {
-	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isSuspect() || h.isReportingRecords() })
+	return c.isRestorePending && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isUndecided() || h.isReportingRecords() })
 }
 
 // IsAwaitingRecords reports whether a restored job's record may soon be replaced, so that nothing may act on it or show it.

@@ -80,7 +80,7 @@ func (c *Core) recoverJobs(cluster *scheduler.Cluster, jobs []*job) (firstBlocke
 		cluster.Reserve(c.listHeldSlots(j), j.getDemand())
 	}
 	for _, j := range jobs {
-		if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostDown) {
+		if slices.ContainsFunc(j.record.GetPreviousHosts(), c.isHostAbsent) {
 			// The back-off is for failures that may repeat, and the next incarnation will not use that host.
 			j.startAt = min(j.startAt, j.waitingSince+coalescingDelay)
 		}

@@ -116,6 +116,9 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	}
 	for id, progress := range report.GetProgress() {
 		if j := h.jobs[id]; j != nil && j.GetCoordinator() == name {
+			if (progress.GetOutage() == nil) != (j.progress.GetOutage() == nil) {
+				c.requestReconcile()
+			}
 			c.excludeHeldTime(j, progress)
 			j.progress, j.stepHistory = progress, addStepSample(j.stepHistory, c.now, progress)
 		}

@@ -173,7 +173,7 @@ func (c *Core) checkBatchAdmission(spec *gangpb.JobSpec) (uploadHosts []string, 
 
 func (c *Core) newUploadError(reason string) error {
 	code := codes.ResourceExhausted
-	if slices.ContainsFunc(c.hosts, (*host).isSuspect) {
+	if slices.ContainsFunc(c.hosts, (*host).isUndecided) {
 		// The client tries again. Agents need seconds to leave a leader that is paused or cut off.
 		code = codes.Unavailable
 	}

@@ -137,7 +137,7 @@ func (c *Core) buildBaseView(j *job) *gangpb.Job {
 	if view.GetState() == stateSuspended && view.GetPreemptedBy() != "" {
 		view.Reason = fmt.Sprintf("preempted by job %s, and resumes when there is room", view.GetPreemptedBy())
 	}
-	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.waitReason, c.explainBlockedDrain(j)))
+	view.Reason = joinClauses("; ", view.GetReason(), cmp.Or(j.wait.reason, j.waitReason, c.explainBlockedDrain(j)))
 	if checkpoint := view.GetCheckpoint(); view.GetState().IsFinal() && checkpoint.GetDirectory() != nil && c.isDirectoryLost(j) {
 		view.IsOutputLost, view.Reason = true, joinClauses("; ", view.GetReason(), "no copy of the output remains")
 	}
@@ -194,6 +194,8 @@ func (h *host) buildView() *gangpb.Host {
 		}
 	}
 	switch {
+	case h.isSuspected():
+		view.State, view.Load = gangpb.HostState_HOST_STATE_SUSPECTED, nil
 	case h.isDown() || !h.liveness.isConfirmed:
 		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
 	case h.record.GetDrain() == drainInProgress:

@@ -42,6 +42,8 @@ type Options struct {
 	ReservedMemory string
 	// FailureTimeout is the managers'. If it is 0 and New selects the binary, it is one that load cannot reach.
 	FailureTimeout time.Duration
+	// EvictionTimeout is the managers'. If it is 0 and New selects the binary, jobs restart at the failure timeout.
+	EvictionTimeout time.Duration
 	// CPUs, if set, confines all commands and nodes to these CPUs of the machine.
 	CPUs config.CPUList
 	// ExtraArguments are appended to `gang up`.
@@ -64,6 +66,9 @@ func (o Options) listUpArguments() []string {
 	}
 	if o.FailureTimeout != 0 {
 		arguments = append(arguments, "--failure-timeout", o.FailureTimeout.String())
+	}
+	if o.EvictionTimeout != 0 {
+		arguments = append(arguments, "--eviction-timeout", o.EvictionTimeout.String())
 	}
 	return append(arguments, o.ExtraArguments...)
 }

@@ -71,6 +71,7 @@ func New(t testing.TB, options Options) *Cluster {
 	}
 	if options.Binary == "" {
 		options.Binary, options.FailureTimeout = Must(getTestBinary())(t), cmp.Or(options.FailureTimeout, testFailureTimeout)
+		options.EvictionTimeout = cmp.Or(options.EvictionTimeout, options.FailureTimeout)
 	}
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	c, err := Up(t.Context(), options)

@@ -4,11 +4,18 @@
 export GANG_CONFIG=$nodes_directory/manager-1/client.yaml
 # No load makes a host silent for this long. A script that waits for the detection of a silent host sets it before it starts a cluster.
 failure_timeout=60s
+# If it is empty, jobs do not wait for a suspected host: they restart at the failure timeout.
+eviction_timeout=
 manager_count=1 manager_flags=() agent_wrapper=()
 declare -A node_pids=()
 
-# list_failure_timeout_flags COMMAND: prints nothing for a released binary whose COMMAND lacks the flag.
-list_failure_timeout_flags() { ! "$GANG" "$1" --help | grep -q -e --failure-timeout || echo "--failure-timeout=$failure_timeout"; }
+# list_failure_timeout_flags COMMAND: omits the flags that COMMAND lacks in a released binary.
+list_failure_timeout_flags() {
+	local usage
+	usage=$("$GANG" "$1" --help)
+	[[ $usage != *--failure-timeout* ]] || echo "--failure-timeout=$failure_timeout"
+	[[ $usage != *--eviction-timeout* ]] || echo "--eviction-timeout=${eviction_timeout:-2s}"
+}
 
 list_manager_addresses() { seq -s, -f '127.0.1.%g:7400' "$manager_count"; }
 
