@@ -3,6 +3,7 @@
 //
 // The wrappers may run in a child of vfork, so they neither allocate nor look up symbols.
 #include <dlfcn.h>
+#include <errno.h>
 #include <spawn.h>
 #include <string.h>
 #include <unistd.h>
@@ -11,6 +12,8 @@
 
 static const char preload_prefix[] = "LD_PRELOAD=", pmi_prefix[] = "PMI_FD=", rank_count_prefix[] = "GANG_RANK_COUNT=";
 static const char *own_path;
+// In an allocation, any program may be a launcher that this library must replace.
+static bool is_always_needed;
 
 static void *_Atomic next_execve, *_Atomic next_execvpe, *_Atomic next_posix_spawn, *_Atomic next_posix_spawnp;
 
@@ -19,6 +22,9 @@ static void *_Atomic next_execve, *_Atomic next_execvpe, *_Atomic next_posix_spa
 __attribute__((constructor)) static void resolve_exec(void) {
   Dl_info own;
   if (dladdr(&own_path, &own)) own_path = own.dli_fname;
+  int saved_errno = errno;
+  is_always_needed = is_in_allocation();
+  errno = saved_errno;
   (void)RESOLVE(execve), (void)RESOLVE(execvpe), (void)RESOLVE(posix_spawn), (void)RESOLVE(posix_spawnp);
 }
 
@@ -34,7 +40,7 @@ static bool has_prefix(const char *entry, const char *prefix) { return strncmp(e
 
 static struct preload_repair inspect_environment(char *const *environment) {
   struct preload_repair repair = {.libraries = "", .rank_count_entry = get_rank_count_entry()};
-  repair.is_needed = repair.rank_count_entry;
+  repair.is_needed = is_always_needed || repair.rank_count_entry;
   for (; environment && environment[repair.entry_count]; repair.entry_count++) {
     const char *entry = environment[repair.entry_count];
     if (has_prefix(entry, preload_prefix)) repair.libraries = entry + strlen(preload_prefix);

@@ -31,6 +31,8 @@ enum { INIT_PID = 1 };
 
 // Reports whether the process runs in a rank's VM, and not in a test on the host.
 bool is_rank_process(void);
+// Reports whether the job runs its script once, so that launchers start steps.
+bool is_in_allocation(void);
 // Returns the PID of the VM's main process, or INT_MIN outside a VM.
 int get_main_pid(void);
 // Returns the entry GANG_RANK_COUNT=N of the initial environment if the job has several ranks and neither

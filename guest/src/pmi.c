@@ -119,7 +119,7 @@ int PMI_Barrier(void) {
 }
 
 // Open MPI parses the name as a job number. The server's own name is used in requests.
-int PMI_KVS_Get_my_name(char *name, int capacity) { return copy_text(name, capacity, "1", "", 0, 0); }
+int PMI_KVS_Get_my_name(char *name, int capacity) { return copy_text(name, capacity, getenv("FLUX_JOB_ID") ?: "1", "", 0, 0); }
 
 // Spaces separate the fields of a request, so a space in a value is sent as \x01.
 int PMI_KVS_Put(const char *name, const char *key, const char *value) {

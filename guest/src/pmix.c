@@ -42,7 +42,8 @@ struct value {
 
 typedef void fence_callback(int status, void *argument);
 
-static const char job_namespace[] = "gang";
+// Open MPI names its shared memory after it, so it differs between steps.
+static char job_namespace[NAME_BYTES];
 
 // Calls of PMIx_Init and PMIx_Finalize nest. At depth 0, every call goes to libpmix.
 static int initialization_depth;
@@ -84,6 +85,7 @@ EXPORT int PMIx_Init(struct process *process, void *options, size_t option_count
     if (describe_node() || !(record_stream = open_memstream(&own_record, &own_record_size)) || fflush(record_stream)) return ERROR;
     if (!(records = calloc(rank_count, sizeof *records))) return ERROR;
     published_size = 0;
+    snprintf(job_namespace, sizeof job_namespace, "gang%s", getenv("FLUX_JOB_ID") ?: "");
   }
   initialization_depth++;
   if (process) {

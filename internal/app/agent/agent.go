@@ -206,7 +206,7 @@ func (a *agent) openWorker() error {
 		}
 		ranks := &rank.Host{
 			Name: a.config.Name, Zones: a.zones, Network: vnet.NewHost(a.streams, a.config.Logger), Staging: staging, Pacer: a.pacer,
-			HiddenPaths:   a.config.HiddenPaths,
+			HiddenPaths: a.config.HiddenPaths, CommandDirectory: filepath.Join(a.getPath(scratchDirectoryName), "commands"),
 			ConnectShared: a.connectShared, DialDirectory: a.dialDirectory, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 		}
 		a.onClose(ranks.Network.Close)

@@ -22,14 +22,12 @@ var localVariables = regexp.MustCompile(`^(` + strings.Join([]string{
 	`_|PWD|OLDPWD|SHLVL|HOST|HOSTNAME|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|XDG_RUNTIME_DIR|(XDG_SESSION|SSH|DBUS|GANG)_.*`,
 	// Temporary directories that a VM does not have.
 	`FORT_TMPDIR|TMPDIR|TMP|TEMP|TEMPDIR`,
-	// Another launcher's job, which MPI would try to join.
-	`(PMI|PMIX|HYDRA|HYDI|FLUX|SLURM|SLURMD|OMPI_COMM_WORLD|OMPI_APP|OMPI_MCA_(ess|orte|pmix|plm)|I_MPI_(PMI|HYDRA))(_.*)?|OMPI_UNIVERSE_SIZE`,
-	// The choice of a network and its devices.
-	`(UCX|FI|PSM[23]?|OMPI_MCA_(btl|mtl|oob))(_.*)?|I_MPI_(FABRICS|OFI_PROVIDER)`,
+	// The Slurm job in which the submitter runs.
+	`(SLURM|SLURMD)(_.*)?`,
 }, "|") + `)$`)
 
 // portableVariables matches the exceptions from localVariables, and from the settings of mpienv.
-var portableVariables = regexp.MustCompile(`^(OMP_NUM_THREADS|FI_PROVIDER_PATH|SLURM_(ARRAY_.*|JOB_ID|JOB_NAME|SUBMIT_DIR))$`)
+var portableVariables = regexp.MustCompile(`^(OMP_NUM_THREADS|SLURM_(ARRAY_.*|JOB_ID|JOB_NAME|SUBMIT_DIR))$`)
 
 type environment map[string]string
 
@@ -40,6 +38,7 @@ func buildEnvironment(inherited, requested []string) (environment, error) {
 	selected, mpiSettings := maps.Clone(all), parseEnvironment(mpienv.BuildEnvironment(mpienv.Config{}))
 	maps.DeleteFunc(selected, func(name, _ string) bool {
 		_, isMPISetting := mpiSettings[name]
+		isMPISetting = isMPISetting || mpienv.DescribesRank(name) || mpienv.SelectsNetwork(name)
 		return name == "" || (isMPISetting || localVariables.MatchString(name)) && !portableVariables.MatchString(name)
 	})
 	if options, isSet := selected["ASAN_OPTIONS"]; isSet {

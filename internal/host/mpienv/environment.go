@@ -3,9 +3,14 @@
 package mpienv
 
 import (
+	"math"
+	"regexp"
 	"slices"
 	"strconv"
 )
+
+// PMIDescriptor is a number that scripts seldom name, and that fits into the initial descriptor table of 64 entries.
+const PMIDescriptor = 53
 
 // Config describes one rank.
 type Config struct {
@@ -19,6 +24,8 @@ type Config struct {
 	CPUCount int
 	// PMILibrary is the guest path of libpmi.so, which Open MPI loads.
 	PMILibrary string
+	// WorldIndex differs between the MPI programs that may run in one VM at the same time.
+	WorldIndex int
 }
 
 var mpichSettings = []string{
@@ -42,8 +49,6 @@ var mpichSettings = []string{
 }
 
 var openMPISettings = []string{
-	// Open MPI 4 speaks PMI-1 through its flux component.
-	"FLUX_JOB_ID=1",
 	"OMPI_MCA_pml=ob1",
 	// This replaces the list in Debian's configuration, which also excludes pt2pt, the component for TCP.
 	"OMPI_MCA_osc=^ucx",
@@ -95,9 +100,35 @@ func BuildEnvironment(config Config) []string {
 		"OMPI_COMM_WORLD_SIZE=" + strconv.Itoa(config.RankCount),
 		"OMPI_COMM_WORLD_LOCAL_RANK=" + strconv.Itoa(localRank),
 		"OMPI_COMM_WORLD_LOCAL_SIZE=" + strconv.Itoa(localCount),
+		// Open MPI 4 speaks PMI-1 through its flux component. Both versions name their shared memory after this number.
+		"FLUX_JOB_ID=" + strconv.Itoa(1+config.WorldIndex%math.MaxUint16),
 		"FLUX_PMI_LIBRARY_PATH=" + config.PMILibrary,
-		// The host's CPU count and the rank's affinity can both differ from the reservation.
-		"OMP_NUM_THREADS=" + strconv.Itoa(max(config.CPUCount, 1)),
+		formatThreadCount(config.CPUCount),
 	}
 	return slices.Concat(rankSettings, nodeSettings, mpichSettings, openMPISettings, hwlocSettings)
+}
+
+// formatThreadCount is needed because the host's CPU count and the rank's affinity can both differ from the reservation.
+func formatThreadCount(cpuCount int) string {
+	return "OMP_NUM_THREADS=" + strconv.Itoa(max(cpuCount, 1))
+}
+
+// BuildSingletonEnvironment returns the settings for an MPI program that a job script starts without a launcher.
+func BuildSingletonEnvironment(cpuCount int) []string {
+	settings := []string{formatThreadCount(cpuCount), "UCX_TLS=tcp,self", "OMPI_MCA_btl=tcp,self", "OMPI_MCA_ess_singleton_isolated=1"}
+	return slices.Concat(settings, mpichSettings, openMPISettings, hwlocSettings)
+}
+
+var (
+	rankVariables = regexp.MustCompile(`^((PMI|PMIX|HYDRA|HYDI|FLUX|OMPI_COMM_WORLD|OMPI_APP|OMPI_MCA_(ess|orte|pmix|plm)|I_MPI_(PMI|HYDRA))(_.*)?|` +
+		`OMPI_UNIVERSE_SIZE|MPI_LOCALNRANKS|MPI_LOCALRANKID|GANG_RANK_COUNT)$`)
+	networkVariables = regexp.MustCompile(`^((UCX|FI|PSM[23]?|OMPI_MCA_(btl|mtl|oob))(_.*)?|I_MPI_(FABRICS|OFI_PROVIDER)|OMPI_MCA_(pml|osc)|MPIR_CVAR_CH4_NETMOD)$`)
+)
+
+// DescribesRank reports whether the variable name tells MPI which launcher's job to join, and as which rank.
+func DescribesRank(name string) bool { return rankVariables.MatchString(name) }
+
+// SelectsNetwork reports whether the variable name chooses a network or its devices.
+func SelectsNetwork(name string) bool {
+	return name != "FI_PROVIDER_PATH" && networkVariables.MatchString(name)
 }

@@ -12,12 +12,13 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/pidfd"
+	"github.com/gang-cluster/gang/internal/host/mpienv"
 	"github.com/gang-cluster/gang/internal/host/rank/rankpb"
 	"github.com/gang-cluster/gang/internal/runtime/pmi"
 	"github.com/gang-cluster/gang/internal/runtime/vm"
 )
 
-// The files with which a guest starts. The PMI socket has the number pmiGuestDescriptor.
+// The files with which a guest starts. The PMI socket has the number mpienv.PMIDescriptor.
 const (
 	stdinDescriptor = iota
 	stdoutDescriptor
@@ -25,9 +26,6 @@ const (
 	pmiDescriptor
 	descriptorCount
 )
-
-// pmiGuestDescriptor is a number that scripts seldom name, and that fits into the initial descriptor table of 64 entries.
-const pmiGuestDescriptor = 53
 
 // channels connects a guest's standard streams and PMI socket to the agent.
 type channels struct {
@@ -80,7 +78,7 @@ func (r *Rank) openChannels(ctx context.Context, m *member, state *rankpb.State)
 
 // listGuestFiles returns guestFiles indexed by the guest's descriptor numbers.
 func (c *channels) listGuestFiles() []*os.File {
-	files := make([]*os.File, pmiGuestDescriptor)
+	files := make([]*os.File, mpienv.PMIDescriptor)
 	copy(files, c.guestFiles[:pmiDescriptor])
 	return append(files, c.guestFiles[pmiDescriptor])
 }

@@ -35,6 +35,8 @@ type Host struct {
 	Staging     *memory.Pool
 	Pacer       *pacing.Pacer
 	HiddenPaths []string
+	// CommandDirectory receives the commands for job scripts.
+	CommandDirectory string
 	// ConnectShared returns a client for the agent at address.
 	ConnectShared func(address string) (workerpb.SharedClient, error)
 	// DialDirectory opens a connection for service to the agent at address.
@@ -44,6 +46,7 @@ type Host struct {
 
 	// stagingDemand is the sum of the running ranks' peak memory use, in bytes.
 	stagingDemand atomic.Uint64
+	commands      stepCommands
 }
 
 type group struct {

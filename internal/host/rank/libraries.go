@@ -34,6 +34,11 @@ func (r *Rank) installLibraries(libraries *rankpb.Libraries) error {
 	if err := os.Symlink(fmt.Sprintf("/proc/%d", r.vmConfig.Sandbox.MainPID), link); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
+	if r.getSpec().RunsOnce {
+		if err := r.describeAllocation().Write(r.getLibraryDirectory()); err != nil {
+			return err
+		}
+	}
 	return fileview.CreateTableFile(r.getIdentityTablePath())
 }
 

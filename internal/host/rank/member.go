@@ -110,8 +110,11 @@ func (r *Rank) mapProcessesToMembers() map[int]int {
 
 func (r *Rank) buildCommand(m *member) sandbox.Command {
 	spec := r.getSpec()
+	if spec.RunsOnce {
+		return r.buildServerCommand(m)
+	}
 	defaults := append(guest.BuildEnvironment(m.localIndex), mpienv.BuildEnvironment(mpienv.Config{
-		Rank: m.rank, RankCount: spec.CountRanks(), RanksPerVM: spec.GetVMSize(), PMIDescriptor: pmiGuestDescriptor,
+		Rank: m.rank, RankCount: spec.CountRanks(), RanksPerVM: spec.GetVMSize(), PMIDescriptor: mpienv.PMIDescriptor,
 		CPUCount: int(spec.CpusPerRank), PMILibrary: guest.PMILibraryPath,
 	})...)
 	program := spec.Programs[spec.FindProgramIndex(m.rank)]

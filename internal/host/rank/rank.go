@@ -158,6 +158,9 @@ func (r *Rank) buildVMConfig(mountPath string, isRestored bool) error {
 	config.Mounts = append(config.Mounts,
 		sandbox.Mount{Source: r.getLibraryDirectory(), Target: guest.LibraryDirectory},
 		sandbox.Mount{Source: r.getStatLogPath(), Target: guest.StatLogPath, Writable: true})
+	if err := r.addStepCommands(&config); err != nil {
+		return err
+	}
 	volatilePaths := []string{guest.IdentityTablePath, guest.StatLogPath}
 	for _, m := range r.members {
 		target := guest.GetTimingPath(m.localIndex)
@@ -228,6 +231,11 @@ func (r *Rank) IsRunning() bool {
 
 // Signal implements worker.Rank.
 func (r *Rank) Signal(signal syscall.Signal) {
+	r.SignalTarget(signal, gangpb.SignalTarget_SIGNAL_TARGET_ALL)
+}
+
+// SignalTarget implements worker.TargetSignaler.
+func (r *Rank) SignalTarget(signal syscall.Signal, target gangpb.SignalTarget) {
 	r.mu.Lock()
 	machine := r.machine
 	r.killRequested = r.killRequested || signal == syscall.SIGKILL
@@ -236,7 +244,11 @@ func (r *Rank) Signal(signal syscall.Signal) {
 		return
 	}
 	for _, m := range r.members {
-		r.signalMember(machine, m, signal)
+		if r.getSpec().RunsOnce {
+			r.signalSlot(machine, m, signal, target)
+		} else {
+			r.signalMember(machine, m, signal)
+		}
 	}
 }
 

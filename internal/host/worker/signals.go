@@ -38,7 +38,7 @@ func (j *job) deliverSignals(action *sequencer.Action) {
 				isDeferred = true
 				break
 			}
-			m.Signal(syscall.Signal(signal.Number))
+			m.sendSignal(signal)
 			m.deliveredSignal = signal.Sequence
 		}
 	}
@@ -48,6 +48,19 @@ func (j *job) deliverSignals(action *sequencer.Action) {
 			// It fails only if the job is closed.
 			_ = j.runStep(&workerpb.Command{Step: &workerpb.Command_Signal{Signal: &workerpb.Signal{}}}, &workerpb.Result{})
 		})
+	}
+}
+
+// TargetSignaler is a Rank that can signal a job's script and its steps separately.
+type TargetSignaler interface {
+	SignalTarget(signal syscall.Signal, target gangpb.SignalTarget)
+}
+
+func (m *member) sendSignal(signal *gangpb.JobSignal) {
+	if signaler, ok := m.Rank.(TargetSignaler); ok {
+		signaler.SignalTarget(syscall.Signal(signal.Number), signal.Target)
+	} else {
+		m.Signal(syscall.Signal(signal.Number))
 	}
 }
 

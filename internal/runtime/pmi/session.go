@@ -57,9 +57,18 @@ func (s *Server) OpenSession(config SessionConfig) (*Session, *os.File, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("create the PMI socket of rank %d: %w", config.Rank, err)
 	}
+	session, err := s.ServeSocket(agentEnd, config)
+	if err != nil {
+		return nil, nil, errors.Join(err, guestEnd.Close())
+	}
+	return session, guestEnd, nil
+}
+
+// ServeSocket starts a session on the server's end of a non-blocking stream socket, which it owns from then on.
+func (s *Server) ServeSocket(agentEnd *os.File, config SessionConfig) (*Session, error) {
 	socket, err := agentEnd.SyscallConn()
 	if err != nil {
-		return nil, nil, errors.Join(err, agentEnd.Close(), guestEnd.Close())
+		return nil, errors.Join(err, agentEnd.Close())
 	}
 	session := &Session{
 		server: s,
@@ -76,7 +85,7 @@ func (s *Server) OpenSession(config SessionConfig) (*Session, *os.File, error) {
 	session.resumed = sync.NewCond(&session.mu)
 	session.ctx, session.cancel = context.WithCancel(s.ctx)
 	s.sessions.Go(func() { session.run(agentEnd) })
-	return session, guestEnd, nil
+	return session, nil
 }
 
 func createSocketPair() (agentEnd, guestEnd *os.File, err error) {
@@ -247,6 +256,15 @@ func (s *Session) GetPhase() (initialized, finalized bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.state.Initialized, s.state.Finalized
+}
+
+// GetProgress returns the state from which another program of the rank continues, on a new socket.
+func (s *Session) GetProgress() *pmipb.SessionState {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := proto.CloneOf(s.state)
+	state.UnprocessedRequests, state.UnreadResponses = nil, nil
+	return state
 }
 
 // Ended is closed once the guest has closed its end, or the session is closed.

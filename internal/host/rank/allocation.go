@@ -1,0 +1,106 @@
+package rank
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/host/guestenv"
+	"github.com/gang-cluster/gang/internal/host/mpienv"
+	"github.com/gang-cluster/gang/internal/host/step"
+	"github.com/gang-cluster/gang/internal/host/step/slots"
+	"github.com/gang-cluster/gang/internal/runtime/vm"
+	"github.com/gang-cluster/gang/internal/runtime/vm/sandbox"
+)
+
+// In a job with runs_once, each member is a slot, and its process a server of package step.
+
+// profileLinkPath is read by login shells, whose /etc/profile replaces PATH.
+const profileLinkPath = "/etc/profile.d/zz-gang.sh"
+
+// stepCommands installs Host.CommandDirectory at its first use.
+type stepCommands struct {
+	mu          sync.Mutex
+	isInstalled bool
+}
+
+func (c *stepCommands) install(directory string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isInstalled {
+		if err := step.InstallCommands(directory); err != nil {
+			return fmt.Errorf("install the commands for job scripts in %s: %w", directory, err)
+		}
+		c.isInstalled = true
+	}
+	return nil
+}
+
+func (r *Rank) addStepCommands(config *sandbox.Config) error {
+	if !r.getSpec().RunsOnce {
+		return nil
+	}
+	host := r.group.host
+	config.Mounts = append(config.Mounts, sandbox.Mount{Source: host.CommandDirectory, Target: step.CommandDirectory})
+	config.PathEntries = append(config.PathEntries, sandbox.PathEntry{Path: profileLinkPath, SymlinkTarget: step.ProfilePath})
+	return host.commands.install(host.CommandDirectory)
+}
+
+func (r *Rank) describeAllocation() step.Allocation {
+	spec := r.getSpec()
+	return step.Allocation{
+		Layout:    slots.Layout{SlotCount: spec.CountRanks(), SlotsPerNode: spec.GetVMSize(), CPUsPerSlot: max(int(spec.CpusPerRank), 1)},
+		JobNumber: r.group.config.Job.Number, JobName: spec.Name,
+		NetworkSettings: slices.DeleteFunc(slices.Clone(spec.Environment), func(entry string) bool {
+			name, _, _ := strings.Cut(entry, "=")
+			return !mpienv.SelectsNetwork(name)
+		}),
+	}
+}
+
+// buildServerCommand gives the server of slot 0 the script's environment and directory, which the script inherits.
+func (r *Rank) buildServerCommand(m *member) sandbox.Command {
+	spec := r.getSpec()
+	script := spec.Programs[0]
+	command := guestenv.BuildCommand(spec, script, r.describeAllocation().BuildScriptEnvironment(spec.Environment), m.channels.listGuestFiles())
+	if len(command.Arguments) == 0 {
+		command.Arguments = []string{command.Path}
+	}
+	command.Path, command.Arguments = step.ExecutablePath, step.BuildServerArguments(m.rank, command.Path, command.Arguments)
+	if m.rank != 0 {
+		command.Environment, command.WorkingDirectory = nil, "/"
+	}
+	return command
+}
+
+// signalSlot reaches the tasks through their launchers if target is all processes, so that none gets the signal twice.
+func (r *Rank) signalSlot(machine *vm.VM, m *member, signal syscall.Signal, target gangpb.SignalTarget) {
+	serverPID := int(r.ListPIDs()[uint32(m.rank)])
+	if serverPID == 0 {
+		return
+	}
+	processes := step.ListSlotProcesses(serverPID)
+	var pids, groupIDs []int
+	switch {
+	case target == gangpb.SignalTarget_SIGNAL_TARGET_SCRIPT:
+		pids = processes.Script
+	case target == gangpb.SignalTarget_SIGNAL_TARGET_STEPS:
+		groupIDs = processes.Tasks
+	case step.IsForwarded(signal):
+		if pids = processes.DetachedLaunchers; m.rank == 0 {
+			r.signalMember(machine, m, signal)
+		}
+	default:
+		groupIDs = processes.Tasks
+		r.signalMember(machine, m, signal)
+	}
+	for _, id := range groupIDs {
+		pids = append(pids, -id)
+	}
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal) // It may have exited.
+	}
+}

@@ -1,0 +1,349 @@
+package launcher
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gang-cluster/gang/internal/base/hostlist"
+)
+
+// srunVariables maps the variables that srun reads to their options.
+var srunVariables = [][2]string{
+	{"SLURM_CPUS_PER_TASK", "cpus-per-task"}, {"SRUN_CPUS_PER_TASK", "cpus-per-task"}, {"SLURM_EXPORT_ENV", "export"}, {"SRUN_EXPORT_ENV", "export"},
+	{"SLURM_OPEN_MODE", "open-mode"}, {"SLURM_KILL_BAD_EXIT", "kill-on-bad-exit"}, {"SLURM_LABELIO", "label"},
+	{"SLURM_UNBUFFEREDIO", "unbuffered"}, {"SLURM_OVERLAP", "overlap"}, {"SLURM_OVERCOMMIT", "overcommit"},
+}
+
+// srunComponent holds the options of one part of a command line between colons.
+type srunComponent struct {
+	taskCount, minNodeCount, maxNodeCount, tasksPerNode, cpusPerTask int
+	requiredNodes, excludedNodes                                     []int
+	firstNode                                                        int
+	directory, export                                                string
+	isMultiProgram                                                   bool
+	arguments                                                        []string
+}
+
+type srunParser struct {
+	step                  *Step
+	caller                Caller
+	outputPath, errorPath string
+	hasLabels             bool
+}
+
+func parseSrun(step *Step, arguments []string, caller Caller) error {
+	p := &srunParser{step: step, caller: caller}
+	step.InputTask, step.IsLineBuffered = AllTasks, true
+	var defaults srunComponent
+	if err := p.applyVariables(&defaults); err != nil {
+		return err
+	}
+	var components []*srunComponent
+	for _, part := range splitPrograms(arguments) {
+		component := new(defaults)
+		if err := p.parseComponent(component, part); err != nil || step.Reply != "" {
+			return err
+		}
+		components, defaults.export = append(components, component), component.export
+	}
+	// A component without a program runs that of the next.
+	for index := len(components) - 2; index >= 0; index-- {
+		if components[index].arguments == nil {
+			components[index].arguments = components[index+1].arguments
+		}
+	}
+	for _, component := range components {
+		if err := p.addComponent(component, len(components) == 1); err != nil {
+			return err
+		}
+	}
+	p.configureStreams(resolvePath(caller.Directory, components[0].directory))
+	return nil
+}
+
+func (p *srunParser) applyVariables(component *srunComponent) error {
+	options := p.listOptions(component)
+	for _, variable := range srunVariables {
+		o, _ := findOption(options, variable[1])
+		if value := GetVariable(p.caller.Environment, variable[0]); value != "" && (o.valueCount != 0 || value != "0") {
+			if err := o.apply([]string{value}); err != nil {
+				return fmt.Errorf("%s: %w", variable[0], err)
+			}
+		}
+	}
+	return nil
+}
+
+// parseComponent follows getopt_long, and stops at the program.
+func (p *srunParser) parseComponent(component *srunComponent, arguments []string) (err error) {
+	options := p.listOptions(component)
+	for len(arguments) > 0 && len(arguments[0]) > 1 && arguments[0][0] == '-' {
+		argument, following := arguments[0], arguments[1:]
+		if argument == "--" {
+			arguments = following
+			break
+		}
+		if strings.HasPrefix(argument, "--") {
+			arguments, err = consumeLongOption(options, argument, following)
+		} else {
+			arguments, err = consumeShortOptions(options, argument[1:], following)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(arguments) > 0 {
+		component.arguments = arguments
+	}
+	return nil
+}
+
+// consumeLongOption also accepts a prefix that only one option has.
+func consumeLongOption(options []option, argument string, following []string) (rest []string, err error) {
+	name, attached := splitAttachedValue(argument[len("--"):])
+	o, found := findOption(options, name)
+	if !found || len(name) == 1 {
+		matches := slices.DeleteFunc(slices.Clone(options), func(o option) bool { return !strings.Contains(" "+o.names, " "+name) })
+		if len(matches) != 1 {
+			return nil, fmt.Errorf("option --%s: %w", name, errUnsupported)
+		}
+		o = matches[0]
+	}
+	if rest, err = o.consume(attached, following); err != nil {
+		return nil, fmt.Errorf("option --%s: %w", name, err)
+	}
+	return rest, nil
+}
+
+func consumeShortOptions(options []option, letters string, following []string) (rest []string, err error) {
+	for rest = following; letters != ""; {
+		name := letters[:1]
+		o, found := findOption(options, name)
+		if letters = letters[1:]; !found {
+			return nil, fmt.Errorf("option -%s: %w", name, errUnsupported)
+		}
+		var attached []string
+		if o.valueCount != 0 && letters != "" {
+			attached, letters = []string{letters}, ""
+		}
+		if rest, err = o.consume(attached, rest); err != nil {
+			return nil, fmt.Errorf("option -%s: %w", name, err)
+		}
+	}
+	return rest, nil
+}
+
+func (p *srunParser) listOptions(c *srunComponent) []option {
+	step := p.step
+	return []option{
+		newCountOption("n ntasks", &c.taskCount),
+		newCountOption("c cpus-per-task", &c.cpusPerTask),
+		newCountOption("ntasks-per-node tasks-per-node", &c.tasksPerNode),
+		newValueOption("N nodes", c.setNodeCounts),
+		newValueOption("w nodelist", func(value string) error { return p.parseNodes(value, &c.requiredNodes) }),
+		newValueOption("x exclude", func(value string) error { return p.parseNodes(value, &c.excludedNodes) }),
+		newValueOption("r relative", func(value string) (err error) {
+			if c.firstNode, err = strconv.Atoi(value); err != nil || c.firstNode < 0 {
+				return fmt.Errorf("%q is not the index of a node", value)
+			}
+			return nil
+		}),
+		newSwitch("overlap", func() { step.Request.Overlaps = true }),
+		newSwitch("O overcommit", func() { step.Request.Oversubscribes = true }),
+		newTextOption("D chdir", &c.directory),
+		newTextOption("export", &c.export),
+		newSwitch("multi-prog", func() { c.isMultiProgram = true }),
+
+		newTextOption("o output", &p.outputPath),
+		newTextOption("e error", &p.errorPath),
+		newValueOption("i input", p.setInput),
+		newValueOption("open-mode", func(value string) error {
+			if value == "" || !strings.HasPrefix("append", value) && !strings.HasPrefix("truncate", value) {
+				return fmt.Errorf("%q is neither append nor truncate", value)
+			}
+			step.AppendsOutput = value[0] == 'a'
+			return nil
+		}),
+		newSwitch("l label", func() { p.hasLabels = true }),
+		newSwitch("u unbuffered", func() { step.IsLineBuffered = false }),
+		{"K kill-on-bad-exit", optionalValue, func(values []string) error {
+			step.EndsAtFailure = len(values) == 0 || values[0] != "0"
+			step.EndsAtSignal = step.EndsAtFailure
+			return nil
+		}},
+		newValueOption("t time", p.setTimeout),
+		newSwitch("V version", func() { step.Reply = "slurm 24.05.0 (gang)" }),
+		newSwitch("h help usage", func() {
+			step.Reply = "Usage: srun [OPTION...] PROGRAM [ARGUMENT...] [: ...]\nThe page steps.md of gang's manual lists the options."
+		}),
+		newValueOption("mpi", func(value string) error {
+			if value == "list" {
+				step.Reply = "MPI plugin types are...\n\tnone\n\tpmi2\n\tpmix"
+			}
+			return nil
+		}),
+
+		// The agent selects the CPUs, and the job has its memory, account and queue already.
+		{names: "v verbose Q quiet exact whole s oversubscribe E preserve-env X disable-status"},
+		{names: "exclusive propagate", valueCount: optionalValue},
+		{names: "cpu-bind cpu_bind mem-bind mem_bind hint m distribution mem mem-per-cpu het-group J job-name A account p partition q qos C constraint " +
+			"comment wckey reservation threads-per-core ntasks-per-core ntasks-per-socket cpu-freq network", valueCount: 1},
+	}
+}
+
+func (c *srunComponent) setNodeCounts(value string) (err error) {
+	minText, maxText, isRange := strings.Cut(value, "-")
+	if !isRange {
+		maxText = minText
+	}
+	if c.minNodeCount, err = parseCount(minText); err == nil {
+		c.maxNodeCount, err = parseCount(maxText)
+	}
+	return err
+}
+
+// parseNodes takes a host list, or the path of a file with one.
+func (p *srunParser) parseNodes(list string, nodes *[]int) error {
+	if strings.Contains(list, "/") {
+		lines, err := p.caller.readLines(list)
+		if err != nil {
+			return err
+		}
+		list = strings.Join(lines, ",")
+	}
+	names, err := hostlist.Expand(list)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		node, err := p.caller.findNode(name)
+		if err != nil {
+			return err
+		}
+		*nodes = append(*nodes, node)
+	}
+	*nodes = sortNodes(*nodes)
+	return nil
+}
+
+func (p *srunParser) setInput(value string) error {
+	if task, ok := parseInputTask(value); ok {
+		p.step.InputTask = task
+		return nil
+	}
+	if strings.Contains(value, "%") {
+		return fmt.Errorf("the pattern %q is not supported", value)
+	}
+	p.step.InputPath = value
+	return nil
+}
+
+// setTimeout takes M, M:S, H:M:S, D-H, D-H:M or D-H:M:S.
+func (p *srunParser) setTimeout(value string) error {
+	const day = 24 * time.Hour
+	fields := strings.Split(strings.Replace(value, "-", ":", 1), ":")
+	units := []time.Duration{day, time.Hour, time.Minute, time.Second}
+	if !strings.Contains(value, "-") {
+		units = units[1:]
+		if len(fields) < len(units) {
+			units = units[1:]
+		}
+	}
+	p.step.Timeout = 0
+	for index, field := range fields {
+		count, err := strconv.ParseUint(field, 10, 16)
+		if err != nil || index >= len(units) {
+			return fmt.Errorf("%q is not a time such as 30, 30:00, 1:30:00 or 2-12", value)
+		}
+		p.step.Timeout += time.Duration(count) * units[index]
+	}
+	return nil
+}
+
+// addComponent applies a component's conditions on nodes only if it is the step's only one.
+func (p *srunParser) addComponent(c *srunComponent, isAlone bool) error {
+	if c.arguments == nil {
+		return errNoProgram
+	}
+	total := &p.step.Request
+	request := *total
+	request.CPUsPerTask, request.MaxTasksPerNode, request.Spreads = c.cpusPerTask, c.tasksPerNode, true
+	if c.requiredNodes != nil || c.excludedNodes != nil || c.firstNode > 0 {
+		if !isAlone {
+			return errors.New("--nodelist, --exclude and --relative are not supported in a step with several components")
+		}
+		request.Nodes = slices.DeleteFunc(p.caller.Layout.ListNodes(), func(node int) bool {
+			return node < c.firstNode || slices.Contains(c.excludedNodes, node) || c.requiredNodes != nil && !slices.Contains(c.requiredNodes, node)
+		})
+	}
+	nodeCount := p.caller.Layout.CountNodes()
+	if request.Nodes != nil {
+		nodeCount = len(request.Nodes)
+	}
+	request.NodeCount = max(c.minNodeCount, min(c.maxNodeCount, nodeCount))
+	switch {
+	case c.taskCount > 0:
+		request.TaskCount = c.taskCount
+	case c.tasksPerNode > 0:
+		request.TaskCount = c.tasksPerNode * cmp.Or(request.NodeCount, nodeCount)
+	case !isAlone && request.NodeCount == 0:
+		return errors.New("a step with several components needs -n or -N for each")
+	default:
+		jobTaskCount, _ := parseCount(GetVariable(p.caller.Environment, "SLURM_NTASKS"))
+		request.TaskCount = max(1, min(p.caller.Layout.CountFittingTasks(request), cmp.Or(jobTaskCount, p.caller.Layout.SlotCount)))
+	}
+	request.NodeCount = min(request.NodeCount, request.TaskCount)
+	if isAlone {
+		*total = request
+	} else {
+		total.TaskCount += request.TaskCount
+	}
+	program := Program{
+		Arguments: c.arguments, TaskCount: request.TaskCount, Directory: resolvePath(p.caller.Directory, c.directory),
+		Environment: p.buildEnvironment(c.export), SearchPath: p.caller.getSearchPath(), Index: len(p.step.Programs),
+	}
+	if !c.isMultiProgram {
+		p.step.Programs = append(p.step.Programs, program)
+		return nil
+	}
+	programs, err := p.caller.readMultiProgramFile(program)
+	if err != nil {
+		return fmt.Errorf("--multi-prog %s: %w", c.arguments[0], err)
+	}
+	p.step.Programs = append(p.step.Programs, programs...)
+	return nil
+}
+
+// buildEnvironment takes the value of --export.
+func (p *srunParser) buildEnvironment(export string) []string {
+	items := strings.Split(cmp.Or(export, "ALL"), ",")
+	environment := p.caller.Environment
+	if !slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") }) {
+		environment = slices.DeleteFunc(slices.Clone(environment), func(entry string) bool { return !strings.HasPrefix(entry, "SLURM_") })
+	}
+	return SetVariables(environment, p.caller.resolveEntries(items...)...)
+}
+
+func (p *srunParser) configureStreams(directory string) {
+	if p.step.InputPath != "" {
+		p.step.InputPath = resolvePath(directory, p.step.InputPath)
+	}
+	for index, path := range []string{p.outputPath, cmp.Or(p.errorPath, p.outputPath)} {
+		stream := &p.step.Streams[index]
+		switch path {
+		case "", "all":
+		case "none":
+			stream.Path = "/dev/null"
+		default:
+			stream.Path = resolvePath(strings.ReplaceAll(directory, "%", "%%"), path)
+		}
+		if p.hasLabels {
+			stream.Label = fmt.Sprintf("%%-%dt: ", len(strconv.Itoa(p.step.Request.TaskCount-1)))
+		}
+	}
+}

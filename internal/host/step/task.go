@@ -1,0 +1,186 @@
+package step
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/guest"
+	"github.com/gang-cluster/gang/internal/host/mpienv"
+)
+
+const (
+	// pipeBytes is the capacity of a pipe. A read of that size never splits what was written at once.
+	pipeBytes = 64 << 10
+	// leftoverTimeout lets a "tee" write the last lines of a task or a script that has exited.
+	leftoverTimeout = time.Second
+)
+
+// task is a server's side of one task, which leads a session.
+type task struct {
+	conn    *connection
+	pid     int
+	pmi     *taskPMI
+	input   *os.File
+	outputs [2]*os.File
+	// isDone is set once the task has exited and its streams are closed. What it has left is then not killed.
+	isDone atomic.Bool
+}
+
+// runTask returns when the task has ended and the launcher has closed conn.
+func (s *server) runTask(conn *connection, spec *taskSpec) {
+	t := &task{conn: conn}
+	defer t.close()
+	startError := t.start(spec)
+	t.isDone.Store(startError != nil)
+	disconnected := make(chan struct{})
+	go func() {
+		defer close(disconnected)
+		t.serveRequests()
+	}()
+	if startError != nil {
+		t.report(taskReport{Exit: &taskExit{Code: getStartExitCode(startError), StartError: fmt.Sprintf("cannot execute %s: %v", spec.Arguments[0], startError)}})
+	} else {
+		t.wait(spec.KillsLeftovers)
+		guest.WithdrawTimings(s.timingPath)
+	}
+	t.report(taskReport{IsLast: true})
+	<-disconnected
+}
+
+// report ignores a failure, after which serveRequests kills the task.
+func (t *task) report(report taskReport) { _ = t.conn.send(report) }
+
+func (t *task) start(spec *taskSpec) (err error) {
+	path, err := findProgram(spec.Arguments[0], spec.SearchPath, spec.Directory)
+	if err != nil {
+		return err
+	}
+	const closed = ^uintptr(0)
+	files := make([]uintptr, mpienv.PMIDescriptor+1)
+	for index := range files {
+		files[index] = closed
+	}
+	defer func() {
+		for _, file := range files {
+			if file != closed {
+				_ = unix.Close(int(file))
+			}
+		}
+	}()
+	for descriptor, ownEnd := range []**os.File{&t.input, &t.outputs[0], &t.outputs[1]} {
+		if *ownEnd, files[descriptor], err = openPipe(descriptor == 0); err != nil {
+			return err
+		}
+	}
+	if !spec.HasInput {
+		_ = t.input.Close()
+	}
+	if t.pmi, files[mpienv.PMIDescriptor], err = startPMI(t.conn, spec); err != nil {
+		return err
+	}
+	attributes := &syscall.ProcAttr{Dir: spec.Directory, Env: spec.Environment, Files: files, Sys: &syscall.SysProcAttr{Setsid: true}}
+	spec.Attributes.runWith(func() { t.pid, err = startProgram(path, spec.Arguments, attributes) })
+	return err
+}
+
+// openPipe returns a pipe whose end for the task blocks. After an error, that end is no descriptor.
+func openPipe(isTaskReader bool) (ownEnd *os.File, taskEnd uintptr, err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, ^uintptr(0), err
+	}
+	if isTaskReader {
+		ends[0], ends[1] = ends[1], ends[0]
+	}
+	err = unix.SetNonblock(ends[0], true)
+	return os.NewFile(uintptr(ends[0]), "pipe"), uintptr(ends[1]), err
+}
+
+func (t *task) serveRequests() {
+	defer t.signal(unix.SIGKILL)
+	for {
+		var request taskRequest
+		if t.conn.receive(&request) != nil {
+			return
+		}
+		switch {
+		case t.isDone.Load():
+		case request.Signal != 0:
+			t.signal(request.Signal)
+		case request.Barrier != nil:
+			t.pmi.receiveResponse(request.Barrier)
+		case request.EndsInput:
+			_ = t.input.Close()
+		default:
+			go func() {
+				if _, err := t.input.Write(request.Input); err == nil {
+					t.report(taskReport{NeedsInput: true})
+				}
+			}()
+		}
+	}
+}
+
+func (t *task) signal(signal syscall.Signal) {
+	if t.isDone.Load() {
+		return
+	}
+	signalSession(t.pid, signal)
+	if signal == unix.SIGKILL { // A process that has left the session may keep the streams open.
+		for _, output := range t.outputs {
+			_ = output.SetReadDeadline(time.Now().Add(leftoverTimeout))
+		}
+	}
+}
+
+// wait reports a failure at once. A success counts only when the streams are closed, because MPI may run in the background.
+func (t *task) wait(killsLeftovers bool) {
+	var forwarders sync.WaitGroup
+	for index := range t.outputs {
+		forwarders.Go(func() { t.forwardOutput(index) })
+	}
+	status := waitForProcess(t.pid)
+	if status != 0 {
+		t.report(taskReport{Exit: t.pmi.describeExit(status)})
+	}
+	if killsLeftovers {
+		defer time.AfterFunc(leftoverTimeout, func() { t.signal(unix.SIGKILL) }).Stop()
+	}
+	forwarders.Wait()
+	if killsLeftovers {
+		t.signal(unix.SIGKILL)
+	}
+	t.isDone.Store(true)
+	if status == 0 {
+		t.report(taskReport{Exit: t.pmi.describeExit(status)})
+	}
+}
+
+func (t *task) forwardOutput(index int) {
+	pipe, buffer := t.outputs[index], make([]byte, pipeBytes)
+	for isLast := false; !isLast; {
+		count, err := pipe.Read(buffer)
+		if isLast = err != nil; errors.Is(err, os.ErrDeadlineExceeded) {
+			if raw, err := pipe.SyscallConn(); err == nil {
+				_ = raw.Control(func(descriptor uintptr) { count, _ = unix.Read(int(descriptor), buffer) })
+			}
+		}
+		if count > 0 {
+			t.report(taskReport{StreamIndex: index, Output: buffer[:count]})
+		}
+	}
+}
+
+func (t *task) close() {
+	_, _, _ = t.input.Close(), t.outputs[0].Close(), t.outputs[1].Close() // Each may be nil or closed.
+	if t.pmi != nil {
+		t.pmi.close()
+	}
+}
