@@ -322,6 +322,8 @@ type JobSpec struct {
 	LogFiles []string `protobuf:"bytes,600,rep,name=log_files,json=logFiles" json:"log_files,omitempty"`
 	// Root.has_live_base for working_directory, which must also be the output directory.
 	HasLiveWorkingDirectory bool `protobuf:"varint,860,opt,name=has_live_working_directory,json=hasLiveWorkingDirectory" json:"has_live_working_directory,omitempty"`
+	// Directories in roots with a live base that ranks see read-only, as their hosts have them: installed software, and mounts.
+	HostTrees []string `protobuf:"bytes,861,rep,name=host_trees,json=hostTrees" json:"host_trees,omitempty"`
 	// Set if sbatch submitted the job.
 	Slurm *SlurmJob `protobuf:"bytes,770,opt,name=slurm" json:"slurm,omitempty"`
 	// The job does not start before this time.
@@ -616,6 +618,13 @@ func (x *JobSpec) GetHasLiveWorkingDirectory() bool {
 		return x.HasLiveWorkingDirectory
 	}
 	return false
+}
+
+func (x *JobSpec) GetHostTrees() []string {
+	if x != nil {
+		return x.HostTrees
+	}
+	return nil
 }
 
 func (x *JobSpec) GetSlurm() *SlurmJob {
@@ -2830,7 +2839,7 @@ var File_api_gangpb_job_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x0e\n" +
+	"\x14api/gangpb/job.proto\x12\agang.v1\x1a\x16api/gangpb/cause.proto\x1a\x17api/gangpb/outage.proto\x1a\x17api/gangpb/signal.proto\x1a\x16api/gangpb/slurm.proto\x1a\x19api/gangpb/timeline.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x0e\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.gang.v1.JobKindR\x04kind\x12,\n" +
@@ -2872,7 +2881,9 @@ const file_api_gangpb_job_proto_rawDesc = "" +
 	"\fsecret_paths\x18\x99\x01 \x03(\tR\vsecretPaths\x12$\n" +
 	"\x05roots\x18\xa0\x01 \x03(\v2\r.gang.v1.RootR\x05roots\x12\x1c\n" +
 	"\tlog_files\x18\xd8\x04 \x03(\tR\blogFiles\x12<\n" +
-	"\x1ahas_live_working_directory\x18\xdc\x06 \x01(\bR\x17hasLiveWorkingDirectory\x12(\n" +
+	"\x1ahas_live_working_directory\x18\xdc\x06 \x01(\bR\x17hasLiveWorkingDirectory\x12\x1e\n" +
+	"\n" +
+	"host_trees\x18\xdd\x06 \x03(\tR\thostTrees\x12(\n" +
 	"\x05slurm\x18\x82\x06 \x01(\v2\x11.gang.v1.SlurmJobR\x05slurm\x12:\n" +
 	"\n" +
 	"begin_time\x18\x83\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x127\n" +

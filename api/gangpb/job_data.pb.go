@@ -76,8 +76,11 @@ type CheckSharedDirectoryRequest struct {
 	Identity string `protobuf:"bytes,2,opt,name=identity" json:"identity,omitempty"`
 	// The path lies in one of ListHostsResponse.shared_paths.
 	IsDeclaredShared bool `protobuf:"varint,3,opt,name=is_declared_shared,json=isDeclaredShared" json:"is_declared_shared,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The user ID of the calling process, and the R_OK, W_OK and X_OK bits that it has for the directory.
+	Uid           uint32 `protobuf:"varint,4,opt,name=uid" json:"uid,omitempty"`
+	Access        uint32 `protobuf:"varint,5,opt,name=access" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckSharedDirectoryRequest) Reset() {
@@ -131,9 +134,25 @@ func (x *CheckSharedDirectoryRequest) GetIsDeclaredShared() bool {
 	return false
 }
 
+func (x *CheckSharedDirectoryRequest) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *CheckSharedDirectoryRequest) GetAccess() uint32 {
+	if x != nil {
+		return x.Access
+	}
+	return 0
+}
+
 type CheckSharedDirectoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsShared      bool                   `protobuf:"varint,1,opt,name=is_shared,json=isShared" json:"is_shared,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsShared bool                   `protobuf:"varint,1,opt,name=is_shared,json=isShared" json:"is_shared,omitempty"`
+	// The caller's jobs have that user ID and at least that access, so they can read what an upload would have.
+	HasSameAccess bool `protobuf:"varint,2,opt,name=has_same_access,json=hasSameAccess" json:"has_same_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +190,13 @@ func (*CheckSharedDirectoryResponse) Descriptor() ([]byte, []int) {
 func (x *CheckSharedDirectoryResponse) GetIsShared() bool {
 	if x != nil {
 		return x.IsShared
+	}
+	return false
+}
+
+func (x *CheckSharedDirectoryResponse) GetHasSameAccess() bool {
+	if x != nil {
+		return x.HasSameAccess
 	}
 	return false
 }
@@ -760,13 +786,16 @@ var File_api_gangpb_job_data_proto protoreflect.FileDescriptor
 
 const file_api_gangpb_job_data_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"{\n" +
+	"\x19api/gangpb/job_data.proto\x12\agang.v1\x1a\x19api/gangpb/timeline.proto\x1a\x1bgoogle/protobuf/empty.proto\"\xa5\x01\n" +
 	"\x1bCheckSharedDirectoryRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12,\n" +
-	"\x12is_declared_shared\x18\x03 \x01(\bR\x10isDeclaredShared\";\n" +
+	"\x12is_declared_shared\x18\x03 \x01(\bR\x10isDeclaredShared\x12\x10\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x16\n" +
+	"\x06access\x18\x05 \x01(\rR\x06access\"c\n" +
 	"\x1cCheckSharedDirectoryResponse\x12\x1b\n" +
-	"\tis_shared\x18\x01 \x01(\bR\bisShared\"?\n" +
+	"\tis_shared\x18\x01 \x01(\bR\bisShared\x12&\n" +
+	"\x0fhas_same_access\x18\x02 \x01(\bR\rhasSameAccess\"?\n" +
 	"\x12UploadInputRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xa4\x01\n" +
