@@ -144,7 +144,7 @@ func (p *TimingPage) readPage() pageReading {
 
 func (p *TimingPage) startEpoch(hostPID int, reading pageReading) {
 	p.endEpoch()
-	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, DedicatedCpus: p.dedicatedCPUs}
+	p.totals = &stragglerpb.RankSample{Epoch: rand.Uint64() | 1, GuestPid: reading.page.GuestPID, DedicatedCpus: p.dedicatedCPUs}
 	p.process = openProcessReader(findGuestProcess(hostPID, reading.page.GuestPID), p.getSlotUsage)
 	p.process.addUsage(p.totals, reading.time, 0)
 	p.gapWeights = [gapBucketCount]float64{}

@@ -70,8 +70,10 @@ type Ledger struct {
 	// quietRate is the calls a second of the last period that had enough quiet time, or 0.
 	quietRate float64
 
-	ranks    []rankState
-	activity Activity
+	ranks []rankState
+	// guestPIDs has the last MPI process of each rank.
+	guestPIDs []uint64
+	activity  Activity
 	// isProgressVisible and directoryShare are from the last survey of ranks.
 	isProgressVisible bool
 	directoryShare    float64
@@ -80,11 +82,18 @@ type Ledger struct {
 
 // NewLedger returns a ledger that continues account, which may be nil.
 func NewLedger(rankCount int, account *gangpb.TimeAccount) *Ledger {
-	return &Ledger{closed: account.Add(nil), ranks: make([]rankState, rankCount)}
+	return &Ledger{closed: account.Add(nil), ranks: make([]rankState, rankCount), guestPIDs: make([]uint64, rankCount)}
 }
 
 // Observe records a sample, whose rank must be below the rank count. It keeps the message.
 func (l *Ledger) Observe(sample *stragglerpb.RankSample) {
+	// Another program makes calls at another rate.
+	if pid := sample.GuestPid; pid != 0 && pid != l.guestPIDs[sample.Rank] {
+		l.guestPIDs[sample.Rank] = pid
+		if l.computeQuietRate() > 0 {
+			l.closed, l.quietRate, l.totals = l.ComputeAccount(), 0, [activityCount]total{}
+		}
+	}
 	rank := &l.ranks[sample.Rank]
 	previous := rank.sample
 	elapsed := sample.ElapsedNanoseconds - previous.GetElapsedNanoseconds()

@@ -111,7 +111,9 @@ type RankSample struct {
 	// Not cumulative, and also valid in epoch zero: how far the rank is from being able to end a stall.
 	WaitState WaitState `protobuf:"varint,295,opt,name=wait_state,json=waitState,proto3,enum=gang.straggler.v1.WaitState" json:"wait_state,omitempty"`
 	// Not cumulative: the anonymous memory of the rank's processes.
-	MemoryBytes   uint64 `protobuf:"varint,296,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	MemoryBytes uint64 `protobuf:"varint,296,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The guest's ID of the MPI process, or zero in epoch zero. A move keeps it, and the next step of a job script changes it.
+	GuestPid      uint64 `protobuf:"varint,760,opt,name=guest_pid,json=guestPid,proto3" json:"guest_pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *RankSample) GetWaitState() WaitState {
 func (x *RankSample) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *RankSample) GetGuestPid() uint64 {
+	if x != nil {
+		return x.GuestPid
 	}
 	return 0
 }
@@ -650,7 +659,7 @@ var File_internal_protocol_stragglerpb_straggler_proto protoreflect.FileDescript
 
 const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\xfd\x05\n" +
+	"-internal/protocol/stragglerpb/straggler.proto\x12\x11gang.straggler.v1\"\x9b\x06\n" +
 	"\n" +
 	"RankSample\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
@@ -676,7 +685,8 @@ const file_internal_protocol_stragglerpb_straggler_proto_rawDesc = "" +
 	"core_noise\x18\x1e \x01(\x02R\tcoreNoise\x12<\n" +
 	"\n" +
 	"wait_state\x18\xa7\x02 \x01(\x0e2\x1c.gang.straggler.v1.WaitStateR\twaitState\x12\"\n" +
-	"\fmemory_bytes\x18\xa8\x02 \x01(\x04R\vmemoryBytes\"\xfa\x04\n" +
+	"\fmemory_bytes\x18\xa8\x02 \x01(\x04R\vmemoryBytes\x12\x1c\n" +
+	"\tguest_pid\x18\xf8\x05 \x01(\x04R\bguestPid\"\xfa\x04\n" +
 	"\vHostSignals\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x01 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
 	"\x11steal_nanoseconds\x18\x02 \x01(\x03R\x10stealNanoseconds\x129\n" +

@@ -26,7 +26,9 @@ const (
 
 // Detector holds the history of one job. It is not safe for concurrent use.
 type Detector struct {
-	ranks       []rankHistory
+	ranks []rankHistory
+	// guestPIDs has the last MPI process of each rank.
+	guestPIDs   []uint64
 	hosts       map[string]*hostHistory
 	pace        paceMeter
 	pauseEnd    time.Time
@@ -36,7 +38,7 @@ type Detector struct {
 
 // NewDetector returns a Detector that ignores samples until SetPlacement is called.
 func NewDetector(rankCount int) *Detector {
-	return &Detector{ranks: make([]rankHistory, rankCount), spanSeconds: minSpanSeconds}
+	return &Detector{ranks: make([]rankHistory, rankCount), guestPIDs: make([]uint64, rankCount), spanSeconds: minSpanSeconds}
 }
 
 // SetPlacement sets the host of each rank. A rank whose host changes loses its history.
@@ -75,6 +77,7 @@ func (d *Detector) Observe(now time.Time, hostName string, samples []*stragglerp
 		if int(sample.GetRank()) >= len(d.ranks) || d.ranks[sample.GetRank()].host != host {
 			continue
 		}
+		d.observeProgram(sample)
 		rank := &d.ranks[sample.GetRank()]
 		if u, ok := subtractSamples(rank.sample, sample); ok && rank.sampleTime.After(d.pauseEnd) {
 			rank.openSpan = rank.openSpan.addScaled(u, 1).addScaled(host.rates, u[elapsed])
@@ -84,6 +87,21 @@ func (d *Detector) Observe(now time.Time, hostName string, samples []*stragglerp
 			rank.hasCallSincePause = rank.hasCallSincePause || u[callCount] > 0
 		}
 		rank.sample, rank.sampleTime = sample, now
+	}
+}
+
+// observeProgram forgets the history of a rank, and the job's pace, when the rank runs another program.
+func (d *Detector) observeProgram(sample *stragglerpb.RankSample) {
+	index, pid := sample.GetRank(), sample.GetGuestPid()
+	if pid == 0 || pid == d.guestPIDs[index] {
+		return
+	}
+	d.guestPIDs[index], d.ranks[index] = pid, rankHistory{host: d.ranks[index].host}
+	if len(d.pace.series[0])+len(d.pace.series[1]) > 0 {
+		d.pace, d.sensitivity = paceMeter{isTransferring: d.pace.isTransferring}, memorySensitivity{}
+		for _, host := range d.hosts {
+			host.onset = nil
+		}
 	}
 }
 

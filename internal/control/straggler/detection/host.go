@@ -141,7 +141,9 @@ func (d *Detector) testHosts(now time.Time, rankFindings []Finding) (findings []
 	isExplained := slices.ContainsFunc(rankFindings, Finding.IsStraggler)
 	for _, host := range d.hosts {
 		cause := host.findNewLoad()
-		if cause == "" {
+		// A host whose slots have no step delays nothing.
+		position := slices.IndexFunc(host.ranks, func(rank int) bool { return d.ranks[rank].sample.GetEpoch() != 0 })
+		if cause == "" || position < 0 {
 			host.onset = nil
 			continue
 		}
@@ -153,8 +155,8 @@ func (d *Detector) testHosts(now time.Time, rankFindings []Finding) (findings []
 			continue
 		}
 		findings = append(findings, Finding{
-			Rank: host.ranks[0], Host: host.name, Cause: cause, Onset: host.onset.start, LostShare: host.onset.stallShare, StallShare: host.onset.stallShare,
-			IsOngoing: true, IsDedicated: d.ranks[host.ranks[0]].sample.GetDedicatedCpus(), HasVisibleSource: true, rates: host.recent, probeRatio: 1,
+			Rank: host.ranks[position], Host: host.name, Cause: cause, Onset: host.onset.start, LostShare: host.onset.stallShare, StallShare: host.onset.stallShare,
+			IsOngoing: true, IsDedicated: d.ranks[host.ranks[position]].sample.GetDedicatedCpus(), HasVisibleSource: true, rates: host.recent, probeRatio: 1,
 		})
 	}
 	slices.SortFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Rank, b.Rank) })
