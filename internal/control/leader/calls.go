@@ -28,6 +28,8 @@ type CallResult struct {
 	Refused bool
 	// InstanceID is the reply to a Ping.
 	InstanceID string
+	// Link is the reply to MeasureLink.
+	Link *gangpb.LinkMeasurement
 	// Holder is the reply to CopyImage.
 	Holder *gangpb.Holder
 	// Checkpoint is the reply to OverlayInput.

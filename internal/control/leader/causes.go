@@ -13,7 +13,9 @@ var symptomKinds = []gangpb.CauseKind{gangpb.CauseConnectionLost, gangpb.CauseHo
 
 // publishCause drops a cause that no longer applies to the job's state, and adds it to the events that it explains.
 func (j *job) publishCause(events []*gangpb.Event) {
-	if state := j.GetState(); state != stateRecovering && state != stateFailed && state != stateCanceled {
+	// A batch job that was withdrawn from its host keeps the cause while it is queued.
+	isWithdrawn := j.GetState() == stateQueued && !j.saved.GetJob().GetState().IsFinal()
+	if state := j.GetState(); state != stateRecovering && state != stateFailed && state != stateCanceled && !isWithdrawn {
 		j.Cause = nil
 	}
 	for _, event := range events {

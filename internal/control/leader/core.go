@@ -91,6 +91,8 @@ type Core struct {
 	isolation   isolation
 	// hostFailureCount counts the failures of this term.
 	hostFailureCount int
+	watchedPaths     map[string]*watchedPath
+	linkSurvey       linkSurvey
 	// staleHosts need a new directive.
 	staleHosts map[string]bool
 
@@ -198,6 +200,8 @@ func (c *Core) reconcile() {
 	c.sendWarnings()
 	c.enforceDeadlines()
 	c.openReleaseGates()
+	c.reviewHealth()
+	c.permitStops()
 	if c.IsAwaitingRecords() {
 		// The records may name checkpoints that are gone, and outputs that are written.
 		return
@@ -208,6 +212,7 @@ func (c *Core) reconcile() {
 	c.repair.repairImages()
 	c.repair.verifyCopies()
 	c.drainHosts()
+	c.restartJobsOnFaultyDisks()
 	c.expireRecords()
 }
 

@@ -20,9 +20,12 @@ const (
 	drainCallTimeout = 30 * time.Minute
 )
 
-// SetDraining starts or ends the drain of a host.
+// SetDraining starts or ends the drain of a host. Ending it also ends a quarantine, which a lasting fault renews.
 func (c *Core) SetDraining(name string, isDraining bool) error {
 	h, err := c.findHost(name)
+	if err == nil && !isDraining && h.isQuarantined() {
+		c.releaseHost(h, "an administrator returned it to service")
+	}
 	if err != nil || h.isDraining() == isDraining {
 		return err
 	}
@@ -116,7 +119,7 @@ func (c *Core) holdsImage(h *host, matches func(*gangpb.SavedImage) bool) bool {
 func (c *Core) evacuateJob(j *job) {
 	source, request, err := c.planDrainStep(j)
 	wait := func(err error) {
-		c.setWaitReason(j, fmt.Sprintf("the drain of host %s waits: %s", source, status.Convert(err).Message()))
+		c.setWaitReason(j, fmt.Sprintf("%s waits: %s", c.hostsByName[source].describeEvacuation(), status.Convert(err).Message()))
 		j.drainAt = c.uptime + drainRetryDelay
 	}
 	if err != nil {
@@ -129,19 +132,22 @@ func (c *Core) evacuateJob(j *job) {
 	}
 	j.drainCall = c.startCall(c.hostsByName[j.GetCoordinator()], request, drainCallTimeout, func(result CallResult) {
 		j.drainCall = 0
-		if result.Err != nil {
+		c.recordEvacuationStep(j, result.Err)
+		if result.Err != nil && c.hostsByName[source] != nil {
 			wait(result.Err)
 		}
 		c.requestReconcile()
 	})
 }
 
-// planDrainStep returns a draining host that the job uses, or "", and the request to its coordinator
+// planDrainStep returns a draining, quarantined or stopping host that the job uses, or "", and the request to its coordinator
 // that ends or reduces that use.
 func (c *Core) planDrainStep(j *job) (source string, request proto.Message, err error) {
-	if source = c.findDrainingHost([]string{j.GetCoordinator()}); source != "" {
+	if source = c.findJobHost(j, (*host).isStopping); source != "" {
+		request = c.planStopStep(j, source)
+	} else if source = c.findHostName([]string{j.GetCoordinator()}, (*host).isEvacuated); source != "" {
 		request, err = c.planHandover(j)
-	} else if source = c.findDrainingHost(listRankHosts(j.Job)); source != "" {
+	} else if source = c.findHostName(listRankHosts(j.Job), (*host).isEvacuated); source != "" {
 		request, err = c.planEvacuation(j, source)
 	} else if source = c.findDrainingHost(j.listPlannedReplicas()); source != "" {
 		// The coordinator asks for a new plan for this cut, and drops the one from before the drain.

@@ -160,7 +160,9 @@ func (c *Core) EndJob(caller string, request *gangpb.EndJobRequest) error {
 	if !request.GetResult().GetState().IsFinal() {
 		return status.Errorf(codes.Aborted, "end job %s: state %s is not final", j.GetId(), request.GetResult().GetState().FormatName())
 	}
-	c.endJob(j, request.GetResult())
+	if !c.requeueForMissingMount(j, request.GetResult()) {
+		c.endJob(j, request.GetResult())
+	}
 	return nil
 }
 

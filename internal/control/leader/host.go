@@ -56,6 +56,7 @@ type host struct {
 	// session is 0 while the agent is not connected.
 	session  SessionID
 	liveness hostLiveness
+	health   hostHealth
 	// returnedAt is the uptime of the first report after the newest silence, or of the first in this term.
 	returnedAt time.Duration
 	// endedIncarnations go into every directive, because any one may be lost. The newest is first.
@@ -93,10 +94,13 @@ func (c *Core) markHostVerified(h *host) {
 	c.updateHost(h, func(record *statepb.HostRecord) { record.NeedsVerification = false })
 }
 
-// describeFailure returns the message and the event type for the end of h. That is no failure if the host is drained.
+// describeFailure returns the message and the event type for the end of h. That is no failure if the host is drained, or was permitted to stop.
 func describeFailure(h *host, cause string) (reason, eventType string) {
 	if h.record.GetDrain() == drainComplete {
 		return fmt.Sprintf("the drained host %s stopped: %s", h.name, cause), gangpb.EventHostStopped
+	}
+	if h.health.mayStop {
+		return fmt.Sprintf("host %s stopped on request", h.name), gangpb.EventHostStopped
 	}
 	return fmt.Sprintf("host %s failed: %s", h.name, cause), gangpb.EventHostFailed
 }

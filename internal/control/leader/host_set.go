@@ -21,12 +21,7 @@ func (s *hostSet) isCurrentStore(holder *gangpb.Holder) bool {
 }
 
 func (s *hostSet) findDrainingHost(names []string) string {
-	for _, name := range names {
-		if h := s.hostsByName[name]; h != nil && h.isDraining() {
-			return name
-		}
-	}
-	return ""
+	return s.findHostName(names, (*host).isDraining)
 }
 
 func (s *hostSet) findHost(name string) (*host, error) {

@@ -114,7 +114,7 @@ func (h *host) isDown() bool      { return h.properties.isDown }
 func (h *host) isUndecided() bool    { return !h.isAbsent() && !h.isLive() }
 func (h *host) isUnresponsive() bool { return h.isDown() || h.isSilent() }
 func (h *host) isDraining() bool     { return h.record.GetDrain() != drainNone }
-func (h *host) isSchedulable() bool  { return h.isLive() && !h.isDraining() && !h.isDiskFull() }
+func (h *host) isSchedulable() bool  { return h.isLive() && h.isInService() && !h.isDiskFull() }
 func (h *host) isDiskFull() bool     { return h.isLive() && h.load.GetIsDiskFull() }
 
 func (h *host) setState(state hostState) {

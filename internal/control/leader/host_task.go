@@ -69,9 +69,9 @@ func (r *taskRunner) resetTask(task *hostTask) {
 	*task = hostTask{}
 }
 
-// isTaskIdle reports whether the task has no outstanding call. It cancels one whose host is absent.
+// isTaskIdle reports whether the task has no outstanding call. It cancels one whose host is absent or has a faulty disk.
 func (r *taskRunner) isTaskIdle(task *hostTask) bool {
-	if task.call != 0 && task.host.isAbsent() {
+	if task.call != 0 && (task.host.isAbsent() || task.host.avoidsDisk()) {
 		r.cancelTask(task)
 	}
 	return task.call == 0
@@ -79,7 +79,7 @@ func (r *taskRunner) isTaskIdle(task *hostTask) bool {
 
 // selectTaskHost returns a host on which the task has not failed, if possible a holder of image with capacity, or else nil.
 func (r *taskRunner) selectTaskHost(task *hostTask, image *gangpb.SavedImage) *host {
-	holders := r.listLiveHolders(image)
+	holders := slices.DeleteFunc(r.listLiveHolders(image), func(name string) bool { return r.hostsByName[name].avoidsDisk() })
 	freeHolders := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !r.hasTaskCapacity(r.hostsByName[name], task) })
 	candidates := slices.Concat(freeHolders, holders, r.listHostNames((*host).isSchedulable))
 	slices.SortStableFunc(candidates, func(a, b string) int {

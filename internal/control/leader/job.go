@@ -64,8 +64,9 @@ type job struct {
 	// exhaustedSources holds, for an image without a live holder, the stores that together lack a block of it.
 	exhaustedSources map[imageKey][]storeInstance
 	// drainCall is the outstanding move or handover for a drain.
-	drainCall CallID
-	drainAt   time.Duration
+	drainCall  CallID
+	drainAt    time.Duration
+	evacuation evacuation
 	// suspendCall is the outstanding suspension for a preemption, and suspendAt the earliest time of the next.
 	suspendCall CallID
 	suspendAt   time.Duration

@@ -23,6 +23,7 @@ const (
 	triggerFinishSharedInput jobTrigger = "finish shared input"
 	triggerPlace             jobTrigger = "place"
 	triggerPlaceBatch        jobTrigger = "place batch job"
+	triggerWithdrawBatch     jobTrigger = "withdraw batch job"
 	triggerConfirmStart      jobTrigger = "confirm start"
 	triggerRestart           jobTrigger = "restart"
 	triggerSuspend           jobTrigger = "suspend"
@@ -45,6 +46,8 @@ var jobTransitions = transitionTable[gangpb.JobState, jobTrigger]{
 	{triggerPlace, jobStates{stateQueued, stateSuspended}, stateStarting},
 	{triggerPlace, jobStates{stateRecovering}, stateRecovering},
 	{triggerPlaceBatch, jobStates{stateQueued}, stateRunning},
+	// Its host could not start the command.
+	{triggerWithdrawBatch, jobStates{stateRunning}, stateQueued},
 	// A batch job is running already.
 	{triggerConfirmStart, jobStates{stateStarting, stateRecovering, stateRunning}, stateRunning},
 	{triggerRestart, jobStates{stateStarting, stateRunning, stateRecovering}, stateRecovering},

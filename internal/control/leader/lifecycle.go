@@ -80,6 +80,7 @@ func (c *Core) releaseJob(j *job, trigger jobTrigger, reason string) {
 	c.setReplicas(j, nil)
 	c.endWait(j)
 	c.cancelCall(&j.drainCall)
+	j.evacuation = evacuation{}
 	c.cancelCall(&j.suspendCall)
 	c.tasks.resetTask(&j.task)
 	j.isSuspendRequested, j.unconfirmedRunTime = false, 0

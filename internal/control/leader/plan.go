@@ -27,6 +27,9 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 		return nil, err
 	}
 	c.recordAbortedCut(j, request)
+	if err := c.checkNoRescue(j); err != nil {
+		return nil, status.Errorf(codes.Aborted, "plan checkpoint of job %s: %v", j.GetId(), err)
+	}
 	if c.countRequiredCopies(j.GetSpec()) == 1 {
 		return &gangpb.CheckpointPlan{}, nil
 	}
@@ -61,7 +64,7 @@ func (c *Core) PlanCheckpoint(caller string, request *gangpb.PlanCheckpointReque
 func (c *Core) selectReplicas(j *job, sources, avoidHosts []string) ([]string, error) {
 	// A host that is only between sessions stays a holder, so that a failover costs no full transfer.
 	cluster := c.buildCluster(func(h *host) bool { return !h.isDown() })
-	isAvoided := func(h *host) bool { return !h.isDown() && (h.isDraining() || h.isSilent() || h.isDiskFull()) }
+	isAvoided := func(h *host) bool { return !h.isDown() && (!h.isInService() || h.isSilent() || h.isDiskFull()) }
 	avoidHosts = slices.Concat(avoidHosts, c.listHostNames(isAvoided))
 	for _, name := range j.replicas {
 		if previous := cluster.FindHost(name); previous != nil {

@@ -111,7 +111,7 @@ func (r *repairer) repairImages() {
 // isCounted reports whether holder counts toward requiredCopyCount.
 func (r *repairer) isCounted(holder *gangpb.Holder) bool {
 	h := r.hostsByName[holder.GetHost()]
-	return !h.isDraining() && (!h.isAbsent() || r.core.isAwaited(h.name))
+	return !h.isDraining() && !h.avoidsDisk() && (!h.isAbsent() || r.core.isAwaited(h.name))
 }
 
 func (r *repairer) listCountedHolders(image *gangpb.SavedImage) []string {

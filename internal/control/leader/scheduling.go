@@ -31,6 +31,7 @@ func (c *Core) scheduleJobs() {
 		switch {
 		case j.isPlaced() || j.GetState().IsFinal() || j.GetState() == stateUploading:
 		case c.failIfLost(j):
+		case c.isHeldByMissingMount(j):
 		case j.GetAwaitsDependencies() || c.deferJob(gate, j):
 		case j.isBatch() && j.GetState() == stateQueued:
 			batch = append(batch, j)
@@ -232,13 +233,16 @@ func (c *Core) findBlockingReason(cluster *scheduler.Cluster, j *job) string {
 	return c.mentionFullDisks(checkHostCount(cluster))
 }
 
-// mentionFullDisks adds to a reason for waiting, unless it is empty, that a host is left out for its disk.
+// mentionFullDisks adds to a reason for waiting, unless it is empty, that a host is left out for its disk or a quarantine.
 func (c *Core) mentionFullDisks(reason string) string {
 	if reason == "" {
 		return ""
 	}
 	if index := slices.IndexFunc(c.hosts, (*host).isDiskFull); index >= 0 {
 		return fmt.Sprintf("%s; the disk of host %s is full", reason, c.hosts[index].name)
+	}
+	if index := slices.IndexFunc(c.hosts, (*host).isQuarantined); index >= 0 {
+		return fmt.Sprintf("%s; host %s is quarantined", reason, c.hosts[index].name)
 	}
 	return reason
 }

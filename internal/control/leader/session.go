@@ -94,12 +94,13 @@ func (c *Core) Report(name string, session SessionID, report *gangpb.HostReport)
 	if h == nil || h.session != session {
 		return status.Errorf(codes.Aborted, "session of host %s was superseded", name)
 	}
+	c.recordHealth(h, report)
 	c.recordReport(h)
 	c.applyRecordReport(h, report)
 	if report.GetLoad() != nil {
 		h.load = report.GetLoad()
 	}
-	if h.record.GetDrain() == drainInProgress {
+	if h.record.GetDrain() == drainInProgress || h.isStopping() {
 		c.requestReconcile()
 	}
 	if report.GetStoredJobs() != nil {
@@ -162,7 +163,7 @@ func (c *Core) emitDirectives() {
 func (c *Core) buildDirective(h *host) *gangpb.HostDirective {
 	directive := &gangpb.HostDirective{
 		ProtocolVersion: gangpb.ClusterProtocolVersion, ClusterId: c.clusterID, Revocations: c.revocations,
-		FailureTimeout: durationpb.New(c.getFailureTimeout(h)),
+		FailureTimeout: durationpb.New(c.getFailureTimeout(h)), Health: c.buildHealthDirective(h),
 	}
 	directive.EndedIncarnations, directive.ConfiguredFailureTimeout = h.endedIncarnations, durationpb.New(c.detector.configuredTimeout)
 	for _, j := range h.listJobs() {

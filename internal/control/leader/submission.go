@@ -130,7 +130,7 @@ func (c *Core) refreshUploadHosts(j *job) {
 	if j.GetState() != stateUploading {
 		return
 	}
-	live := slices.DeleteFunc(slices.Clone(j.record.GetUploadHosts()), func(name string) bool { return !c.isHostLive(name) })
+	live := slices.DeleteFunc(slices.Clone(j.record.GetUploadHosts()), func(name string) bool { return !c.isHostLive(name) || c.hostsByName[name].avoidsDisk() })
 	if names := c.selectUploadHosts(live); len(names) > 0 && !slices.Equal(names, j.record.GetUploadHosts()) {
 		j.record.UploadHosts = names
 		c.saveJob(j)

@@ -103,7 +103,9 @@ func (c *Core) buildFullView(j *job) *gangpb.Job {
 	}
 	view.Addresses = c.collectAddresses(names, j.saved.GetUploadHosts())
 	// A suspect of an earlier failure must not rank with a host that is known to be silent now.
-	suspects := slices.DeleteFunc(slices.Collect(maps.Keys(view.Addresses)), func(name string) bool { return !c.hostsByName[name].isUnresponsive() })
+	suspects := slices.DeleteFunc(slices.Collect(maps.Keys(view.Addresses)), func(name string) bool {
+		return !c.hostsByName[name].isUnresponsive() && !c.hostsByName[name].avoidsDisk()
+	})
 	if len(suspects) == 0 {
 		suspects = c.listSuspects(j)
 	}
@@ -187,6 +189,8 @@ func (h *host) buildView() *gangpb.Host {
 		ReservedCpusUsed:        uint32(h.used.CPUs),
 		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes),
 		BatchJobCount:           uint32(h.batchJobCount),
+		Quarantine:              h.record.GetQuarantine(),
+		Faults:                  h.health.faults,
 	}
 	for _, j := range h.listJobs() {
 		if j.GetCoordinator() == h.name && j.GetSpec().GetKind() == gangpb.JobKind_JOB_KIND_MPI {
@@ -198,10 +202,14 @@ func (h *host) buildView() *gangpb.Host {
 		view.State, view.Load = gangpb.HostState_HOST_STATE_SUSPECTED, nil
 	case h.isDown() || !h.liveness.isConfirmed:
 		view.State, view.Load = gangpb.HostState_HOST_STATE_DOWN, nil
+	case h.isStopping():
+		view.State = gangpb.HostState_HOST_STATE_STOPPING
 	case h.record.GetDrain() == drainInProgress:
 		view.State = gangpb.HostState_HOST_STATE_DRAINING
 	case h.record.GetDrain() == drainComplete:
 		view.State = gangpb.HostState_HOST_STATE_DRAINED
+	case h.isQuarantined():
+		view.State = gangpb.HostState_HOST_STATE_QUARANTINED
 	default:
 		view.State = gangpb.HostState_HOST_STATE_READY
 	}

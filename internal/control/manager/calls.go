@@ -60,6 +60,8 @@ func (d *driver) invokeAgent(ctx context.Context, call leader.Call) (result lead
 		result = leader.CallResult{InstanceID: reply.GetInstanceId(), Err: err}
 	case *gangpb.ProbeHostRequest:
 		_, result.Err = agent.ProbeHost(ctx, request)
+	case *gangpb.MeasureLinkRequest:
+		result.Link, result.Err = agent.MeasureLink(ctx, request)
 	case *gangpb.CopyImageRequest:
 		result.Holder, result.Err = agent.CopyImage(ctx, request)
 	case *gangpb.CheckpointRequest:

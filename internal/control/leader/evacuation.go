@@ -1,0 +1,175 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+)
+
+// Jobs leave a quarantined host, and one whose agent stops, by the steps of a drain. Unlike a drain, neither can wait forever.
+
+const (
+	// maxStopAttemptCount failed moves and cuts of a job let the agent stop without saving it.
+	maxStopAttemptCount = 4
+	// A job that cannot leave a faulty disk restarts once it has waited as long as the rollback costs, within these bounds.
+	// A move in progress adds the time of its memory at minRescueBytesPerSecond.
+	minDiskWait             = 15 * time.Second
+	maxDiskWait             = time.Minute
+	minRescueBytesPerSecond = 32 << 20
+)
+
+// evacuation is the state of one incarnation's departure from hosts.
+type evacuation struct {
+	// failureCount counts the steps that have failed since one succeeded, while a host of the job was stopping.
+	failureCount int
+	// diskDeadline is the uptime at which the job gives up waiting for a faulty disk, or 0.
+	diskDeadline time.Duration
+}
+
+func (h *host) isStopping() bool { return h.health.reported.GetIsStopping() }
+
+// isEvacuated reports whether ranks and coordinators must leave the host.
+func (h *host) isEvacuated() bool {
+	return h.isDraining() || h.isStopping() || h.getQuarantinePolicy().evacuates
+}
+
+// describeEvacuation returns a noun phrase.
+func (h *host) describeEvacuation() string {
+	switch {
+	case h.isStopping():
+		return "the stop of host " + h.name
+	case h.getQuarantinePolicy().evacuates:
+		return fmt.Sprintf("the move off the quarantined host %s (%s)", h.name, h.record.GetQuarantine().GetFault().GetReason())
+	default:
+		return "the drain of host " + h.name
+	}
+}
+
+// findHostName returns the first of names whose host matches, or "".
+func (s *hostSet) findHostName(names []string, matches func(*host) bool) string {
+	for _, name := range names {
+		if h := s.hostsByName[name]; h != nil && matches(h) {
+			return name
+		}
+	}
+	return ""
+}
+
+// findJobHost returns a host that matches and has the job's coordinator or a rank, or "".
+func (s *hostSet) findJobHost(j *job, matches func(*host) bool) string {
+	return s.findHostName(append(listRankHosts(j.Job), j.GetCoordinator()), matches)
+}
+
+func (c *Core) canPlace(cluster *scheduler.Cluster, j *job) bool {
+	_, err := cluster.Place(c.buildRequest(j))
+	return err == nil && checkHostCount(cluster) == ""
+}
+
+// planStopStep is planDrainStep for a job on the stopping host source. If the ranks cannot move, the job restarts
+// from a fresh cut, and waits for hosts with no work lost.
+func (c *Core) planStopStep(j *job, source string) proto.Message {
+	if j.evacuation.failureCount == 0 && !c.hostsByName[j.GetCoordinator()].isStopping() {
+		if request, err := c.planEvacuation(j, source); err == nil {
+			return request
+		}
+	}
+	return &gangpb.CheckpointRequest{Job: j.buildFence(), Continuation: gangpb.Continuation_CONTINUATION_RESTART}
+}
+
+// recordEvacuationStep takes the result of a move or cut for a drain, a quarantine or a stop.
+func (c *Core) recordEvacuationStep(j *job, err error) {
+	if j.evacuation.failureCount++; err == nil || c.findJobHost(j, (*host).isStopping) == "" {
+		j.evacuation.failureCount = 0
+	}
+}
+
+// permitStops tells the agents that are stopping when they may.
+func (c *Core) permitStops() {
+	for _, h := range c.hosts {
+		if h.isStopping() && !h.health.mayStop && h.isLive() && !c.isStopBlocked(h) {
+			h.health.mayStop, c.staleHosts[h.name] = true, true
+		}
+	}
+}
+
+// isStopBlocked reports whether the stop of h would now cost a job work that can still be saved.
+func (c *Core) isStopBlocked(h *host) bool {
+	upCount := len(c.listHostNames(func(other *host) bool { return !other.isAbsent() && !other.health.mayStop }))
+	if upCount < requiredCopyCount {
+		return false
+	}
+	stayingCount := len(c.listHostNames(func(other *host) bool { return other.isLive() && !other.isStopping() }))
+	isAbandoned := func(j *job) bool { return j.evacuation.failureCount >= maxStopAttemptCount }
+	if h.mayRunVMs() && !slices.ContainsFunc(h.listJobs(), isAbandoned) {
+		return true
+	}
+	return slices.ContainsFunc(c.jobs, func(j *job) bool {
+		if !j.isPlaced() || j.isBatch() || isAbandoned(j) {
+			return false
+		}
+		// The last cut of a job on another stopping host may need this one for its second copies.
+		isReplica := stayingCount == 0 || slices.Contains(j.listPlannedReplicas(), h.name)
+		return h.jobs[j.GetId()] != nil || isReplica && c.findJobHost(j, (*host).isStopping) != ""
+	})
+}
+
+// restartJobsOnFaultyDisks rolls back the jobs that have not left a faulty disk in time. Such a job can save no
+// checkpoint, and a coordinator cannot leave without its disk.
+func (c *Core) restartJobsOnFaultyDisks() {
+	if !slices.ContainsFunc(c.hosts, (*host).avoidsDisk) {
+		for _, j := range c.jobs {
+			j.evacuation.diskDeadline = 0
+		}
+		return
+	}
+	for _, j := range c.jobs {
+		name := ""
+		if j.isPlaced() && !j.isBatch() {
+			name = c.findJobHost(j, (*host).avoidsDisk)
+		}
+		if name == "" {
+			j.evacuation.diskDeadline = 0
+		} else if c.hasDiskWaitEnded(j) && c.canRestartElsewhere(j) {
+			reason := fmt.Sprintf("host %s is quarantined, and the job could not leave it: %s", name, c.hostsByName[name].record.GetQuarantine().GetFault().GetReason())
+			c.interruptJob(j, &gangpb.Cause{Kind: gangpb.CauseHostError, Host: name}, reason, nil)
+		}
+	}
+}
+
+func (c *Core) hasDiskWaitEnded(j *job) bool {
+	if j.GetState() != stateRunning {
+		return true
+	}
+	if j.evacuation.diskDeadline == 0 {
+		j.evacuation.diskDeadline = c.uptime + min(max(j.progress.GetWorkAtRisk().AsDuration(), minDiskWait), maxDiskWait)
+	}
+	movingBytes := uint64(len(j.GetMigration().GetRanks())) * uint64(j.getDemand().MemoryBytes)
+	return c.hasReached(j.evacuation.diskDeadline + time.Duration(movingBytes/minRescueBytesPerSecond)*time.Second)
+}
+
+// canRestartElsewhere reports whether the placed job's checkpoint is on sound disks, and its ranks fit on hosts in service.
+func (c *Core) canRestartElsewhere(j *job) bool {
+	for _, image := range iterateImages(j.GetCheckpoint()) {
+		if c.findHostName(listHolderHosts(image), func(h *host) bool { return h.isLive() && !h.avoidsDisk() }) == "" {
+			return false
+		}
+	}
+	cluster := c.buildCluster((*host).isSchedulable)
+	cluster.Release(slices.Concat(listRankHosts(j.Job), j.GetMigration().ListDestinations()), j.getDemand())
+	return c.canPlace(cluster, j)
+}
+
+// checkNoRescue returns an error while ranks of the job are moving off a faulty disk, on which a cut would fail or hang.
+func (c *Core) checkNoRescue(j *job) error {
+	if ranks := j.GetMigration().GetRanks(); len(ranks) > 0 {
+		if source := c.hostsByName[j.GetRanks()[ranks[0]].GetHost()]; source.avoidsDisk() {
+			return fmt.Errorf("%s goes first", source.describeEvacuation())
+		}
+	}
+	return nil
+}
