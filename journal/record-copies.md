@@ -42,12 +42,23 @@ commits after the restore, no copy replaces its record.
 Until the hosts have reported, the leader starts, repairs, writes and expires nothing, and commands about jobs wait. Without that, a script that resumes all jobs
 could start one from the backup's checkpoint. A host gets 5 s to connect and 20 s to report; a later copy still replaces the record, and restarts the job.
 
-Not handled: a restore that is undone leaves its copies on hosts that are down, and a later restore prefers those. Its verification then finds their images released, or whole.
+A restore that is undone leaves its copies on hosts that are down. Their incarnation is a Unix time, so they outranked every later commit of the original managers.
+Rejecting copies from a restore that the backup does not know would lose work when an old disk is backed up and restored. Ordering all commits by time would let a
+clock step between two leaders select a released checkpoint. So a record names the restore that its newest commit followed, and time decides only between different ones.
+That still assumes that the clocks of the old and new managers differ by less than the time between the two commits.
+
+## A command that no host has copied
+
+`gang cancel` succeeded while the holders were paused, and a restore brought the job back as suspended. With all managers lost and no host reached, nothing remains of the command,
+so only its answer can be right. It now waits for one holder, and otherwise fails with that reason. The change stays in effect: a job whose hosts are gone must be cancelable.
+A holder that cannot write still counts as an answer, as for the release of pins.
 
 ## An old disk that answers clients
 
 An earlier entry rejected refusing calls until a host connects, because that would lock the operator out. It only does if all calls are refused. Now those about jobs are,
-and those about hosts, events, tokens and backups are not. Any host ends the wait, so a first host that is as old as the disk still lets old answers through, until a current one connects.
+and those about hosts, events, tokens and backups are not. At first any host ended the wait, also one that had been down since before the disk's state.
+A single manager now waits for a host that is up in its records, and keeps that list on its disk, because it soon records those hosts as down. Waiting for all of them would be exact, but one dead
+host would then block every job after a power loss. What remains is a host that went down between the disk's state and the next change, and several managers that all have old disks.
 
 ## Cost
 

@@ -96,6 +96,7 @@ func markJobRestored(record *statepb.JobRecord, incarnation uint64, now time.Tim
 	if !restored.GetState().IsFinal() {
 		stopRestoredJob(record, now, reason)
 	}
+	record.CommitRestoredIncarnation = getCommitRestoredIncarnation(record)
 	record.RestoredIncarnation = max(restored.GetIncarnation()+1, incarnation)
 	if restored.GetCheckpoint() != nil && restored.GetState() != stateSucceeded {
 		restored.Incarnation = record.GetRestoredIncarnation()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -65,7 +66,37 @@ func (j *job) isOlderThan(reported *statepb.JobRecord) bool {
 	generation := getNewestGeneration(j.Job)
 	isFromSameRestore := reported.GetRestoredIncarnation() == j.record.GetRestoredIncarnation()
 	return j.predatesRestore(generation) && !isFromSameRestore &&
-		cmp.Or(getNewestGeneration(reported.GetJob()).Compare(generation), cmp.Compare(getRecordVersion(reported), j.record.GetRestoredVersion())) > 0
+		cmp.Or(compareCommits(reported, j.record), cmp.Compare(getRecordVersion(reported), j.record.GetRestoredVersion())) > 0
+}
+
+// compareCommits orders two records of a job by their newest commits. Generations do so only after the same restore:
+// a restore that was undone has left higher ones than the original managers have committed since.
+func compareCommits(first, second *statepb.JobRecord) int {
+	order := getNewestGeneration(first.GetJob()).Compare(getNewestGeneration(second.GetJob()))
+	if getCommitRestoredIncarnation(first) == getCommitRestoredIncarnation(second) {
+		return order
+	}
+	return cmp.Or(getDecisionTime(first).Compare(getDecisionTime(second)), order)
+}
+
+// getCommitRestoredIncarnation identifies the restore after which the job's newest commit was made. It is 0 without one.
+func getCommitRestoredIncarnation(record *statepb.JobRecord) uint64 {
+	if getNewestGeneration(record.GetJob()).GetIncarnation() >= record.GetRestoredIncarnation() {
+		return record.GetRestoredIncarnation()
+	}
+	return record.GetCommitRestoredIncarnation()
+}
+
+// getDecisionTime returns the time of the job's newest commit, or of a cancellation. One after a later restore
+// does not count, because its user may not have seen the newest commit.
+func getDecisionTime(record *statepb.JobRecord) time.Time {
+	job := record.GetJob()
+	times := []time.Time{job.GetCheckpoint().GetCommitTime().AsTime(), job.GetRetainedCheckpoint().GetCommitTime().AsTime()}
+	hasLaterRestore := record.GetRestoredIncarnation() > getCommitRestoredIncarnation(record)
+	if end := job.GetEndTime().AsTime(); job.GetState() == stateCanceled && (!hasLaterRestore || uint64(end.Unix()) < record.GetRestoredIncarnation()) {
+		times = append(times, end)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 // getLastPlacedIncarnation returns 0 unless the job has been placed since the restore.

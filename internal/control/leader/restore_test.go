@@ -225,3 +225,42 @@ func TestRestoredLeaderIgnoresTheRecordOfARemovedJob(t *testing.T) {
 	_, err = h.core.GetJob(admin, job.GetId())
 	h.expectCode(err, codes.NotFound)
 }
+
+func TestCommitsOfAnUndoneRestoreLoseToLaterOnes(t *testing.T) {
+	for _, isUndone := range []bool{false, true} {
+		for _, order := range [][]string{{"original", "restored"}, {"restored", "original"}} {
+			h := newHarness(t, 3)
+			job := h.run(newSpec(1))
+			backup := h.takeBackup()
+			expected := h.commit(job)
+			original := proto.CloneOf(h.core.ExportRecords().GetJobs()[0])
+			h.restoreManagers(backup)
+			h.check(h.core.ResumeJob(admin, job.GetId()))
+			h.advance(time.Second)
+			h.check(h.reportStarted(h.getJob(job.GetId())))
+			resumed := h.commit(h.getJob(job.GetId()))
+			if h.advance(time.Second); isUndone {
+				original.Job.Checkpoint.CommitTime = timestamppb.New(h.now)
+			} else {
+				expected = resumed
+			}
+			copies := map[string][]*statepb.JobRecord{"original": {original}, "restored": h.core.ExportRecords().GetJobs()}
+			h.advance(10 * time.Second)
+			h.restoreManagers(backup)
+			h.reportRecords(copies, order...)
+			h.expectCheckpoint(expected, "suspended")
+		}
+	}
+}
+
+func TestRecordCountsAsCopiedOnceOneHolderHasIt(t *testing.T) {
+	h := newHarness(t, 3)
+	job := h.commit(h.run(newSpec(1)))
+	record, err := h.core.GetRecord(job.GetId())
+	h.check(err)
+	before := h.core.GetRecordCopyState(job.GetId(), record.GetVersion())
+	h.syncRecordCopies(listDirectoryHolders(job)[1])
+	if after := h.core.GetRecordCopyState(job.GetId(), record.GetVersion()); before != leader.RecordCopyPending || after != leader.RecordCopied {
+		t.Fatalf("the states before and after the copy are %d and %d, expected %d and %d", before, after, leader.RecordCopyPending, leader.RecordCopied)
+	}
+}

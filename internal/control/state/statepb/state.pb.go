@@ -552,8 +552,10 @@ type JobRecord struct {
 	Version uint64 `protobuf:"varint,410,opt,name=version" json:"version,omitempty"`
 	// After a restore, a host's copy with the same checkpoints replaces this record if its version is above this one.
 	RestoredVersion uint64 `protobuf:"varint,411,opt,name=restored_version,json=restoredVersion" json:"restored_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The restored_incarnation at the job's newest commit, if that precedes the latest restore.
+	CommitRestoredIncarnation uint64 `protobuf:"varint,700,opt,name=commit_restored_incarnation,json=commitRestoredIncarnation" json:"commit_restored_incarnation,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -789,6 +791,13 @@ func (x *JobRecord) GetRestoredVersion() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetCommitRestoredIncarnation() uint64 {
+	if x != nil {
+		return x.CommitRestoredIncarnation
+	}
+	return 0
+}
+
 type SurplusCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host" json:"host,omitempty"`
@@ -1009,8 +1018,7 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\x16duplicate_instance_ids\x18\x15 \x03(\tR\x14duplicateInstanceIds\x124\n" +
 	"\n" +
 	"quarantine\x18\xda\x05 \x01(\v2\x13.gang.v1.QuarantineR\n" +
-	"quarantine\"\xd4\n" +
-	"\n" +
+	"quarantine\"\x95\v\n" +
 	"\tJobRecord\x12\x1e\n" +
 	"\x03job\x18\x01 \x01(\v2\f.gang.v1.JobR\x03job\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1043,7 +1051,8 @@ const file_internal_control_state_statepb_state_proto_rawDesc = "" +
 	"\tsave_time\x18\x91\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bsaveTime\x120\n" +
 	"\x13resumed_incarnation\x18\x92\x03 \x01(\x04R\x12resumedIncarnation\x12\x19\n" +
 	"\aversion\x18\x9a\x03 \x01(\x04R\aversion\x12*\n" +
-	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\"?\n" +
+	"\x10restored_version\x18\x9b\x03 \x01(\x04R\x0frestoredVersion\x12?\n" +
+	"\x1bcommit_restored_incarnation\x18\xbc\x05 \x01(\x04R\x19commitRestoredIncarnation\"?\n" +
 	"\vSurplusCopy\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\"\x1c\n" +
