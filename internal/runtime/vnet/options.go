@@ -24,13 +24,16 @@ type optionRule struct {
 	isApplied bool
 }
 
-var receiveTimeoutKey = optionKey{unix.SOL_SOCKET, unix.SO_RCVTIMEO}
+var (
+	receiveTimeoutKey = optionKey{unix.SOL_SOCKET, unix.SO_RCVTIMEO}
+	lingerKey         = optionKey{unix.SOL_SOCKET, unix.SO_LINGER}
+)
 
 var optionRules = map[optionKey]optionRule{
 	receiveTimeoutKey:                               {make([]byte, 16), true},
 	{unix.SOL_SOCKET, unix.SO_SNDTIMEO}:             {make([]byte, 16), true},
 	{unix.SOL_SOCKET, unix.SO_RCVLOWAT}:             {encodeInt(1), true},
-	{unix.SOL_SOCKET, unix.SO_LINGER}:               {defaultValue: make([]byte, unix.SizeofLinger)},
+	lingerKey:                                       {make([]byte, unix.SizeofLinger), true},
 	{unix.SOL_SOCKET, unix.SO_SNDBUF}:               {defaultValue: encodeInt(16384)},
 	{unix.SOL_SOCKET, unix.SO_RCVBUF}:               {defaultValue: encodeInt(131072)},
 	{unix.SOL_SOCKET, unix.SO_REUSEADDR}:            {defaultValue: encodeInt(0)},
@@ -99,10 +102,20 @@ func readOptions(descriptor int) optionSet {
 	return options
 }
 
+// applyOption sets an option with isApplied on a stream. Only a linger time of 0, which makes close reset the connection,
+// changes what the peer reads. Any other would block whoever closes the socket last, which may be the agent.
+func applyOption(descriptor int, key optionKey, value []byte) error {
+	var linger unix.Linger
+	if _, err := binary.Decode(value, binary.NativeEndian, &linger); key == lingerKey && err == nil && linger.Linger != 0 {
+		value = optionRules[lingerKey].defaultValue
+	}
+	return setRawOption(descriptor, key, value)
+}
+
 func (o optionSet) applyToStream(descriptor int) error {
 	for key, value := range o {
 		if optionRules[key].isApplied {
-			if err := setRawOption(descriptor, key, value); err != nil {
+			if err := applyOption(descriptor, key, value); err != nil {
 				return fmt.Errorf("set socket option %d of level %d: %w", key.name, key.level, err)
 			}
 		}
@@ -168,7 +181,7 @@ func (e *Endpoint) setOption(call socketCall, options *optionSet) error {
 		return err
 	}
 	if rule.isApplied {
-		if err := setRawOption(call.descriptor, key, value); err != nil {
+		if err := applyOption(call.descriptor, key, value); err != nil {
 			return err
 		}
 	}
