@@ -20,4 +20,4 @@ Only the last was built.
 
 A call takes 65-75 µs instead of 2, at a load average of 100 (four alternating runs). glibc's allocator never makes it. A ring of ranges in the guest library would
 remove the notification for dynamic programs, if an allocator that makes many such calls turns up. The ranges are the VM's, so all its processes reclaim them, which is harmless.
-Pages that `mremap` has moved since are missed.
+After `mremap` has moved a range in a process that uses `MADV_FREE`, the guest library reports the new address. A static program's moved pages are missed.

@@ -18,6 +18,11 @@ The kernel's conditions for merging suggested three more causes. `testdata/resiz
 
 - **Repair the split after a live registration.** The guest can call `mremap` in between.
 - **Notify every `mremap`, and unregister the range first.** That would also cover a new mapping beside a registered one, but `realloc` of a large block would
-  cost a notification. `mremap` does not promise to work across two `mmap` calls, so that case stays as a limit.
+  cost a notification. It would not help either: once both have pages, each has its own `anon_vma`, and they never merge.
 - **Create the `anon_vma` by a forced write from the agent.** For a file of the job directory, the agent would wait for its own FUSE server. A writable mapping
   counts toward the commit limit instead, so reservations above 1 MiB and unmodified parts of files are left out.
+
+## A new mapping beside a registered one
+
+Nothing can merge these, so the guest library acts after the `EFAULT`. If the range consists of anonymous mappings with equal permissions, it grows the last in place, or moves each
+with its own `mremap`. No page is copied, and a successful call costs nothing more. A static program and an inline call still get `EFAULT`.

@@ -16,6 +16,7 @@
 #include "affinity.h"
 #include "kernel_amd64.h"
 #include "library.h"
+#include "remapping.h"
 
 static bool is_blocking(int socket) { return !(fcntl(socket, F_GETFL) & O_NONBLOCK); }
 
@@ -177,6 +178,7 @@ EXPORT sem_t *sem_open(const char *name, int flags, ...) {
 
 EXPORT int madvise(void *address, size_t length, int advice) {
   int result;
+  if (advice == MADV_FREE) has_freed_pages = true;
   while ((result = next_madvise(address, length, advice)) == -1 && errno == EINTR) continue;
   return result;
 }

@@ -22,10 +22,11 @@ type FreedRanges struct {
 }
 
 // RecordAdvice takes the arguments of a madvise call, before it runs. It reports whether they are MADV_FREE.
+// The guest library passes an unaligned address, which the kernel refuses, to name a range that mremap has moved.
 func (f *FreedRanges) RecordAdvice(arguments [6]uint64) (isFree bool) {
 	const minPendingCount = 1024
-	start, length := arguments[0], arguments[1]
-	if isFree = int32(arguments[2]) == unix.MADV_FREE; !isFree || start%sparse.PageSize != 0 || start >= addressSpaceEnd {
+	start, length := arguments[0]&^(sparse.PageSize-1), arguments[1]
+	if isFree = int32(arguments[2]) == unix.MADV_FREE; !isFree || start >= addressSpaceEnd {
 		return isFree
 	}
 	f.mu.Lock()
