@@ -31,6 +31,9 @@ func (j *job) startMigration(action straggler.Action) {
 	}
 	j.cluster.Reserve(destinations, j.demand)
 	j.migration = &migration{action: action, destinations: destinations, phase: timer{j.now + j.probeTime, j.startPrecopy}}
+	if action.IsDirect {
+		j.migration.phase = timer{j.now + j.probeTime, j.startBlackout}
+	}
 }
 
 // planCopies returns the transfer of a share of each moving rank's memory.
@@ -42,10 +45,18 @@ func (j *job) planCopies(share float64) transfer {
 	return copies
 }
 
+// getBlackoutShare returns the share of each moving rank's memory that is copied while the job is stopped.
+func (j *job) getBlackoutShare() float64 {
+	if j.migration.action.IsDirect {
+		return 1
+	}
+	return j.dirtyShare
+}
+
 // reviewMigration returns the blackout, or aborts the migration if the mitigator finds that too long.
 func (j *job) reviewMigration(isFinal bool) (blackout time.Duration, isApproved bool) {
-	action, changedBytes := j.migration.action, j.dirtyShare*j.rankBytes
-	linkTime := toDuration(j.blackoutFactor * j.computeDuration(j.planCopies(j.dirtyShare)).Seconds())
+	action, changedBytes := j.migration.action, j.getBlackoutShare()*j.rankBytes
+	linkTime := toDuration(j.blackoutFactor * j.computeDuration(j.planCopies(j.getBlackoutShare())).Seconds())
 	blackout = j.movePause + max(linkTime, scaleByGiB(j.loadPerGiB, changedBytes))
 	err := j.mitigator.ReviewMove(j.getTime(), action, straggler.MoveMeasurement{
 		ChangedBytes: uint64(changedBytes) * uint64(len(action.Ranks)), BytesPerSecond: j.linkBytesPerSecond, PredictedBlackout: blackout, IsFinal: isFinal,
@@ -81,7 +92,7 @@ func (j *job) startBlackout() {
 	if !isApproved {
 		return
 	}
-	j.save.end += j.preemptSaves(j.planCopies(j.dirtyShare), 1)
+	j.save.end += j.preemptSaves(j.planCopies(j.getBlackoutShare()), 1)
 	j.pause(lossMigration, blackout)
 	j.migration.phase = timer{j.now + blackout, func() { j.finishMigration(blackout) }}
 }

@@ -73,6 +73,9 @@ type migration struct {
 	freezeTime, commitTime, resumeTime time.Time
 	// blackoutBytes is what the destinations read while the gang is frozen.
 	blackoutBytes uint64
+	// loadTime is when migrationLoading began, and earlierBytes each destination's first report since then.
+	loadTime     time.Time
+	earlierBytes map[string]uint64
 	// isRecorded is set once the leader has committed the placement, in any phase from migrationCommitting on.
 	isRecorded bool
 }
@@ -165,6 +168,10 @@ func (m *migration) handleLeaderReply(c *Coordinator, reply Reply) {
 }
 
 func (m *migration) advance(c *Coordinator) {
+	if err := m.reviewRemedy(c); err != nil {
+		c.endOperation(m, err)
+		return
+	}
 	switch {
 	case m.phase == migrationObserving && c.now.Sub(m.precopy.firstScanTime) >= workerpb.ObservationTime:
 		m.beginScan(c)
@@ -187,6 +194,7 @@ func (m *migration) completeStep(c *Coordinator, answers results) {
 		if c.verifyStreams(m, answers) {
 			exported := answers[slices.Index(c.listHosts(), m.source)]
 			m.phase, m.blackoutBytes = migrationLoading, exported.StoredBytes
+			m.loadTime, m.earlierBytes = c.now, map[string]uint64{}
 			m.receive(c, exported)
 		}
 	case migrationLoading:
@@ -212,6 +220,7 @@ func (m *migration) receive(c *Coordinator, exported *workerpb.Result) {
 	commands := make([]*workerpb.Command, len(hosts))
 	for index, host := range hosts {
 		step := &workerpb.Receive{Job: description, Source: m.source, Final: m.phase == migrationLoading, WorkAtRisk: exported.WorkAtRisk}
+		step.IsUrgent = m.isDirect()
 		for _, image := range exported.Images {
 			if position := slices.Index(m.ranks, image.Rank); position >= 0 && m.destinations[position] == host {
 				step.Images = append(step.Images, image)
@@ -263,7 +272,9 @@ func (m *migration) end(c *Coordinator, cause error) {
 	numbers := map[string]float64{"blackout_seconds": blackout.Seconds(), "duration_seconds": c.now.Sub(m.startTime).Seconds()}
 	switch {
 	case cause == nil:
-		c.recordSwitchoverOverhead(blackout - m.precopy.predictTransfer(m.precopy.newest.copyBytes, m.precopy.newest.omittedBytes))
+		if !m.isDirect() {
+			c.recordSwitchoverOverhead(blackout - m.precopy.predictTransfer(m.precopy.newest.copyBytes, m.precopy.newest.omittedBytes))
+		}
 		numbers["round_count"] = float64(m.precopy.roundCount)
 		numbers["blackout_bytes"] = float64(m.blackoutBytes)
 		m.emitForEachRank(c, gangpb.EventMigrationCompleted, "moved", fmt.Sprintf(" with a blackout of %v", blackout.Round(time.Millisecond)), numbers)

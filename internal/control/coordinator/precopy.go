@@ -106,7 +106,7 @@ func (m *migration) beginPrecopy(c *Coordinator, reservation *gangpb.ReserveMigr
 
 func (m *migration) beginScan(c *Coordinator) {
 	m.phase = migrationScanning
-	step := &workerpb.Scan{Ranks: m.ranks}
+	step := &workerpb.Scan{Ranks: m.ranks, IsDirect: m.isDirect()}
 	for _, destination := range m.destinations {
 		step.DestinationAddresses = append(step.DestinationAddresses, c.job.Addresses[destination].GetControl())
 	}
@@ -129,7 +129,11 @@ func (m *migration) completePrecopyStep(c *Coordinator, answers results) {
 		m.phase = migrationPreloading
 		m.receive(c, answers[0])
 	case migrationPreloading:
-		m.beginScan(c)
+		if m.isDirect() {
+			m.phase = migrationDeferred
+		} else {
+			m.beginScan(c)
+		}
 	default:
 		panic(fmt.Sprintf("%v has no step", m))
 	}
@@ -173,7 +177,7 @@ func (m *migration) planNextRound(c *Coordinator) {
 func (m *migration) beginRound(c *Coordinator) {
 	m.phase, m.precopy.copied = migrationPrecopying, m.precopy.newest
 	m.precopy.roundCount++
-	c.runStep(m, []string{m.source}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{}}})
+	c.runStep(m, []string{m.source}, transferTimeout, &workerpb.Command{Step: &workerpb.Command_Precopy{Precopy: &workerpb.Precopy{IsUrgent: m.isDirect()}}})
 }
 
 // beginProbe measures the path of the blackout. A round's own rate would not do: it is paced, it

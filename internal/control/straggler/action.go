@@ -53,6 +53,8 @@ type Action struct {
 	MaxNoise float64
 	// MaxDestinationCount is the number of hosts over which a migration may spread Ranks. 0 means 1.
 	MaxDestinationCount int
+	// IsDirect makes a migration send all memory while the job is stopped, with no pre-copy.
+	IsDirect bool
 	// Reason is one sentence for people.
 	Reason string
 }

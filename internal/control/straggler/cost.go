@@ -15,6 +15,9 @@ const (
 	// fixedMigrationCost stops and resumes the job. fixedRestartCost starts its VMs and connects them.
 	fixedMigrationCost = 100 * time.Millisecond
 	fixedRestartCost   = 5 * time.Second
+	// precopySlowdown is how many times as long a byte takes in a pre-copy as in a blackout. A pre-copy is paced,
+	// passes two stores and lacks the CPUs of the ranks. journal/direct-moves.md has the measurements.
+	precopySlowdown = 3
 )
 
 // costModel estimates the job time that a move loses. For a migration, that only decides whether a
@@ -26,8 +29,9 @@ type costModel struct {
 	// changingBytes is what one VM rewrites between checkpoints. Pre-copy cannot get ahead of it.
 	changingBytes float64
 	imageBytes    float64 // of the average VM; 0 before the first checkpoint
-	// measuredCost is the blackout for each VM that a pre-copy has predicted or a move has had since the last checkpoint, or 0.
-	measuredCost time.Duration
+	// measuredCost is the blackout for each VM that a pre-copy has predicted or a move has had since the last
+	// checkpoint, or 0. measuredDirectCost is the same for a direct move.
+	measuredCost, measuredDirectCost time.Duration
 }
 
 func newCostModel(memoryBytesPerVM uint64) costModel {
@@ -39,7 +43,7 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 		return
 	}
 	vmCount := float64(len(sizeBytesByVM))
-	c.imageBytes, c.measuredCost = 0, 0
+	c.imageBytes, c.measuredCost, c.measuredDirectCost = 0, 0, 0
 	for _, size := range sizeBytesByVM {
 		c.imageBytes += float64(size) / vmCount
 	}
@@ -50,20 +54,40 @@ func (c *costModel) recordCheckpoint(sizeBytesByVM []uint64, storedBytes uint64,
 	}
 }
 
-func (c *costModel) recordPrecopy(measured MoveMeasurement, vmCount int) {
-	c.measuredCost = measured.PredictedBlackout / time.Duration(vmCount)
+func (c *costModel) recordMeasurement(measured MoveMeasurement, vmCount int, isDirect bool) {
+	c.recordBlackout(measured.PredictedBlackout, vmCount, isDirect)
 	c.linkBytesPerSecond = max(c.linkBytesPerSecond, measured.BytesPerSecond)
+}
+
+func (c *costModel) recordBlackout(blackout time.Duration, vmCount int, isDirect bool) {
+	if cost := blackout / time.Duration(vmCount); isDirect {
+		c.measuredDirectCost = cost
+	} else {
+		c.measuredCost = cost
+	}
 }
 
 func (c *costModel) predictMigration(vmCount int) time.Duration {
 	if c.measuredCost > 0 {
 		return time.Duration(vmCount) * c.measuredCost
 	}
+	return c.predictBlackout(float64(vmCount) * c.changingBytes)
+}
+
+// predictDirectMigration returns the blackout of a move without a pre-copy.
+func (c *costModel) predictDirectMigration(vmCount int) time.Duration {
+	if c.measuredDirectCost > 0 {
+		return time.Duration(vmCount) * c.measuredDirectCost
+	}
+	return max(c.predictMigration(vmCount), c.predictBlackout(float64(vmCount)*c.imageBytes))
+}
+
+func (c *costModel) predictBlackout(byteCount float64) time.Duration {
 	bytesPerSecond := cmp.Or(c.linkBytesPerSecond, defaultBytesPerSecond)
 	if c.imageBytes > 0 {
 		bytesPerSecond = max(bytesPerSecond, c.saveBytesPerSecond)
 	}
-	return fixedMigrationCost + toDuration(float64(vmCount)*c.changingBytes/bytesPerSecond)
+	return fixedMigrationCost + toDuration(byteCount/bytesPerSecond)
 }
 
 // predictRestart returns the cost of a restart that fetches the images of vmCount VMs.

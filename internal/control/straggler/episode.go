@@ -46,6 +46,8 @@ type episode struct {
 	isHostSlow bool
 	// lacksDestination: no single host was quiet and had room for the ranks.
 	lacksDestination bool
+	// wasMoveDelayed: a move has waited because earlier ones had cost too much.
+	wasMoveDelayed bool
 	// refusals are the reasons for not moving that have been reported.
 	refusals []string
 }
@@ -157,6 +159,9 @@ func (m *Mitigator) nameRank(now time.Time, e *episode, f detection.Finding) {
 
 func (m *Mitigator) endEpisode(now time.Time, host *hostState) {
 	if host.episode != nil {
+		if host.episode.wasMoveDelayed && !m.isMovingFrom(host) {
+			m.limits.trustLevel = 0
+		}
 		m.reportEnd(now, host)
 		host.episode, host.hasStraggler = nil, false
 	}

@@ -36,14 +36,26 @@ func (m *Mitigator) isMovingFrom(host *hostState) bool {
 // ReviewMove returns ErrNoiseEnded or ErrTooCostly if the migration for action should be aborted
 // before it stops the job. Call it after each pre-copy round.
 func (m *Mitigator) ReviewMove(now time.Time, action Action, measured MoveMeasurement) error {
-	host := m.hosts[action.Host]
-	// A later episode may be far weaker than the one that the move was to end.
-	if host == nil || !m.isMovingFrom(host) || host.episode != m.move.benefit.episode && len(host.throttles) == 0 {
+	if !m.IsMoveNeeded(action) {
 		return ErrNoiseEnded
 	}
+	return m.ReviewBlackout(now, action, measured, measured.PredictedBlackout)
+}
+
+// IsMoveNeeded reports whether the noise for which action started goes on. A later episode may be far weaker.
+func (m *Mitigator) IsMoveNeeded(action Action) bool {
+	host := m.hosts[action.Host]
+	return host != nil && m.isMovingFrom(host) && (host.episode == m.move.benefit.episode || len(host.throttles) > 0)
+}
+
+// ReviewBlackout returns ErrTooCostly if the migration for action is not worth remainingTime more of its blackout.
+func (m *Mitigator) ReviewBlackout(now time.Time, action Action, measured MoveMeasurement, remainingTime time.Duration) error {
+	if host := m.hosts[action.Host]; host == nil || !m.isMovingFrom(host) {
+		return nil
+	}
 	m.move.action.PredictedCost = measured.PredictedBlackout
-	m.costs.recordPrecopy(measured, m.countVMs(action.Ranks))
-	if m.move.benefit.estimateGain(now) < measured.PredictedBlackout {
+	m.costs.recordMeasurement(measured, m.countVMs(action.Ranks), action.IsDirect)
+	if m.move.benefit.estimateGain(now) < remainingTime {
 		return ErrTooCostly
 	}
 	return nil
@@ -59,9 +71,9 @@ func (m *Mitigator) finishMove(now time.Time, host *hostState, action Action, ou
 	m.limits.addCost(now, cost)
 	if outcome.Err == nil {
 		if finished.isPaidFor {
-			m.limits.amortizedTime = now // An earlier move would have paid, so the next one need not wait.
+			m.limits.recordPaidMove(now, finished.benefit.episode.wasMoveDelayed)
 		}
-		m.costs.measuredCost = cost / time.Duration(m.countVMs(action.Ranks))
+		m.costs.recordBlackout(cost, m.countVMs(action.Ranks), action.IsDirect)
 		finished.appliedTime = now
 		host.episode, host.attempt, host.hasStraggler, host.failedMoveCount, host.noiseTime = nil, nil, false, 0, now
 		return

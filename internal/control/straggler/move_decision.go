@@ -32,6 +32,8 @@ const (
 	moveCostAllowance = 500 * time.Millisecond
 	moveCostRate      = 0.005
 	minStallRatio     = 2
+	// The allowance doubles, up to maxTrustLevel times, whenever noise has outlasted such a wait.
+	maxTrustLevel = 4
 	// After a move without effect, a loss must be minStallRatio times as large, at first for ineffectiveDelay.
 	ineffectiveDelay = time.Minute
 )
@@ -40,6 +42,8 @@ const (
 type moveLimits struct {
 	// amortizedTime is when the cost of all moves will have been moveCostRate of the time.
 	amortizedTime time.Time
+	// trustLevel counts the delayed moves that would have paid at once, since noise last ended during such a delay.
+	trustLevel int
 	// ineffectiveSlowdown is that before the last move without effect. It applies while backoff is active.
 	ineffectiveSlowdown float64
 	backoff             backoff
@@ -50,7 +54,14 @@ func (l *moveLimits) addCost(now time.Time, cost time.Duration) {
 }
 
 func (l *moveLimits) isExceeded(now time.Time, moveCost time.Duration) bool {
-	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(moveCost, allowedMoveCount))
+	return scaleDuration(max(0, l.amortizedTime.Sub(now)), moveCostRate) > max(moveCostAllowance, scaleDuration(moveCost, allowedMoveCount))<<l.trustLevel
+}
+
+// recordPaidMove clears the account: an earlier move would have paid, so the next one need not wait.
+func (l *moveLimits) recordPaidMove(now time.Time, wasDelayed bool) {
+	if l.amortizedTime = now; wasDelayed {
+		l.trustLevel = min(l.trustLevel+1, maxTrustLevel)
+	}
 }
 
 // moveBenefit is what a job expects from leaving a host.
@@ -134,6 +145,10 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 	action := Action{Kind: Migrate, Host: host.name, Ranks: m.listVMRanks(m.listAffectedRanks(e)), AvoidHosts: m.listAvoidedHosts(now)}
 	vmCount := m.countVMs(action.Ranks)
 	action.PredictedCost = m.costs.predictMigration(vmCount)
+	// During a pre-copy the noise goes on, so under strong noise it costs more than it takes off the blackout.
+	if cost := m.costs.predictDirectMigration(vmCount); precopySlowdown*benefit.lossShare > 1 && cost <= benefit.estimateGain(now) {
+		action.IsDirect, action.PredictedCost = true, cost
+	}
 	action.MaxNoise = max(minNoiseLimit, maxNoiseRatio*e.worst.LostShare)
 	if !e.worst.IsDedicated {
 		action.MaxNoise = 1 // Hosts that share CPUs measure each other's ranks as noise.
@@ -149,7 +164,7 @@ func (m *Mitigator) planMove(now time.Time, host *hostState, benefit moveBenefit
 	restartCost := m.costs.predictRestart(vmCount, max(0, workAtRisk-copyStall))
 	isMigrationWorse := host.failedMoveCount >= maxFailedMoves && e.stall >= restartCost || max(action.PredictedCost, copyStall) >= minStallRatio*restartCost
 	if isMigrationWorse && m.costs.imageBytes > 0 && !benefit.isThrottled {
-		action.Kind, action.PredictedCost = Restart, restartCost
+		action.Kind, action.PredictedCost, action.IsDirect = Restart, restartCost, false
 	}
 	return action
 }
@@ -163,7 +178,10 @@ func (m *Mitigator) findRefusal(now time.Time, benefit moveBenefit, action Actio
 	case noisyCount > 1 && 2*noisyCount > m.detector.CountHosts():
 		return "most of the job's hosts are noisy"
 	case action.Kind == Restart && e.stall < action.PredictedCost,
-		action.Kind == Migrate && (benefit.estimateGain(now) < action.PredictedCost || m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action)):
+		action.Kind == Migrate && benefit.estimateGain(now) < action.PredictedCost:
+		return ErrTooCostly.Error()
+	case action.Kind == Migrate && m.limits.isExceeded(now, action.PredictedCost) && !benefit.isPaidFor(now, action):
+		e.wasMoveDelayed = true
 		return ErrTooCostly.Error()
 	}
 	return ""

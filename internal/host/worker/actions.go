@@ -84,8 +84,8 @@ func (j *job) startActionLocked(action *sequencer.Action) {
 
 // getDemandLocked returns how urgent the transfers of a step's action are.
 func (j *job) getDemandLocked(action *sequencer.Action) pacing.Demand {
-	switch {
-	case !action.IsBackground || action.Kind == sequencer.ProbeSource:
+	switch command := action.Step.Command; {
+	case !action.IsBackground, action.Kind == sequencer.ProbeSource, command.GetPrecopy().GetIsUrgent(), command.GetReceive().GetIsUrgent():
 		return pacing.Demand{Class: pacing.Urgent}
 	case action.Kind != sequencer.SaveImages && action.Kind != sequencer.PresaveImages:
 		return pacing.Demand{Class: pacing.Precopy}

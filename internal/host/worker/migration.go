@@ -41,6 +41,9 @@ func (j *job) scanMemory(current *operation, step *workerpb.Scan, result *worker
 		if err != nil {
 			return j.wrapRankError(m.index, err)
 		}
+		if mover, ok := m.Rank.(DirectMover); ok && step.IsDirect {
+			mover.DeferMemory()
+		}
 		current.series[m.index] = &rankSeries{index: m.index, images: images, destinationAddress: step.DestinationAddresses[position]}
 	}
 	return forEachMember(current.ctx, members, func(ctx context.Context, m *member) (err error) {

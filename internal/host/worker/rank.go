@@ -109,6 +109,12 @@ type HaltObserver interface {
 	IsHalted() bool
 }
 
+// DirectMover is a Rank that can move without a pre-copy of its memory.
+type DirectMover interface {
+	// DeferMemory follows ForkBase. It makes Precopy leave out all that the overlay of the last snapshot can carry.
+	DeferMemory()
+}
+
 // Snapshot is state captured at a cut. After WriteTo or instead of it, exactly one of Accept and
 // Discard is called.
 type Snapshot interface {

@@ -288,6 +288,14 @@ func (r *rank) migrate(whileRunning func()) bool {
 	return true
 }
 
+// moveDirectly is migrate with all large mappings left to the overlay.
+func (r *rank) moveDirectly(whileRunning func()) bool {
+	r.t.Helper()
+	r.vm.ForkBase()
+	r.vm.DeferMemory()
+	return r.migrate(whileRunning)
+}
+
 func listChanges(t testing.TB, older, newer sparse.Reader) []sparse.Extent {
 	olderExtents, olderError := older.ListExtents(t.Context(), sparse.Everything)
 	newerExtents, newerError := newer.ListExtents(t.Context(), sparse.Everything)

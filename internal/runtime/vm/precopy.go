@@ -19,10 +19,18 @@ import (
 func (vm *VM) ForkBase() {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	vm.migrationSeries = memory.MigrationSeries
+	vm.migrationSeries, vm.defersMemory = memory.MigrationSeries, false
 	for _, tracked := range vm.trackers {
 		tracked.tracker.ForkBase()
 	}
+}
+
+// DeferMemory makes each Precopy of the current migration leave out all large anonymous mappings, so that the
+// overlay of SnapshotForMigration carries them from process to process.
+func (vm *VM) DeferMemory() {
+	vm.captureMu.Lock()
+	defer vm.captureMu.Unlock()
+	vm.defersMemory = true
 }
 
 // Precopy captures the memory and the layout of a running VM, so that Restoration.Load can do most
@@ -32,14 +40,14 @@ func (vm *VM) ForkBase() {
 func (vm *VM) Precopy(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	return vm.captureRunning(ctx, writer, vm.migrationSeries)
+	return vm.captureRunning(ctx, writer, memory.Options{Series: vm.migrationSeries, DefersPages: vm.defersMemory})
 }
 
 // Presave is Precopy in the series of Snapshot, which then has less to copy while the VM is frozen.
 func (vm *VM) Presave(ctx context.Context, writer sparse.Writer) (*Snapshot, error) {
 	vm.captureMu.Lock()
 	defer vm.captureMu.Unlock()
-	return vm.captureRunning(ctx, writer, memory.CheckpointSeries)
+	return vm.captureRunning(ctx, writer, memory.Options{Series: memory.CheckpointSeries})
 }
 
 // CountChangedBytes estimates the memory that Snapshot would copy now.
@@ -53,8 +61,8 @@ func (vm *VM) CountChangedBytes() uint64 {
 	return total
 }
 
-func (vm *VM) captureRunning(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
-	snapshot, err := vm.capturePrecopy(ctx, writer, series)
+func (vm *VM) captureRunning(ctx context.Context, writer sparse.Writer, options memory.Options) (*Snapshot, error) {
+	snapshot, err := vm.capturePrecopy(ctx, writer, options)
 	if err != nil {
 		if status, statusError := procfs.ReadStatus(vm.pid); statusError != nil || status.IsZombie || vm.isExiting() {
 			err = ErrExited
@@ -71,7 +79,7 @@ func (vm *VM) isExiting() bool {
 	return errors.Is(err, os.ErrNotExist)
 }
 
-func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, series memory.Series) (*Snapshot, error) {
+func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, options memory.Options) (*Snapshot, error) {
 	if vm.hasExited() {
 		return nil, ErrExited
 	}
@@ -89,7 +97,7 @@ func (vm *VM) capturePrecopy(ctx context.Context, writer sparse.Writer, series m
 	if err := c.findSharing(ctx); err != nil {
 		return nil, err
 	}
-	options := memory.Options{Series: series, Live: true, OmitsPages: true}
+	options.Live, options.OmitsPages = true, true
 	for _, p := range c.processes {
 		options.Sharing = p.sharing
 		options.Freeze = func(ctx context.Context, visit func([]memory.Mapping)) error {

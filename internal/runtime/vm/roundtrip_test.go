@@ -44,6 +44,11 @@ func TestOutputEqualsUndisturbedRun(t *testing.T) {
 			r.restart()
 		},
 		"migrate": func(r *rank, advance func()) { r.migrate(advance) },
+		"direct move": func(r *rank, advance func()) {
+			r.checkpoint()
+			r.moveDirectly(advance)
+			r.restart()
+		},
 		"load two complete images": func(r *rank, advance func()) {
 			r.checkpoint()
 			restoration, previous := r.prepareRestore(), r.image
@@ -75,7 +80,7 @@ func TestOutputEqualsUndisturbedRun(t *testing.T) {
 func disturbUntilExit(r *rank, maxPause time.Duration) int {
 	random := rand.New(rand.NewPCG(1, 2))
 	pause := func() { time.Sleep(time.Duration(random.Int64N(int64(maxPause)))) }
-	operations := []func() bool{r.restart, r.checkpoint, func() bool { return r.migrate(pause) }}
+	operations := []func() bool{r.restart, r.checkpoint, func() bool { return r.migrate(pause) }, func() bool { return r.moveDirectly(pause) }}
 	count := 0
 	for pause(); operations[count%len(operations)](); pause() {
 		count++

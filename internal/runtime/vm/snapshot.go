@@ -94,7 +94,7 @@ func (s *Snapshot) GetChangedBytes() uint64 {
 // GetOverlayBytes returns the size of the changed pages that the snapshot omitted.
 func (s *Snapshot) GetOverlayBytes() (total uint64) {
 	for _, pages := range s.pages {
-		total += countExtentBytes(pages.ListOmittedPages())
+		total += pages.CountOmittedBytes()
 	}
 	return total
 }

@@ -146,6 +146,8 @@ type VM struct {
 	peekedQueues map[FileID][]queuedMessage
 	// migrationSeries is that of checkpoints until ForkBase.
 	migrationSeries memory.Series
+	// defersMemory is set from DeferMemory until the next ForkBase.
+	defersMemory bool
 
 	identities      identityState
 	hostPathTracker hostPathTracker

@@ -46,6 +46,9 @@ func (i *Image) ReadOverlay(ctx context.Context, extents []sparse.Extent, buffer
 	if err == nil && len(received) != len(buffer) {
 		err = fmt.Errorf("received %d bytes, expected %d: %w", len(received), len(buffer), ErrInvalid)
 	}
+	if err == nil {
+		i.lineage.job.transferredBytes.Add(uint64(len(buffer)))
+	}
 	return i.wrapError("read the overlay of", err)
 }
 

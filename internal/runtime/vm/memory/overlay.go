@@ -13,6 +13,9 @@ import (
 // to those of a live snapshot.
 func (s *Snapshot) ListOmittedPages() []sparse.Extent { return slices.Clone(s.omitted) }
 
+// CountOmittedBytes returns the size of the omitted pages and of those that Options.DefersPages left out.
+func (s *Snapshot) CountOmittedBytes() uint64 { return s.omitted.countBytes() + s.deferredBytes }
+
 // omitIfRewritten omits a batch of a live snapshot that has mostly been written again since the capture,
 // because its copy would be stale at once. Samples cannot tell that of memory that is swept slowly.
 func (s *Snapshot) omitIfRewritten(pages pageSet) bool {

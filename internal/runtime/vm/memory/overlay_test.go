@@ -30,3 +30,23 @@ func TestMigrationOmitsRewrittenMemoryAndKeepsItChanged(t *testing.T) {
 	// The migration is aborted.
 	expectChangedBytes(t, f, chunkSize)
 }
+
+func TestDeferredPagesReachTheOverlayAndNotTheImage(t *testing.T) {
+	f := newFixture(t, withTracking, 0)
+	f.mapAnonymous(arenaStart, 2*chunkSize)
+	f.fill(arenaStart, 2*chunkSize, 1)
+	f.startTracking()
+
+	for _, options := range []Options{{OmitsPages: true, DefersPages: true, Live: true, Freeze: f.visitMappings}, {OmitsPages: true}} {
+		snapshot, image := f.capture(options)
+		stored, err := image.ListExtents(t.Context(), sparse.Extent{Offset: snapshot.GetRegion().Offset + arenaStart, Length: 2 * chunkSize})
+		check(t, err)
+		if omittedBytes := snapshot.CountOmittedBytes(); len(stored) > 0 || omittedBytes != 2*chunkSize {
+			t.Errorf("live=%t: the image holds %#x and omits %d bytes, expected nothing and %d", options.Live, stored, omittedBytes, 2*chunkSize)
+		}
+		if !options.Live {
+			f.verify(snapshot, f.applyOverlay(snapshot, image))
+		}
+		f.accept(snapshot, image)
+	}
+}

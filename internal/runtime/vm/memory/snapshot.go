@@ -27,6 +27,8 @@ type Snapshot struct {
 	stable       pageSet
 	changedBytes uint64
 	isFinished   bool
+	// deferredBytes is the size of the pages that Options.DefersPages left out.
+	deferredBytes uint64
 	// liveSpace is set if WriteTo reads the pages from the running process.
 	liveSpace *addressSpace
 	// clean becomes that of the base. Tracker.mu guards it.

@@ -54,6 +54,9 @@ type Options struct {
 	// before the process is frozen, and a capture of a frozen process all changed pages of large
 	// anonymous mappings, which Snapshot.ReadOverlay supplies.
 	OmitsPages bool
+	// DefersPages makes a Live capture with OmitsPages treat the pages that the last capture can omit as
+	// unpopulated, and protect nothing. The last capture then omits them all, changed or not.
+	DefersPages bool
 	// Live says that the process is running. Snapshot.WriteTo then reads the pages from it, while
 	// the other series may be captured. Their contents are fuzzy, and the next capture corrects them.
 	Live bool
@@ -184,14 +187,19 @@ func (t *Tracker) captureLocked(ctx context.Context, mappings []Mapping, options
 // planSnapshotLocked returns a snapshot whose batches are not read yet.
 func (t *Tracker) planSnapshotLocked(space *addressSpace, pages pageStates, options Options) *Snapshot {
 	previous := &t.bases[options.Series]
+	omittable := pages.populated.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
+	var deferredBytes uint64
+	if options.DefersPages {
+		pages.populated, deferredBytes = pages.populated.subtract(omittable), omittable.countBytes()
+	}
 	snapshot := &Snapshot{
 		tracker: t, series: options.Series, stagedPages: stagedPages{pool: options.Pool, imageOffset: t.region.Offset},
-		access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards,
+		access: space.access, populated: pages.populated, private: pages.private, guards: pages.guards, deferredBytes: deferredBytes,
 		removed: previous.saved.subtract(pages.populated), stable: t.policy.listChunks(func(c chunk) bool { return c.isStable }),
 	}
 	changed := pages.populated.subtract(previous.clean)
 	if options.OmitsPages {
-		snapshot.omitted = changed.intersect(t.registered).subtract(pages.private).subtract(space.access.shared)
+		snapshot.omitted = changed.intersect(omittable)
 	}
 	if options.OmitsPages && options.Live {
 		now := time.Now()
@@ -245,6 +253,9 @@ func (t *Tracker) selectPagesLocked(ctx context.Context, space *addressSpace, ma
 		t.registerMappingsLocked(mappings, pages)
 	} else if err := t.registerLiveMappingsLocked(ctx, mappings, pages, options); err != nil {
 		return pageStates{}, err
+	}
+	if options.DefersPages {
+		return pages, nil
 	}
 	written, err := t.renewProtectionLocked(space, pages, options.Live)
 	if err != nil || !options.Live {

@@ -1,0 +1,74 @@
+package straggler
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// recordImages gives each rank an image of imageBytes, of which 400 MB keep changing.
+func (s *simulation) recordImages(imageBytes uint64) {
+	s.mitigator.RecordCheckpoint(slices.Repeat([]uint64{imageBytes}, len(s.ranks)), uint64(len(s.ranks))*4e8, time.Minute)
+}
+
+func TestMoveIsDirectOnlyIfAPrecopyWouldCostMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowdown   float64
+		imageBytes uint64
+		isDirect   bool
+		cost       time.Duration
+	}{
+		"strong noise":                     {3, 4e9, true, 4 * time.Second},
+		"weak noise":                       {0.3, 1e9, false, 400 * time.Millisecond},
+		"strong noise, much stable memory": {3, 60e9, false, 400 * time.Millisecond},
+	} {
+		s := newSimulation(1, 4, 1, true)
+		s.recordImages(c.imageBytes)
+		s.disturbHost("host-1", onset, disturbance{cpu: c.slowdown})
+		s.run(onset + 4*time.Second)
+		if len(s.actions) != 1 || s.actions[0].IsDirect != c.isDirect || s.actions[0].PredictedCost != c.cost+fixedMigrationCost {
+			t.Errorf("%s: actions are %v, expected one with IsDirect %t and a transfer of %v", name, s.actions, c.isDirect, c.cost)
+		}
+	}
+}
+
+func TestDirectMoveOverASlowLinkIsAbortedAndNotRepeated(t *testing.T) {
+	s := newSimulation(1, 4, 1, true)
+	s.isMoveSlow = true
+	s.recordImages(4e9)
+	s.disturbHost("host-1", onset, disturbance{cpu: 3})
+	s.run(onset + 3*time.Second)
+	now, measured := traceStart.Add(s.now), MoveMeasurement{BytesPerSecond: 1e8, PredictedBlackout: 40 * time.Second}
+	if err := s.mitigator.ReviewBlackout(now, s.actions[0].Action, measured, 5*time.Second); err != nil {
+		t.Errorf("error with 5 s left is %v, expected none", err)
+	}
+	err := s.mitigator.ReviewBlackout(now, s.actions[0].Action, measured, 38*time.Second)
+	if !errors.Is(err, ErrTooCostly) {
+		t.Fatalf("error with 38 s left is %v, expected %v", err, ErrTooCostly)
+	}
+	s.mitigator.ReportOutcome(now, s.actions[0].Action, Outcome{Err: err, JobTimeLost: 2 * time.Second})
+	if s.run(2 * time.Second); len(s.actions) != 2 || s.actions[1].IsDirect {
+		t.Errorf("actions are %v, expected a second move, with a pre-copy", s.actions)
+	}
+}
+
+// Moves take 4% of the time here, and each of them pays.
+func TestMovesThatKeepPayingAreRarelyDelayed(t *testing.T) {
+	const episodeCount, period = 30, 100 * time.Second
+	s := newSimulation(1, 4, 1, true)
+	s.moveCost = 4 * time.Second
+	s.recordImages(4e9)
+	delayedCount := 0
+	for range episodeCount {
+		start := s.now + onset
+		s.disturbHost(s.ranks[1].host, start, disturbance{cpu: 3})
+		s.run(period)
+		if s.actions[len(s.actions)-1].time > start+4*time.Second {
+			delayedCount++
+		}
+	}
+	if len(s.actions) != episodeCount || delayedCount > 3 {
+		t.Errorf("%d of %d moves were delayed, expected at most 3 of %d", delayedCount, len(s.actions), episodeCount)
+	}
+}
