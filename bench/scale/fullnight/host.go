@@ -102,6 +102,7 @@ func (h *host) updateNoise(now time.Duration) {
 			freeNoise, freeCount = freeNoise+noise, freeCount+1
 		}
 	}
+	h.HiddenLoss = h.stragglers.GetHiddenLoss()
 	h.EpisodeCount, h.SinceStraggler = h.stragglers.CountEpisodes(origin.Add(now)), h.stragglers.GetTimeSinceStraggler(origin.Add(now))
 	h.NeighborCPUs, h.DiskQueueLength = h.countNeighborCPUs(now), h.getDiskQueueLength(now)
 	h.Noise = max(meanNoise, freeNoise/max(1, freeCount))

@@ -176,7 +176,7 @@ func (j *job) mitigate() error {
 	actions, events := j.mitigator.Decide(j.getTime(), j.runTime-j.savedRunTime)
 	for _, event := range events {
 		if event.Type == gangpb.EventStragglerDetected {
-			j.hostsByName[event.Host].stragglers.Add(j.getTime())
+			j.hostsByName[event.Host].stragglers.AddEvidence(j.getTime(), event.Numbers)
 		}
 	}
 	for _, action := range actions {

@@ -38,7 +38,7 @@ func (c *Core) PublishEvents(caller string, batch *gangpb.EventBatch) {
 		if c.mayPublish(caller, event) && proto.Size(event) <= maxEventBytes && !c.events.contains(event) {
 			c.record(&statepb.Change{}, proto.CloneOf(event))
 			if h := c.hostsByName[event.GetHost()]; h != nil && event.GetType() == gangpb.EventStragglerDetected {
-				h.stragglers.Add(c.now)
+				h.stragglers.AddEvidence(c.now, event.GetNumbers())
 			}
 		}
 	}

@@ -72,6 +72,8 @@ type Host struct {
 	EpisodeCount int
 	// SinceStraggler is the time since the host last slowed a rank, or nil if it never has.
 	SinceStraggler *time.Duration
+	// HiddenLoss is the share of their time that recent stragglers lost to causes that Noise does not show, or nil.
+	HiddenLoss *float64
 	// NeighborCPUs and DiskQueueLength are as in gangpb.HostLoad.
 	NeighborCPUs, DiskQueueLength float64
 	Speed                         Speed
@@ -121,6 +123,14 @@ func (h *Host) isUnfit() bool {
 	}
 	isBusy := h.hasBusyNeighbor() || h.DiskQueueLength >= minBusyDiskQueue
 	return *h.SinceStraggler < minDisturbedTime || *h.SinceStraggler < maxDisturbedTime && isBusy
+}
+
+// isQuietEnough reports whether a rank can expect to lose at most the share maxNoise of its time on the host.
+func (h *Host) isQuietEnough(maxNoise float64) bool {
+	if h.isUnfit() {
+		return !h.isSlow && h.HiddenLoss != nil && h.Noise+*h.HiddenLoss <= maxNoise
+	}
+	return h.Noise <= maxNoise
 }
 
 // compareNoise orders hosts by their noise, by their speed, and then by how often they have slowed ranks.

@@ -14,7 +14,7 @@ type MigrationRequest struct {
 	Demand        Resources
 	CPUClass      string
 	ExcludedHosts []string
-	// MaxNoise excludes the hosts with a higher Noise, and those that are slow or disturbed, unless it is 0.
+	// MaxNoise excludes the hosts with a higher Noise, slow hosts, and disturbed ones whose HiddenLoss exceeds the rest, unless it is 0.
 	MaxNoise float64
 	// Holders have copies of the ranks' images, so a move to them transfers less.
 	Holders []string
@@ -25,7 +25,7 @@ type MigrationRequest struct {
 func (c *Cluster) SelectDestination(request MigrationRequest) *Host {
 	isEligible := func(host *Host) bool {
 		return host.CPUClass == request.CPUClass && host.CountFreeSlots(request.Demand) >= request.RankCount &&
-			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.Noise <= request.MaxNoise && !host.isUnfit())
+			!slices.Contains(request.ExcludedHosts, host.Name) && (request.MaxNoise == 0 || host.isQuietEnough(request.MaxNoise))
 	}
 	return c.selectBest(isEligible, func(a, b *Host) int {
 		return cmp.Or(

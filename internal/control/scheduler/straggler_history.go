@@ -19,6 +19,30 @@ type StragglerHistory struct {
 	lastTime time.Time
 	// namedTime is that of the last call of Add.
 	namedTime time.Time
+	// hiddenLoss is the highest of the losses that Host.Noise did not show, and hiddenLossTime when it was reported.
+	hiddenLoss     float64
+	hiddenLossTime time.Time
+}
+
+// AddEvidence takes the numbers of a straggler_detected event. Run-queue delay comes from work that
+// Host.Noise shows for as long as it lasts. Any other loss may go on unseen.
+func (h *StragglerHistory) AddEvidence(now time.Time, evidence map[string]float64) {
+	h.Add(now)
+	lostShare, isKnown := evidence["lost_time_ratio"]
+	if !isKnown {
+		lostShare = 1
+	}
+	if loss := max(0, lostShare-evidence["run_delay_ratio"]); loss >= h.hiddenLoss || now.Sub(h.hiddenLossTime) >= maxDisturbedTime {
+		h.hiddenLoss, h.hiddenLossTime = loss, now
+	}
+}
+
+// GetHiddenLoss returns the value for Host.HiddenLoss.
+func (h *StragglerHistory) GetHiddenLoss() *float64 {
+	if h.hiddenLossTime.IsZero() {
+		return nil
+	}
+	return new(h.hiddenLoss)
 }
 
 // Add records that a straggler was named on the host.

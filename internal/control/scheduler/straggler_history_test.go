@@ -32,3 +32,27 @@ func TestRanksAvoidHostsWithStragglersAndKeepHostsEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestRemedyMayReturnToAHostWhoseNoiseHasVisiblyEnded(t *testing.T) {
+	for name, c := range map[string]struct {
+		lostShare, runDelayShare, noise float64
+		isEligible                      bool
+	}{
+		"CPU noise that has ended": {0.8, 0.8, 0, true},
+		"CPU noise that goes on":   {0.8, 0.8, 0.8, false},
+		"weak cache noise":         {0.2, 0, 0, true},
+		"strong disk noise":        {0.7, 0, 0, false},
+	} {
+		var history StragglerHistory
+		start := time.Unix(1, 0)
+		history.AddEvidence(start, map[string]float64{"lost_time_ratio": c.lostShare, "run_delay_ratio": c.runDelayShare})
+		history.AddEvidence(start, map[string]float64{"lost_time_ratio": 0.1})
+		cluster := NewCluster([]Host{{
+			Name: "spare", Capacity: unitCapacity, Noise: c.noise, NeighborCPUs: 2,
+			SinceStraggler: history.GetTimeSinceStraggler(start.Add(time.Minute)), HiddenLoss: history.GetHiddenLoss(),
+		}})
+		if host := cluster.SelectDestination(MigrationRequest{RankCount: 1, Demand: unitDemand, MaxNoise: 0.6}); (host != nil) != c.isEligible {
+			t.Errorf("%s: the host is eligible: %t, expected %t", name, host != nil, c.isEligible)
+		}
+	}
+}

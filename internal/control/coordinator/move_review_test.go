@@ -1,0 +1,77 @@
+package coordinator_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/coordinator"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
+)
+
+// startRemedy returns a job whose rank 1 has begun to move to host c.
+func startRemedy(t *testing.T) *scenario {
+	s := restoreJob(t, 2<<30)
+	request := s.reportNoiseUntilRequest(t, 10*time.Second)
+	migration := request.Message.(*gangpb.ReserveMigrationRequest).Migration
+	migration.Destination = "c"
+	s.apply(coordinator.Reply{RequestID: request.ID, Message: &gangpb.ReserveMigrationResponse{
+		Migration: migration, Addresses: map[string]*gangpb.HostAddress{"c": {Control: "c"}},
+	}})
+	return s
+}
+
+func (s *scenario) getPendingCommand() *workerpb.Command {
+	return s.pending[0].Message.(*workerpb.Command)
+}
+
+func (s *scenario) hasLine(text string) bool {
+	return slices.ContainsFunc(s.lines, func(line string) bool { return strings.Contains(line, text) })
+}
+
+// reportTransfer lets duration pass without a straggler, while each host transfers bytesPerSecond.
+func (s *scenario) reportTransfer(duration time.Duration, bytesPerSecond float64) {
+	for elapsed := coordinator.TickInterval; elapsed <= duration; elapsed += coordinator.TickInterval {
+		s.now = s.now.Add(coordinator.TickInterval)
+		for _, host := range []string{"a", "b", "c"} {
+			const earlierBytes = 1 << 40
+			s.apply(coordinator.HostReport{Host: host, Report: &workerpb.Report{TransferredBytes: earlierBytes + uint64(elapsed.Seconds()*bytesPerSecond)}})
+		}
+		s.apply(coordinator.Tick{})
+	}
+}
+
+func TestPrecopyEndsWithItsNoise(t *testing.T) {
+	s := startRemedy(t)
+	s.answerPending(t, &datadriven.TestData{})
+	if s.reportTransfer(5*time.Second, 1e6); !s.hasLine("did not move from b to c: the noise has ended") {
+		t.Errorf("the effects are %q, expected an abort within the round", s.lines)
+	}
+}
+
+func TestDirectMoveIsJudgedByTheRateOfItsBlackout(t *testing.T) {
+	for bytesPerSecond, isAborted := range map[float64]bool{500e6: false, 10e6: true} {
+		s := startRemedy(t)
+		if scan := s.getPendingCommand().GetScan(); !scan.GetIsDirect() {
+			t.Fatalf("the first step is %v, expected a direct scan", s.getPendingCommand())
+		}
+		for s.getPendingCommand().GetCapture() == nil {
+			if s.getPendingCommand().GetProbe() != nil {
+				t.Fatal("the move probes the link, expected a freeze after one round")
+			}
+			s.answerPending(t, &datadriven.TestData{})
+		}
+		captures := s.pending
+		s.pending = nil
+		for _, request := range captures {
+			s.apply(coordinator.Reply{RequestID: request.ID, Message: &workerpb.Result{StoredBytes: 2 << 30}})
+		}
+		if s.reportTransfer(3*time.Second, bytesPerSecond); s.hasLine("did not move from b to c: a move would cost more") != isAborted {
+			t.Errorf("at %g bytes a second the effects are %q, expected an abort: %t", bytesPerSecond, s.lines, isAborted)
+		}
+	}
+}
