@@ -16,14 +16,14 @@ type workload struct {
 	// imbalancePercent is extra arithmetic that moves across the ranks.
 	imbalancePercent int
 	// lightCoverage and heavyCoverage should leave plain MPI a goodput of 0.75 to 0.85 and of 0.45 to 0.55 in
-	// the shape dense. They are provisional, extrapolated from short runs: see journal/noise-benchmark.md.
+	// the shape dense. See journal/noise-benchmark.md.
 	lightCoverage, heavyCoverage float64
 }
 
 var workloads = map[string]workload{
-	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.45, heavyCoverage: 1},
-	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.72, heavyCoverage: 1},
-	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.24, heavyCoverage: 0.58},
+	"mixed":   {arithmeticShare: 1, solverIterationCount: 4, sweepMebibytes: 128, lightCoverage: 0.17, heavyCoverage: 0.52},
+	"memory":  {arithmeticShare: 0.25, solverIterationCount: 4, sweepMebibytes: 512, imbalancePercent: 100, lightCoverage: 0.24, heavyCoverage: 0.78},
+	"latency": {arithmeticShare: 0.25, solverIterationCount: 47, sweepMebibytes: 4, imbalancePercent: 50, lightCoverage: 0.12, heavyCoverage: 0.33},
 }
 
 func (o options) listModelArguments(stepCount int) []string {
