@@ -30,6 +30,8 @@ type host struct {
 	node
 	store        *imageStore
 	lacksStaging bool
+	// lacksManagersUntil is the time until which a new leader does not reach the host either.
+	lacksManagersUntil time.Duration
 	// agent is nil while the host is down.
 	agent *agent
 }

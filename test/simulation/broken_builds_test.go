@@ -18,12 +18,14 @@ const (
 	sequencerDirectory   = "internal/host/worker/sequencer/"
 )
 
-var brokenBuilds = []struct {
+type brokenBuild struct {
 	name string
 	// violation is a regular expression for the check that must catch the build.
 	violation     string
 	substitutions []mutation.Substitution
-}{
+}
+
+var brokenBuilds = []brokenBuild{
 	{"commit with one replica", "P1: .* fewer than two hosts", []mutation.Substitution{
 		{File: leaderDirectory + "commit.go", Old: "if len($hosts) < s.countRequiredCopies(", New: "if len($hosts) < 1 && 0 < s.countRequiredCopies("},
 		{File: coordinatorDirectory + "save.go", Old: "checkpoint.Ranks[image.Rank] = image.Image",
@@ -88,8 +90,53 @@ var brokenBuilds = []struct {
 	}},
 }
 
+// brokenWaits are caught by the tests of outages.
+var brokenWaits = []brokenBuild{
+	{"evict at the failure timeout", "needless rollback", []mutation.Substitution{
+		{File: leaderDirectory + "eviction.go", Old: "deadline := stoppedAt + wait", New: "deadline := stoppedAt + min(wait, limits.Min)"},
+	}},
+	{"never evict", ".* passed without a recovery", []mutation.Substitution{
+		{File: leaderDirectory + "core.go", Old: "c.evictSilentHosts()", New: ""},
+	}},
+	{"evict although the restart cannot be placed", "needless rollback", []mutation.Substitution{
+		{File: leaderDirectory + "eviction.go", Old: "err := j.wait.standby.err; err != nil {", New: "err := j.wait.standby.err; err != nil && false {"},
+	}},
+	{"evict a host that its coordinator hears", "needless rollback|.* passed without a step", []mutation.Substitution{
+		{File: leaderDirectory + "eviction.go", Old: "case hasProgress && coordinator.isLive():", New: "case false:"},
+		{File: leaderDirectory + "eviction.go", Old: "if hasProgress {", New: "if hasProgress && false {"},
+		{File: leaderDirectory + "indirect_probe.go", Old: "h.liveness.probedAt = c.uptime", New: ""},
+	}},
+	{"evict a coordinator that its job reaches", "needless rollback|.* passed without a step", []mutation.Substitution{
+		{File: leaderDirectory + "indirect_probe.go", Old: "h.liveness.probedAt = c.uptime", New: ""},
+	}},
+	{"let the survivors run", "wait: a survivor runs", []mutation.Substitution{
+		{File: coordinatorDirectory + "outage.go", Old: "isPaused := c.isInOutage()", New: "isPaused := false"},
+	}},
+	{"never resume the survivors", ".* passed without a step", []mutation.Substitution{
+		{File: coordinatorDirectory + "outage.go", Old: "sent.isPaused != isPaused ||", New: "isPaused && !sent.isPaused ||"},
+	}},
+	{"admit onto spare slots", "standby: a new job|P4:", []mutation.Substitution{
+		{File: leaderDirectory + "host.go", Old: "h.used.Add(h.spare, 1)", New: "h.used"},
+	}},
+	{"keep spare slots that a restart has taken", "P4:", []mutation.Substitution{
+		{File: leaderDirectory + "standby.go", Old: "if hasFreeSlots(cluster,", New: "if len(waiting) > 0 || hasFreeSlots(cluster,"},
+	}},
+	{"fetch nothing during the wait", "standby: .* has not fetched", []mutation.Substitution{
+		{File: leaderDirectory + "standby.go", Old: "if planned == nil ||", New: "if planned == nil || len(planned) > 0 ||"},
+	}},
+	{"repair only after the eviction", ".* passed without two copies", []mutation.Substitution{
+		{File: leaderDirectory + "repair.go", Old: "(!h.isAbsent() || r.core", New: "(!h.isDown() || r.core"},
+	}},
+}
+
 func TestBrokenBuildsAreCaught(t *testing.T) {
-	for _, build := range brokenBuilds {
+	checkBrokenBuilds(t, brokenBuilds, "-run", "TestSchedules$", "-schedules", "20000")
+	checkBrokenBuilds(t, brokenWaits, "-skip", "TestSchedules|Broken|TestSeed")
+}
+
+// checkBrokenBuilds runs the tests that testArguments select.
+func checkBrokenBuilds(t *testing.T, builds []brokenBuild, testArguments ...string) {
+	for _, build := range builds {
 		t.Run(build.name, func(t *testing.T) {
 			overlayPath, err := mutation.WriteOverlay(t.TempDir(), build.substitutions)
 			if err != nil {
@@ -99,8 +146,8 @@ func TestBrokenBuildsAreCaught(t *testing.T) {
 				t.Skip("the defect matches the source; compiling it needs -broken-builds")
 			}
 			// The expected outcome is a failure, so only the output matters.
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "TestSchedules", ".", "-schedules", "20000").CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+: ` + build.violation + `.*`).Find(output)
+			output, _ := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", overlayPath, "."}, testArguments...)...).CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+: (` + build.violation + `).*`).Find(output)
 			if caught == nil {
 				t.Fatalf("no violation matches %q:\n%s", build.violation, output)
 			}

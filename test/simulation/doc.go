@@ -10,6 +10,7 @@
 //
 //	go test ./test/simulation                              a seeded part
 //	go test ./test/simulation -schedules 100000 -timeout 0 the campaign
+//	go test ./test/simulation -run LongOutages -outage-schedules 20000 -timeout 0
 //	go test ./test/simulation -run Schedules -seed 42 -v   one schedule with its trace
 //	go test ./test/simulation -run Broken -broken-builds   shows that the checks can fail
 package simulation

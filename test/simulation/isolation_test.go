@@ -24,7 +24,7 @@ func (s *simulation) isolateLeader(hosts []*host, duration time.Duration) {
 func (s *simulation) transferLeadership() {
 	s.stopLeader(true, s.drawDuration(time.Millisecond, 200*time.Millisecond))
 	for _, h := range s.hosts {
-		h.blockedUntil[s.leaderNode.index], s.leaderNode.blockedUntil[h.index] = 0, 0
+		h.blockedUntil[s.leaderNode.index], s.leaderNode.blockedUntil[h.index] = h.lacksManagersUntil, h.lacksManagersUntil
 	}
 }
 

@@ -87,6 +87,9 @@ func (t *term) apply(input func()) bool {
 		return false
 	}
 	t.storeChanges(effects.Changes)
+	if len(effects.Changes) > 0 {
+		t.checkShownCapacity(t.core)
+	}
 	if effects.HasResigned {
 		t.transferLeadership()
 		return false

@@ -23,20 +23,31 @@ type scenario struct {
 // after restartCount restarts.
 func runScenario(t *testing.T, restartCount int, script func(*scenario)) {
 	for seed := range uint64(scenarioSeedCount) {
-		s := &scenario{simulation: newSimulation(seed, maxHostCount, noWait, true)}
-		s.rates, s.slotsPerHost, s.maxDiskTime = faultRates{}, 1, 20*time.Millisecond
-		s.job = &job{name: "job", rankCount: 3, stepCount: 60, interval: 10 * time.Second, coordinatedIncarnations: map[uint64]bool{}}
-		s.job.hashes, s.jobs = computeHashes(s.job.rankCount, s.job.stepCount), []*job{s.job}
-		s.schedule(nil, warmupPeriod, func() { s.submitJob(s.job) })
-		s.runUntil("a checkpoint", 10*time.Second, func() bool { return s.job.committed.GetId() > 0 })
+		s := newScenario(seed, noWait, &job{rankCount: 3, stepCount: 60, interval: 10 * time.Second})
 		script(s)
-		s.runToCompletion()
-		if count := s.counts[gangpb.EventJobRestarted]; count != restartCount {
-			s.reportViolation("the job restarted %d times, expected %d", count, restartCount)
-		}
-		if s.violation != nil {
-			t.Fatalf("seed %d: %v\n%s", seed, s.violation, strings.Join(s.trace, "\n"))
-		}
+		s.finish(t, seed, restartCount)
+	}
+}
+
+// newScenario returns once j, of which only the sizes and the interval are set, has a checkpoint.
+func newScenario(seed uint64, evictionTimeout time.Duration, j *job) *scenario {
+	s := &scenario{simulation: newSimulation(seed, maxHostCount, evictionTimeout, true), job: j}
+	s.rates, s.slotsPerHost, s.maxDiskTime = faultRates{}, 1, 20*time.Millisecond
+	j.name, j.coordinatedIncarnations, s.jobs = "job", map[uint64]bool{}, []*job{j}
+	j.setStepCount(j.stepCount)
+	s.schedule(nil, warmupPeriod, func() { s.submitJob(j) })
+	s.runUntil("a checkpoint", 10*time.Second, func() bool { return j.committed.GetId() > 0 })
+	return s
+}
+
+// finish requires that all jobs end, after restartCount restarts.
+func (s *scenario) finish(t *testing.T, seed uint64, restartCount int) {
+	s.runToCompletion()
+	if count := s.counts[gangpb.EventJobRestarted]; count != restartCount {
+		s.reportViolation("the job restarted %d times, expected %d", count, restartCount)
+	}
+	if s.violation != nil {
+		t.Fatalf("seed %d: %v\n%s", seed, s.violation, strings.Join(s.trace, "\n"))
 	}
 }
 

@@ -40,6 +40,10 @@ type job struct {
 	resumesAfterStop bool
 }
 
+func (j *job) setStepCount(stepCount int) {
+	j.stepCount, j.hashes = stepCount, computeHashes(j.rankCount, stepCount)
+}
+
 // simulation is one schedule.
 type simulation struct {
 	engine
@@ -62,6 +66,8 @@ type simulation struct {
 	pendingPlacements map[incarnation]*gangpb.Migration
 	// onCommand is called when a command reaches a host.
 	onCommand func(*host, *workerpb.Command)
+	// faultEndTime is the end of the last outage that outlasts faultPeriod.
+	faultEndTime time.Duration
 	// counts counts faults, events and results by kind.
 	counts map[string]int
 }
@@ -99,7 +105,7 @@ func (s *simulation) addJob() {
 		rankCount: s.drawInteger(1, min(5, (len(s.hosts)-2)*s.slotsPerHost)), stepCount: s.drawInteger(8, 36),
 		interval: s.drawDuration(time.Second, 4*time.Second), coordinatedIncarnations: map[uint64]bool{},
 	}
-	j.hashes = computeHashes(j.rankCount, j.stepCount)
+	j.setStepCount(j.stepCount)
 	s.jobs = append(s.jobs, j)
 	s.tracef("%s has %d ranks, %d steps and an interval of %v", j.name, j.rankCount, j.stepCount, j.interval)
 	s.schedule(nil, s.drawDuration(warmupPeriod, warmupPeriod+faultPeriod/4), func() { s.submitJob(j) })
@@ -148,7 +154,7 @@ func (s *simulation) runToCompletion() {
 	s.repeat(nil, heartbeatPeriod, func() bool {
 		s.resumeJobs()
 		pending := s.describePendingWork()
-		if isComplete = pending == ""; !isComplete && s.now > warmupPeriod+faultPeriod+recoveryPeriod {
+		if isComplete = pending == ""; !isComplete && s.now > max(s.faultEndTime, warmupPeriod+faultPeriod)+recoveryPeriod {
 			s.reportViolation("liveness: %s %v after the last fault", pending, recoveryPeriod)
 		}
 		return true

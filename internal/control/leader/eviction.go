@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,11 +16,15 @@ import (
 
 // jobWait is what the leader keeps about a job's wait. It is not stored. Times are uptimes.
 type jobWait struct {
+	isActive bool
 	// reason is shown as a part of the job's reason.
 	reason string
-	// graceUntil follows the last time at which the job was overdue and could not restart. The hosts that make
+	// graceUntil follows the last time at which the job could not restart. The hosts that make
 	// a restart possible may be only the first to return from the same outage.
 	graceUntil time.Duration
+	// standby is planned again at planAt.
+	standby standby
+	planAt  time.Duration
 }
 
 // silence is the evidence that keeps a job from running, or the leader from knowing that it does. Times are uptimes.
@@ -48,7 +51,7 @@ func (c *Core) evictSilentHosts() {
 	}
 	var waiting []*job
 	for _, j := range c.jobs {
-		if hostsByJob[j] != nil || j.progress.GetOutage() != nil || j.wait != (jobWait{}) {
+		if hostsByJob[j] != nil || j.progress.GetOutage() != nil || j.wait.isActive {
 			waiting = append(waiting, j)
 		}
 	}
@@ -130,32 +133,31 @@ func (c *Core) findReportedSilence(j *job) *silence {
 	return evidence
 }
 
-// advanceWait interrupts the job if its wait is over, and then charges cluster for its restart.
+// advanceWait interrupts the job if its wait is over. The slots of its restart stay reserved in cluster.
 func (c *Core) advanceWait(cluster *scheduler.Cluster, j *job, evidence *silence) {
+	j.wait.isActive = true
 	finalAt := evidence.startAt + c.detector.limits.Final
 	if j.GetStopRequest().GetState() == stateCanceled || c.hasReached(finalAt) {
 		c.giveUpWait(j, evidence)
 		return
 	}
-	if deadline := c.computeDeadline(j, evidence); !c.hasReached(deadline) {
-		c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(deadline, finalAt)-evidence.startAt).Round(time.Second)))
-		return
-	}
+	deadline := c.computeDeadline(j, evidence)
 	// The other jobs have nothing to lose, or do not restart.
 	if j.GetState() == stateRunning && !j.isBatch() && j.GetStopRequest() == nil {
-		hosts, err := c.planRestart(cluster, j, evidence.links)
-		if err != nil {
+		if c.uptime >= j.wait.planAt || j.wait.standby.err == nil && c.uptime >= max(deadline, j.wait.graceUntil) {
+			c.updateStandby(cluster, j, evidence.links)
+		}
+		if err := j.wait.standby.err; err != nil {
 			j.wait.graceUntil = c.uptime + c.detector.timeouts.Failure
 			c.setOutageReason(j, evidence, "the job cannot restart elsewhere: "+err.Error())
 			return
 		}
-		if !c.hasReached(j.wait.graceUntil) {
-			return
-		}
-		cluster.Release(listRankHosts(j.Job), j.getDemand())
-		cluster.Reserve(hosts, j.getDemand())
 	}
-	c.giveUpWait(j, evidence)
+	if c.hasReached(max(deadline, j.wait.graceUntil)) {
+		c.giveUpWait(j, evidence)
+		return
+	}
+	c.setOutageReason(j, evidence, fmt.Sprintf("the job waits for up to %v", (min(deadline, finalAt)-evidence.startAt).Round(time.Second)))
 }
 
 // computeDeadline returns the uptime at which the job has stood still for as long as its rollback costs.
@@ -197,29 +199,6 @@ func (c *Core) estimateWorkAtRisk(j *job, startAt time.Duration) time.Duration {
 	return max(sinceCut-(c.uptime-startAt), 0)
 }
 
-// planRestart returns the hosts on which the job would restart now, without both ends of any of links.
-// It returns no hosts and no error if the job would first preempt others.
-func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, links []*statepb.Link) ([]string, error) {
-	if reason := c.findBlockingReason(cluster, j); reason != "" {
-		return nil, errors.New(reason)
-	}
-	links = slices.Concat(links, c.listBrokenLinks(j))
-	request, released := c.buildRequest(j), cluster.Clone()
-	request.PreviousHosts, request.AvoidHosts, request.KeepSpare = listRankHosts(j.Job), mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts()), false
-	released.Release(request.PreviousHosts, request.Demand)
-	hosts, err := released.Place(request)
-	if err == nil {
-		if link := findUsedLink(links, hosts); link != nil {
-			return nil, newLinkError(link)
-		}
-		return hosts, nil
-	}
-	if victimIDs, _ := scheduler.NewPreemption(released, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {
-		return nil, nil
-	}
-	return nil, err
-}
-
 // giveUpWait ends the job's incarnation.
 func (c *Core) giveUpWait(j *job, evidence *silence) {
 	if len(evidence.hosts) > 0 {
@@ -257,6 +236,7 @@ func (c *Core) endWait(j *job) {
 	if j.wait.reason != "" {
 		c.effects.ChangedJobs = append(c.effects.ChangedJobs, j.GetId())
 	}
+	c.setStandby(j, standby{})
 	j.wait = jobWait{}
 }
 

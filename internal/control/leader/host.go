@@ -46,6 +46,8 @@ type host struct {
 	used          scheduler.Resources
 	batchJobCount int
 	jobs          map[string]*job
+	// spare is what the standby plans of waiting jobs reserve beside used.
+	spare scheduler.Resources
 	// replicaCount is the number of second copies that the jobs' current plans send here.
 	replicaCount int
 	// tasks have an outstanding call to the host.
@@ -178,7 +180,7 @@ func (c *Core) buildCluster(include func(*host) bool) *scheduler.Cluster {
 				MemoryBytes:           int64(description.GetReservedMemoryBytes()),
 				StorageBytesPerSecond: int64(description.GetStorageBytesPerSecond()),
 			},
-			Used:              h.used,
+			Used:              h.used.Add(h.spare, 1),
 			Noise:             h.load.GetNoise(),
 			AverageNoise:      h.load.GetAverageNoise(),
 			EpisodeCount:      h.stragglers.CountEpisodes(c.now),

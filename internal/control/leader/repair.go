@@ -100,7 +100,7 @@ func (r *repairer) repairImages() {
 				return
 			}
 			// The next checkpoint of a placed job gets two racks from its plan.
-			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image)
+			isDue := r.needsRepair(image) || hasSeveralRacks && !j.isPlaced() && r.isInOneRack(image) || r.findStandbyHost(j, key, image) != nil
 			if isDue && r.hasReached(j.repairAt) && !r.copies.contains(j, key) {
 				r.startRepair(cluster, j, key, image)
 			}
@@ -181,6 +181,12 @@ func (r *repairer) startRepair(cluster *scheduler.Cluster, j *job, key imageKey,
 	}
 	busy := r.copies.listBusyHosts()
 	if !slices.ContainsFunc(sources, func(name string) bool { return !slices.Contains(busy, name) }) {
+		return
+	}
+	if standbyHost := r.findStandbyHost(j, key, image); standbyHost != nil {
+		if !slices.Contains(busy, standbyHost.name) {
+			r.startCopy(j, key, image, standbyHost, sources)
+		}
 		return
 	}
 	request := scheduler.ReplicaRequest{

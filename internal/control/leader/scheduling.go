@@ -45,7 +45,7 @@ func (c *Core) scheduleJobs() {
 		return
 	}
 	cluster := c.buildCluster((*host).isSchedulable)
-	firstBlocked := c.recoverJobs(cluster, recovering)
+	firstBlocked := c.recoverWithSpareSlots(cluster, recovering)
 	for _, j := range recovering {
 		if slots := c.listHeldSlots(j); !j.isPlaced() && len(slots) > 0 && slices.ContainsFunc(queued, func(urgent *job) bool { return c.mayPreempt(urgent, j) }) {
 			// Its slots are free only for jobs with a higher priority.

@@ -186,8 +186,8 @@ func (h *host) buildView() *gangpb.Host {
 	view := &gangpb.Host{
 		Description:             h.record.GetDescription(),
 		Load:                    h.load,
-		ReservedCpusUsed:        uint32(h.used.CPUs),
-		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes),
+		ReservedCpusUsed:        uint32(h.used.CPUs + h.spare.CPUs),
+		ReservedMemoryBytesUsed: uint64(h.used.MemoryBytes + h.spare.MemoryBytes),
 		BatchJobCount:           uint32(h.batchJobCount),
 		Quarantine:              h.record.GetQuarantine(),
 		Faults:                  h.health.faults,

@@ -1,0 +1,126 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/control/scheduler"
+	"github.com/gang-cluster/gang/internal/control/state/statepb"
+)
+
+// While a job waits, the leader plans its restart. Admissions and migrations leave the plan's spare slots free, and
+// repairs copy the ranks' images there, where the restart then finds them. No VM is loaded before the restart, which
+// thus uses the newest checkpoint like any other. A job that must restart now may take the slots.
+
+// standbyPlanInterval bounds how often the restart of a job that is not overdue is planned.
+const standbyPlanInterval = time.Second
+
+// standby is the planned restart of a waiting job.
+type standby struct {
+	// hosts is indexed by VM. It is nil if the job would first preempt others, or cannot restart.
+	hosts []string
+	// spareSlots has the host of each slot that the plan needs beyond the job's own.
+	spareSlots []string
+	// err is why the job cannot restart, or nil.
+	err error
+}
+
+// updateStandby replaces the job's standby, in the ledger and in cluster.
+func (c *Core) updateStandby(cluster *scheduler.Cluster, j *job, links []*statepb.Link) {
+	cluster.Release(j.wait.standby.spareSlots, j.getDemand())
+	planned := standby{}
+	planned.hosts, planned.err = c.planRestart(cluster, j, links)
+	ownCounts := countNames(listRankHosts(j.Job))
+	for _, name := range planned.hosts {
+		if ownCounts[name]--; ownCounts[name] < 0 {
+			planned.spareSlots = append(planned.spareSlots, name)
+		}
+	}
+	cluster.Reserve(planned.spareSlots, j.getDemand())
+	c.setStandby(j, planned)
+	j.wait.planAt = c.uptime + standbyPlanInterval
+}
+
+func (c *Core) setStandby(j *job, next standby) {
+	charge := func(names []string, sign int) {
+		for _, name := range names {
+			if h := c.hostsByName[name]; h != nil {
+				h.spare = h.spare.Add(j.getDemand(), sign)
+			}
+		}
+	}
+	charge(j.wait.standby.spareSlots, -1)
+	charge(next.spareSlots, +1)
+	j.wait.standby = next
+}
+
+// planRestart returns the hosts on which the job would restart now, without both ends of any of links.
+// It returns no hosts and no error if the job would first preempt others.
+func (c *Core) planRestart(cluster *scheduler.Cluster, j *job, links []*statepb.Link) ([]string, error) {
+	if reason := c.findBlockingReason(cluster, j); reason != "" {
+		return nil, errors.New(reason)
+	}
+	links = slices.Concat(links, c.listBrokenLinks(j))
+	request, released := c.buildRequest(j), cluster.Clone()
+	request.PreviousHosts, request.AvoidHosts, request.KeepSpare = listRankHosts(j.Job), mergeNames(rankLinkEnds(links), j.record.GetSuspectHosts()), false
+	released.Release(request.PreviousHosts, request.Demand)
+	// The hosts of the previous plan are fetching the images already.
+	for index, name := range j.wait.standby.hosts[:min(len(j.wait.standby.hosts), len(request.Holders))] {
+		request.Holders[index] = slices.Insert(request.Holders[index], 0, name)
+	}
+	hosts, err := released.Place(request)
+	if err == nil {
+		if link := findUsedLink(links, hosts); link != nil {
+			return nil, newLinkError(link)
+		}
+		return hosts, nil
+	}
+	if victimIDs, _ := scheduler.NewPreemption(released, c.listPlacedJobs()).SelectVictims(request, c.getVictimFilter(j)); len(victimIDs) > 0 {
+		return nil, nil
+	}
+	return nil, err
+}
+
+// recoverWithSpareSlots is recoverJobs with the spare slots of waiting jobs free. A standby that has lost a slot is dropped.
+func (c *Core) recoverWithSpareSlots(cluster *scheduler.Cluster, recovering []*job) (firstBlocked *job) {
+	if len(recovering) == 0 {
+		return nil
+	}
+	waiting := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return j.wait.standby.spareSlots == nil })
+	for _, j := range waiting {
+		cluster.Release(j.wait.standby.spareSlots, j.getDemand())
+	}
+	firstBlocked = c.recoverJobs(cluster, recovering)
+	for _, j := range waiting {
+		if hasFreeSlots(cluster, j.wait.standby.spareSlots, j.getDemand()) {
+			cluster.Reserve(j.wait.standby.spareSlots, j.getDemand())
+		} else {
+			c.setStandby(j, standby{})
+			j.wait.planAt = 0
+		}
+	}
+	return firstBlocked
+}
+
+func hasFreeSlots(cluster *scheduler.Cluster, slots []string, demand scheduler.Resources) bool {
+	for name, count := range countNames(slots) {
+		if h := cluster.FindHost(name); h == nil || h.CountFreeSlots(demand) < int(count) {
+			return false
+		}
+	}
+	return true
+}
+
+// findStandbyHost returns the host that must fetch image for the job's planned restart, or nil.
+func (r *repairer) findStandbyHost(j *job, key imageKey, image *gangpb.SavedImage) *host {
+	planned := j.wait.standby.hosts
+	if planned == nil || key.name < 0 || key.findCheckpoint(j.Job) != j.GetCheckpoint() || planned[key.name] == j.GetRanks()[key.name].GetHost() {
+		return nil
+	}
+	if h := r.hostsByName[planned[key.name]]; h != nil && h.isSchedulable() && r.uptime >= h.avoidCopiesUntil && !slices.Contains(listHolderHosts(image), h.name) {
+		return h
+	}
+	return nil
+}
