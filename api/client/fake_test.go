@@ -154,3 +154,7 @@ func newTestContext(t *testing.T) context.Context {
 	t.Cleanup(cancel)
 	return ctx
 }
+
+func (f *fakeCluster) ListHosts(context.Context, *emptypb.Empty) (*gangpb.ListHostsResponse, error) {
+	return &gangpb.ListHostsResponse{}, nil
+}

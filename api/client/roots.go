@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -21,9 +22,21 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	request := transfer.RootRequest{MountedPaths: spec.GetMounts(), UsedPaths: spec.GetUsedPaths(), PrivateDirectories: []string{"/tmp", "/var/tmp", "/dev/shm"}}
 	for _, entry := range spec.GetEnvironment() {
 		if home, isHome := strings.CutPrefix(entry, "HOME="); isHome && home != "" {
-			request.PrivateDirectories = append(request.PrivateDirectories, home)
+			request.HomeDirectory = home
 		}
 	}
+	checker, err := c.newSharingChecker(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	request.SharedPaths, request.IsShared = checker.sharedPaths, func(directory string) bool { return checker.isShared(ctx, directory) }
+	if err := checkLiveRequests(spec, options.InputDirectory, request.IsShared); err != nil {
+		return nil, err
+	}
+	if os.Getenv(uploadRootsVariable) == "1" {
+		request.IsShared = nil
+	}
+	packOptions.HasLiveWorkingDirectory = spec.GetHasLiveWorkingDirectory()
 	for _, root := range spec.GetRoots() {
 		request.WrittenPaths = append(request.WrittenPaths, root.GetPath())
 	}
@@ -50,7 +63,7 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 	spec, packOptions.Roots, packOptions.IncludedPaths, packOptions.OutputOnly = proto.CloneOf(spec), layout.Roots, layout.IncludedPaths, layout.OutputOnly
 	spec.Roots, spec.InputLinks = nil, &gangpb.DirectoryLinks{} // The output is written through no link.
 	for _, root := range layout.Roots {
-		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path]})
+		spec.Roots = append(spec.Roots, &gangpb.Root{Path: root.Path, IsFile: root.IsFile, FileSystem: layout.FileSystems[root.Path], HasLiveBase: root.HasLiveBase})
 	}
 	for _, entry := range spec.GetPathEntries() {
 		delete(layout.PathEntries, entry.GetPath())
@@ -60,4 +73,30 @@ func (c *Client) addRoots(ctx context.Context, spec *gangpb.JobSpec, options Sub
 		spec.PathEntries = append(spec.PathEntries, &gangpb.PathEntry{Path: path, SymlinkTarget: layout.PathEntries[path]})
 	}
 	return spec, nil
+}
+
+// checkLiveRequests returns an error unless each directory for which spec asks for a live base can have one.
+func checkLiveRequests(spec *gangpb.JobSpec, inputDirectory string, isShared func(directory string) bool) error {
+	var directories []string
+	if spec.GetHasLiveWorkingDirectory() {
+		if !isSameDirectory(inputDirectory, spec.GetWorkingDirectory()) || !isSameDirectory(inputDirectory, spec.GetOutputDirectory()) {
+			return fmt.Errorf("the working directory %s has a live base, so it must be the input and the output directory", spec.GetWorkingDirectory())
+		}
+		directories = append(directories, inputDirectory)
+	}
+	for _, root := range spec.GetRoots() {
+		if root.GetHasLiveBase() {
+			directories = append(directories, root.GetPath())
+		}
+	}
+	for _, directory := range directories {
+		realPath, err := getRealPath(directory)
+		if err != nil {
+			return err
+		}
+		if !isShared(realPath) {
+			return fmt.Errorf("%s is not on a file system that this machine shares with every host", directory)
+		}
+	}
+	return nil
 }

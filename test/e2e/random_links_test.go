@@ -82,7 +82,7 @@ func generateLinkScript(random *rand.Rand, gateNames ...string) string {
 }
 
 // Two jobs in a chain create, replace, follow and write through links. Their output and files must be those of a
-// plain directory, although the first is moved, restarted, canceled and resumed. GANG_TEST_LINK_SEED_COUNT sets the number of seeds.
+// plain directory, although the first is moved, restarted, canceled and resumed, with uploaded roots and with live bases. GANG_TEST_LINK_SEED_COUNT sets the number of seeds.
 func TestRandomLinkScriptsMatchAPlainDirectory(t *testing.T) {
 	t.Parallel()
 	seedCount, err := strconv.ParseUint(os.Getenv("GANG_TEST_LINK_SEED_COUNT"), 10, 64)
@@ -90,12 +90,17 @@ func TestRandomLinkScriptsMatchAPlainDirectory(t *testing.T) {
 		seedCount = 4
 	}
 	for seed := range seedCount {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { checkRandomLinks(t, rand.New(rand.NewPCG(seed, 1)), seed%2 == 1) })
+		for _, base := range []string{"live", "uploaded"} {
+			t.Run(fmt.Sprint("seed-", seed, "-", base), func(t *testing.T) { checkRandomLinks(t, rand.New(rand.NewPCG(seed, 1)), seed%2 == 1, base == "live") })
+		}
 	}
 }
 
-func checkRandomLinks(t *testing.T, random *rand.Rand, isSuccessorBatch bool) {
+func checkRandomLinks(t *testing.T, random *rand.Rand, isSuccessorBatch, hasLiveBases bool) {
 	f, g, top := newFixture(t, defaultOptions), gates(t.TempDir()), tc.Must(filepath.EvalSymlinks(t.TempDir()))(t)
+	if !hasLiveBases {
+		f.Environment = append(f.Environment, "GANG_UPLOAD_ROOTS=1")
+	}
 	header := fmt.Sprintf("TOP=%s\n%s", top, linkFunctions)
 	runLocally := func(script string) string { return runLocalScript(t, top, header+script+"\nexit 0\n") }
 	// The commands of the setup may remove the links that make a directory a root.

@@ -214,7 +214,7 @@ func (a *agent) openWorker() error {
 	}
 	a.worker = worker.NewHost(worker.Config{
 		Name: a.config.Name, Directory: a.getPath(scratchDirectoryName), Store: a.store, Zones: cmp.Or[worker.Zones](a.config.Zones, a.zones),
-		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
+		OpenGroup: openGroup, ConnectWorker: a.connectWorker, Ping: a.ping, HiddenPaths: a.config.HiddenPaths, ProbeStreamAddress: probeStreamAddress, FailureTimeout: &a.failureTimeout, Logger: a.config.Logger,
 	})
 	a.onClose(a.worker.Close)
 	a.coordinators = &coordinators{agent: a}

@@ -246,7 +246,7 @@ func (a *application) finishJob(ctx context.Context, cluster *client.Client, job
 	if outputErr != nil {
 		a.printMessage("write the output of job %s: %s; retry with `gang fetch %[1]s DIRECTORY`", job.GetId(), formatError(outputErr))
 	}
-	if result := a.reportResult(job); result != 0 || outputErr == nil {
+	if result := a.reportResult(job); result != 0 || outputErr == nil && !a.outputs.hasConflict {
 		return result
 	}
 	return exitCode(exitError)

@@ -22,6 +22,8 @@ type outputLog struct {
 	awaitedIDs []string
 	// results has the outcome of each output that this command has written, by formatOutputKey.
 	results map[string]error
+	// hasConflict means that the command has reported a conflict in a live base.
+	hasConflict bool
 }
 
 func (l *outputLog) addAwaitedJobs(jobs []*gangpb.Job) {

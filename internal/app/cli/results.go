@@ -12,6 +12,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/client"
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 )
 
 func (a *application) newWaitCommand() *cobra.Command {
@@ -95,6 +96,9 @@ func (a *application) newFetchCommand() *cobra.Command {
 				a.outputs.RecordWritten(job)
 			}
 			a.printMessage("wrote %s (%s) to %s", countNoun(summary.WrittenFileCount, "file"), humanize.IBytes(summary.WrittenBytes), arguments[1])
+			if a.outputs.hasConflict {
+				return exitCode(exitError)
+			}
 			return nil
 		}),
 	}
@@ -125,6 +129,11 @@ func (a *application) runDownload(directory string, download func(onProgress fun
 
 func (a *application) printWarnings(warnings []string) {
 	for _, warning := range warnings {
-		a.printMessage("warning: %s", replaceControlCharacters(warning))
+		if transfer.IsConflict(warning) {
+			a.outputs.hasConflict = true
+			a.printMessage("error: %s", replaceControlCharacters(warning))
+		} else {
+			a.printMessage("warning: %s", replaceControlCharacters(warning))
+		}
 	}
 }

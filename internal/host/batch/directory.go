@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
@@ -52,8 +53,10 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 		}
 		return nil
 	}
+	base := guestenv.NewBaseReader(j.description, j.config.HiddenPaths)
 	d.server, err = jobfs.NewServer(j.ctx, jobfs.ServerConfig{
 		Image: d.input, SharedInputs: d.sharedInputs.ListReaders(),
+		Base: base, ReadLaterOutput: worker.GetLaterOutputReader(j.ctx, j.config.Store, j.description),
 		ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, Logger: j.config.Logger, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory,
 	})
 	if err != nil {
@@ -63,7 +66,7 @@ func (j *job) openDirectory() (d *jobDirectory, err error) {
 		j.log.CopyToFiles(d.server, j.description.Spec.GetLogFiles())
 	}
 	d.volume = jobfs.NewVolume(jobfs.VolumeConfig{ScratchDirectory: d.scratchPath, AdmitWrite: admitWrite, OnFailure: j.cancelDirectory, OnFatal: j.cancelDirectory})
-	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory})
+	d.client = jobfs.NewClient(jobfs.ClientConfig{Dial: d.dialServer, Volume: d.volume, Base: base, CacheDirectory: d.scratchPath, Logger: j.config.Logger, OnFailure: j.cancelDirectory})
 	owner := j.description.Owner
 	d.mount, err = d.client.Mount(j.ctx, jobfs.MountConfig{Path: d.mountPath, UID: owner.GetUid(), GID: owner.GetGid()})
 	return d, err

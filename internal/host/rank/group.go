@@ -15,6 +15,7 @@ import (
 
 	"github.com/gang-cluster/gang/api/gangpb"
 	"github.com/gang-cluster/gang/internal/base/liveness"
+	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/host/worker"
 	"github.com/gang-cluster/gang/internal/host/zone"
 	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
@@ -84,7 +85,7 @@ func (h *Host) OpenGroup(config worker.GroupConfig) (worker.Group, error) {
 	g.files = jobfs.NewClient(jobfs.ClientConfig{
 		Volume: config.Volume, DialVolume: g.shared.dialVolume, Address: job.Addresses[h.Name].GetControl(),
 		Dial: g.shared.dialDirectory, CacheDirectory: filepath.Join(config.Directory, "cache"),
-		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume,
+		Logger: g.logger, OnFailure: g.reportBroken, OnSlowVolume: config.OnSlowVolume, Base: guestenv.NewBaseReader(job, h.HiddenPaths),
 	})
 	return g, nil
 }

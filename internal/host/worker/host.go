@@ -46,6 +46,8 @@ type Config struct {
 	Store     *store.Store
 	Zones     Zones
 	OpenGroup func(GroupConfig) (Group, error)
+	// HiddenPaths are those of guests.
+	HiddenPaths []string
 	// ConnectWorker returns a client for the agent at address.
 	ConnectWorker func(address string) (workerpb.WorkerClient, error)
 	// Ping returns an error if the agent at address does not answer.

@@ -2,10 +2,14 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/host/guestenv"
 	"github.com/gang-cluster/gang/internal/protocol/pmipb"
+	"github.com/gang-cluster/gang/internal/protocol/stepfailure"
+	"github.com/gang-cluster/gang/internal/protocol/workerpb"
 	"github.com/gang-cluster/gang/internal/runtime/pmi"
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs"
@@ -64,6 +68,8 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 	shared.files, err = jobfs.NewServer(ctx, jobfs.ServerConfig{
 		SharedInputs:     shared.inputs.ListReaders(),
 		Image:            image,
+		Base:             guestenv.NewBaseReader(description, j.config.HiddenPaths),
+		ReadLaterOutput:  GetLaterOutputReader(ctx, j.config.Store, description),
 		ScratchDirectory: filepath.Join(j.directory, "files"),
 		AdmitWrite:       diskspace.NewGuard(j.directory, diskspace.MPI),
 		Logger:           j.logger,
@@ -71,6 +77,9 @@ func (j *job) openDirectory(ctx context.Context, shared *sharedState, descriptio
 		OnFatal:          j.recordFatalFailure,
 	})
 	image.WaitForSources()
+	if errors.Is(err, jobfs.ErrBaseChanged) {
+		return stepfailure.New(workerpb.Fatal, err)
+	}
 	return err
 }
 

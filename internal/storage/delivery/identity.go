@@ -40,7 +40,7 @@ func MarkOutputDirectory(spec *gangpb.JobSpec) ([]*gangpb.DirectoryIdentity, err
 	isSeen := map[string]bool{}
 	for _, root := range ListRoots(spec) {
 		directory := root.GetDirectory()
-		if isSeen[directory] || len(identities) > maxMarkedRootCount || unix.Access(root.Path, unix.W_OK) != nil || isSameFileSystem(directory, outputDirectory) {
+		if root.HasLiveBase || isSeen[directory] || len(identities) > maxMarkedRootCount || unix.Access(root.Path, unix.W_OK) != nil || isSameFileSystem(directory, outputDirectory) {
 			continue
 		}
 		isSeen[directory] = true

@@ -26,7 +26,7 @@ func AcquireLease(ctx context.Context, job *gangpb.Job, directory string, onProg
 // ListRoots returns the roots of spec.
 func ListRoots(spec *gangpb.JobSpec) (roots []transfer.Root) {
 	for _, root := range spec.GetRoots() {
-		roots = append(roots, transfer.Root{Path: root.GetPath(), IsFile: root.GetIsFile()})
+		roots = append(roots, transfer.Root{Path: root.GetPath(), IsFile: root.GetIsFile(), HasLiveBase: root.GetHasLiveBase()})
 	}
 	return roots
 }
@@ -42,6 +42,11 @@ func BuildApplyOptions(job *gangpb.Job, directory string) transfer.ApplyOptions 
 	}
 	if isSameDirectory(directory, cmp.Or(job.GetSpec().GetOutputDirectory(), job.GetSpec().GetWorkingDirectory())) {
 		options.Roots = ListRoots(job.GetSpec())
+	}
+	options.HasLiveWorkingDirectory = job.GetSpec().GetHasLiveWorkingDirectory()
+	// A resume goes back behind an output, and behind the checkpoints that follow a kill at the memory limit.
+	if resumePoint := cmp.Or(job.GetPreOomCheckpoint(), job.GetRetainedCheckpoint()); (resumePoint != nil || job.GetIsResumable()) && !options.IsFinal {
+		options.KeepsOriginalsAfter = resumePoint.GetCutTime().AsTime().Add(-maxClockOffset)
 	}
 	if endTime := job.GetUnconfirmedOutputTime(); endTime != nil {
 		options.KeepsOutputBefore = endTime.AsTime().Add(maxClockOffset)

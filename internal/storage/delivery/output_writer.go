@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -99,7 +100,8 @@ func applyOutput(request *gangpb.DeliverOutputRequest, stdin *bufio.Reader, onPr
 	options := BuildApplyOptions(job, directory)
 	options.MayLackGroups = true
 	options.CheckDirectory = func(other string) error {
-		if !isSameFileSystem(other, directory) {
+		isShared := slices.Contains(options.Roots, transfer.Root{Path: other, HasLiveBase: true})
+		if !isShared && !isSameFileSystem(other, directory) {
 			if err := checkIdentity(other, identities); err != nil {
 				return err
 			}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 )
 
 // attachTimeout bounds connecting to the server and attaching a mount.
@@ -32,7 +34,9 @@ type ClientConfig struct {
 	Address      string
 	// CacheDirectory holds cached file contents, in an unlinked file.
 	CacheDirectory string
-	Logger         *slog.Logger
+	// Base, if set, reads the files of live bases. Those that it does not find come from the server.
+	Base   *livebase.Reader
+	Logger *slog.Logger
 	// OnFailure, if set, is called once, on its own goroutine, when a mount can no longer be served.
 	// Requests then block until the mount is disconnected. The job must restart.
 	OnFailure func(error)

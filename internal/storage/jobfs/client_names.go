@@ -2,6 +2,7 @@ package jobfs
 
 import (
 	"math"
+	"time"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
@@ -10,6 +11,10 @@ import (
 // namespaceInode stands for the names and permissions of all directories. Every host that creates a file
 // ends the leases on its directory, but only a directory's removal, renaming or chmod ends this one.
 const namespaceInode = math.MaxUint64
+
+// baseDirectoryLifetime is how long the name of a directory of a live base is cached. Any use of a directory that the host has removed
+// ends that earlier, so only mkdir and an exclusive creation can still find it.
+const baseDirectoryLifetime = 100 * time.Millisecond
 
 // nameCache holds names that are valid without a lease on their directory. A name needs the lease on
 // namespaceInode. Unless it is a directory's, it also needs the lease on its file, which a removal
@@ -21,10 +26,12 @@ type nameCache struct {
 	entries map[entryKey]*jobfspb.Attributes
 	// fileKeys has the key of each file in entries.
 	fileKeys map[uint64]entryKey
+	// expiries has the directories of live bases, which the host removes without a recall.
+	expiries map[entryKey]time.Time
 }
 
 func newNameCache() nameCache {
-	return nameCache{entries: map[entryKey]*jobfspb.Attributes{}, fileKeys: map[uint64]entryKey{}}
+	return nameCache{entries: map[entryKey]*jobfspb.Attributes{}, fileKeys: map[uint64]entryKey{}, expiries: map[entryKey]time.Time{}}
 }
 
 func (n *nameCache) dropLease(inode uint64) {
@@ -42,7 +49,7 @@ func (n *nameCache) storeResponse(request *jobfspb.Request, response *jobfspb.Re
 	if name == nil {
 		name = request.GetCreate().GetName()
 	}
-	if !response.HasNamespaceLease || attributes == nil || !isLeased && !dirformat.IsDirectory(attributes.Mode) {
+	if !response.HasNamespaceLease || attributes == nil || (!isLeased || attributes.Base != nil) && !dirformat.IsDirectory(attributes.Mode) {
 		return
 	}
 	n.isLeased = true
@@ -53,6 +60,10 @@ func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 	if len(n.entries) >= maxLeaseCacheSize {
 		clear(n.entries)
 		clear(n.fileKeys)
+		clear(n.expiries)
+	}
+	if attributes.Base != nil {
+		n.expiries[key] = time.Now().Add(baseDirectoryLifetime)
 	}
 	if !dirformat.IsDirectory(attributes.Mode) {
 		n.dropLease(attributes.Inode)
@@ -64,7 +75,11 @@ func (n *nameCache) storeEntry(key entryKey, attributes *jobfspb.Attributes) {
 // lookUpNameLocked returns nil if the name is not cached. A directory's attributes may be outdated. The
 // kernel does not use them, because they have expired.
 func (c *connection) lookUpNameLocked(directory uint64, name []byte) *jobfspb.Attributes {
-	attributes := c.leases.names.entries[entryKey{directory, string(name)}]
+	key := entryKey{directory, string(name)}
+	attributes := c.leases.names.entries[key]
+	if attributes.GetBase() != nil && time.Now().After(c.leases.names.expiries[key]) {
+		return nil
+	}
 	if leased := c.leases.inodes[attributes.GetInode()]; leased != nil {
 		return leased.attributes
 	}

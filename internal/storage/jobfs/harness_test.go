@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/transfer"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 	"github.com/gang-cluster/gang/internal/storage/sparse/sparsetest"
@@ -83,6 +84,8 @@ type testJob struct {
 	// volumeImages belong to image.
 	volumeImages []*sparsetest.Image
 	server       *Server
+	// laterOutput, if set, is the image behind which the job has been resumed.
+	laterOutput *sparsetest.Image
 	// roundTrip delays every connection that is dialed afterwards.
 	roundTrip time.Duration
 	// failures and fatalErrors receive the callbacks of the server and the clients.
@@ -134,8 +137,18 @@ func startJob(t testing.TB, inputDirectory string) *testJob {
 	return j
 }
 
+// newTestBaseReader hides each directory that is called secret.
+func newTestBaseReader() *livebase.Reader {
+	return livebase.NewReader(livebase.Config{IsHidden: func(truePath string) bool { return strings.Contains(truePath+"/", "/secret/") }})
+}
+
 func (j *testJob) startServer() {
+	var readLaterOutput func(func(sparse.Reader) error) error
+	if j.laterOutput != nil {
+		readLaterOutput = func(read func(sparse.Reader) error) error { return read(j.laterOutput) }
+	}
 	j.server = must(NewServer(context.Background(), ServerConfig{
+		Base: newTestBaseReader(), ReadLaterOutput: readLaterOutput,
 		Image: j.image, ScratchDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 		OnFailure: func(err error) { j.failures <- err }, OnFatal: func(err error) { j.fatalErrors <- err },
 	}))
@@ -305,7 +318,7 @@ func (j *testJob) mountWithConfig(host int, config MountConfig) testMount {
 	if j.clients[host] == nil {
 		j.clients[host] = NewClient(ClientConfig{
 			Volume: j.openVolumeLocked(host), DialVolume: j.dialVolume, Address: strconv.Itoa(host),
-			Dial: j.dial, CacheDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
+			Base: newTestBaseReader(), Dial: j.dial, CacheDirectory: j.directory, Logger: slog.New(slog.DiscardHandler),
 			OnFailure: func(err error) { j.failures <- err },
 		})
 	}

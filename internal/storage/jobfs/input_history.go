@@ -18,7 +18,7 @@ const (
 	maxWrittenPathCount = 2 * dirformat.MaxInputEntryCount
 	maxChangedPathCount = 8 * dirformat.MaxInputEntryCount
 	// maxFingerprintCount bounds the record of a path that every job of a long chain rewrites.
-	maxFingerprintCount = 256
+	maxFingerprintCount = 512
 )
 
 // chainHistory is the net effect of a set of jobs, which includes the ancestors of each. Every change has
@@ -104,8 +104,8 @@ func (c *pathChange) addFingerprint(fingerprint uint64) {
 		c.baseFingerprints = append(c.baseFingerprints, fingerprint)
 	}
 	if len(c.baseFingerprints) > maxFingerprintCount {
-		// The first is the version from before the chain.
-		c.baseFingerprints = slices.Delete(c.baseFingerprints, 1, 2)
+		// The first two are those of the version from before the chain.
+		c.baseFingerprints = slices.Delete(c.baseFingerprints, 2, 3)
 	}
 }
 
@@ -116,6 +116,7 @@ func (h *chainHistory) beginChange(name string, input *jobfspb.Entry) *pathChang
 	}
 	if input != nil {
 		h.paths[name].addFingerprint(computeFingerprint(input))
+		h.paths[name].addFingerprint(computeVersionFingerprint(input))
 	}
 	return h.paths[name]
 }

@@ -57,6 +57,8 @@ func readLayer(ctx context.Context, image sparse.Reader, index int) (*layer, err
 	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, l.manifest); err != nil {
 		return nil, fmt.Errorf("load input manifest: %w", err)
 	}
+	saved.detachBase(l.manifest)
+	saved.markCopiesChanged(l.manifest)
 	for _, entry := range l.manifest.Entries {
 		l.inputs[string(entry.Path)], l.hasCopiedLinks = entry, l.hasCopiedLinks || transfer.IsCopiedLink(entry)
 	}

@@ -128,6 +128,7 @@ func (m *mergedInput) setPath(entry *jobfspb.Entry, source *fileSource) bool {
 		if existing != nil {
 			entry.FollowedPath = existing.entry.FollowedPath
 		}
+		parent.inheritBase(entry)
 		parent.children[path.Base(name)] = added
 	}
 	return true
@@ -156,6 +157,9 @@ func (m *mergedInput) applyHistory(history *chainHistory) {
 	names := slices.Sorted(maps.Keys(history.paths))
 	for _, name := range names {
 		change := history.paths[name]
+		if change.entry != nil {
+			m.findLiveDirectory(path.Dir(name))
+		}
 		if change.entry != nil && !m.setPath(change.entry, change.source) {
 			// An unrelated job has replaced the directory with a file.
 			change.entry = nil
@@ -251,6 +255,9 @@ func newOverlayWriter(input *mergedInput, history *chainHistory, image sparse.Wr
 		}
 	}
 	w.tree, w.nodes, err = buildInputTree(w.manifest.Entries, w.manifest.ImportTime)
+	if err == nil {
+		w.tree.hideInheritedVersions(history)
+	}
 	return w, err
 }
 

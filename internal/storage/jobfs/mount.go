@@ -231,6 +231,7 @@ func (m *Mount) detach(keepState bool) {
 		if m.device != nil {
 			_ = m.device.Close() // Closing /dev/fuse has no failure that leaves the connection alive.
 		}
+		m.closeDirectFiles()
 		m.connection.setMount(m.id, nil)
 		m.connection.send(&jobfspb.Request{Mount: m.id, Operation: &jobfspb.Request_Detach{Detach: &jobfspb.Detach{KeepState: keepState}}}, nil, nil)
 		m.client.releaseConnection()

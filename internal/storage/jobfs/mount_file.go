@@ -44,6 +44,7 @@ type openFile struct {
 	longAppend *longAppend
 	// writeBackMu limits writeBackPages to one thread for each file.
 	writeBackMu sync.Mutex
+	base        directFile
 }
 
 func convertOpenFlags(flags uint32) *jobfspb.Open {
@@ -174,6 +175,7 @@ func (m *Mount) releaseHandle(request fusedev.Request, message []byte) {
 	m.mu.Unlock()
 	if isLast && file != nil {
 		m.endMappings(request.NodeId, file)
+		file.base.close()
 	}
 	remote := m.newRequest(request)
 	remote.Operation = &jobfspb.Request_Release{Release: input.Fh}

@@ -59,7 +59,7 @@ func (m *Mount) forwardEntryRequest(request fusedev.Request, remote *jobfspb.Req
 
 // fetchAttributes calls use with the current attributes of inode, or answers request with an error.
 func (m *Mount) fetchAttributes(request fusedev.Request, inode uint64, use func(*jobfspb.Attributes)) {
-	if attributes := cmp.Or(m.restoreView.Load().getAttributes(inode), m.connection.getLease(inode).attributes); attributes != nil {
+	if attributes := cmp.Or(m.restoreView.Load().getAttributes(inode), m.connection.getLeasedAttributes(inode)); attributes != nil {
 		use(attributes)
 		return
 	}

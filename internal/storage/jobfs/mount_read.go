@@ -72,6 +72,11 @@ func (m *Mount) serveRead(read fileRead) {
 	if lease.attributes == nil && read.isHandleReadOnly {
 		m.renewLease(read.Request)
 	}
+	if base := lease.attributes.GetBase(); base != nil {
+		read.hasIntactBuffer = false
+		go m.readFromBase(read, base)
+		return
+	}
 	// Every write outdates all cached blocks of a file, so a handle that is writing bypasses the cache.
 	isChanging := lease.isExclusive && !read.isHandleReadOnly || lease.hasWritableMapping && !read.isForMapping
 	isAtEnd := read.extent.Offset >= lease.attributes.GetSize() && !lease.hasWritableMapping

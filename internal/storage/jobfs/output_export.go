@@ -32,6 +32,7 @@ func ExportChangesWith(ctx context.Context, image sparse.Reader, additions Addit
 	if err := sparse.ReadMessage(ctx, image, manifestExtent, dirformat.Version, manifest); err != nil {
 		return fmt.Errorf("export job directory: %w", err)
 	}
+	current.detachBase(manifest)
 	addedContents, warnings := additions.addToTree(current)
 	finder := findChanges(current, manifest, changeOptions{restoredInputs: restoredInputs, isOmitted: current.isCurrentFollower})
 	finder.changes.Warnings = append(finder.changes.Warnings, warnings...)
@@ -145,6 +146,9 @@ func (f *changeFinder) visitPath(name string, node *inode, isInput bool) {
 	case dirformat.IsSymlink(node.mode) || dirformat.IsPipe(node.mode):
 		f.changes.Entries = append(f.changes.Entries, entry)
 	case dirformat.IsRegular(node.mode):
+		if isInput && input.FirstChangeTime != 0 && len(node.links) == 1 && node.live != nil && node.mode == input.Mode {
+			entry.AppendOffset = node.live.AppendOffset
+		}
 		f.addFile(entry, node)
 	}
 }
@@ -179,6 +183,7 @@ func (f *changeFinder) visitDirectory(entry *jobfspb.Entry, node *inode, isInput
 
 func (f *changeFinder) addFile(entry *jobfspb.Entry, node *inode) {
 	entry.Size, entry.HardLinkTarget = node.size, []byte(f.firstPaths[node])
+	entry.IsExclusive = node.live.GetIsExclusive()
 	if transfer.HasContents(entry) {
 		f.firstPaths[node], f.files[entry] = string(entry.Path), node
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/gang-cluster/gang/internal/storage/diskspace"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/blockmap"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
 	"github.com/gang-cluster/gang/internal/storage/sparse"
 )
 
@@ -29,6 +30,10 @@ type ServerConfig struct {
 	Image sparse.Reader
 	// SharedInputs are the images of the job's shared inputs, in order.
 	SharedInputs []sparse.Reader
+	// Base reads the live bases of the job's roots, if it has any. The server closes it.
+	Base *livebase.Reader
+	// ReadLaterOutput, if set, calls read with the directory image of an output that the job had before it was resumed from Image.
+	ReadLaterOutput func(read func(sparse.Reader) error) error
 	// ScratchDirectory holds the server's writes since the last accepted snapshot, in an unlinked file.
 	ScratchDirectory string
 	// AdmitWrite, if set, may refuse a write to that file, which is then a storage error.
@@ -68,6 +73,11 @@ type Server struct {
 	// inheritedOpens lists, by rank, the inodes that are kept for the rank's next mount.
 	inheritedOpens map[uint32][]*inode
 	replacedInodes []replacedInode
+
+	// openBaseFiles contains at least the inodes with an open file of a live base.
+	openBaseFiles     map[*inode]struct{}
+	lastBaseSequence  uint64
+	nextEvictionBytes int
 }
 
 // NewServer loads the directory in config.Image. ctx bounds only the loading.
@@ -83,6 +93,7 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 		tree:           loaded,
 		sessions:       map[*session]struct{}{},
 		lockedInodes:   map[*inode]struct{}{},
+		openBaseFiles:  map[*inode]struct{}{},
 		inheritedOpens: map[uint32][]*inode{},
 	}
 	s.config.Image = nil // Accept replaces the image, and the first one must not stay referenced.
@@ -101,6 +112,12 @@ func NewServer(ctx context.Context, config ServerConfig) (*Server, error) {
 	scratch.AdmitWrite = config.AdmitWrite
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.storage = startServerStorage(s.ctx, blockmap.Backing{Scratch: scratch, Image: config.Image}, config.SharedInputs, s.fail)
+	s.mu.Lock()
+	err = s.openBase(ctx, config.Image, saved)
+	if s.mu.Unlock(); err != nil {
+		s.Close()
+		return nil, err
+	}
 	return s, nil
 }
 
@@ -112,6 +129,7 @@ func (s *Server) Close() {
 	s.closeSessionsLocked()
 	s.mu.Unlock()
 	s.storage.close()
+	s.closeBaseFiles()
 }
 
 func (s *Server) fail(err error) {

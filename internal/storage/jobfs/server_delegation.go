@@ -35,7 +35,7 @@ func (s *Server) delegateDirectory(c *call) {
 	sharing, children := c.node.getSharing(), c.node.children
 	sharing.countCreation(c.session)
 	entryCount := len(children.byName)
-	if sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount || s.tree.followers[c.node.number] != nil ||
+	if c.node.base != nil || sharing.creationCount < 2+entryCount/listedEntriesPerCreation || entryCount > maxDelegatedEntryCount || s.tree.followers[c.node.number] != nil ||
 		s.tree.metadataBytes > dirformat.MaxMetadataBytes/2 || time.Now().Before(sharing.contendedUntil) {
 		return
 	}

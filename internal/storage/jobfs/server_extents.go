@@ -130,6 +130,9 @@ func (s *Server) leaseRanges(c *call, request *jobfspb.RangeRequest) error {
 	if !dirformat.IsRegular(node.mode) || request.Length > dirformat.MaxFileSize || request.Offset > dirformat.MaxFileSize-request.Length {
 		return guestError(unix.EINVAL)
 	}
+	if err := s.copyFromBase(c, node); err != nil {
+		return err
+	}
 	if hasMapping, _ := sharing.findMappings(); hasMapping || c.mount.isRestoring || sharing.isLogFile || !s.hasExtentCapacity(node) {
 		return nil
 	}

@@ -29,7 +29,9 @@ func (s *Server) serveRead(c *call, request *jobfspb.Range) {
 	}
 	var data *wire.Buffer
 	storedExtents, err := s.locateRead(c, request)
-	if len(storedExtents) > 0 {
+	if len(storedExtents) == 0 && err == nil && c.node.base != nil {
+		data, err = s.readBaseFile(c, request)
+	} else if len(storedExtents) > 0 {
 		sharedExtents := slices.DeleteFunc(c.node.extents.clip(storedExtents.getBounds()), func(part extent) bool { return !isSharedInput(part.owner) })
 		finishRead := s.storage.beginRead(c.node.slot, storedExtents, sharedExtents)
 		s.mu.Unlock()
@@ -58,6 +60,9 @@ func (s *Server) locateRead(c *call, request *jobfspb.Range) (extentMap, error) 
 	}
 	// The response carries no lease, because a recall could overtake it while the image is read.
 	c.response.Inode = &jobfspb.InodeState{Attributes: node.getAttributes()}
+	if node.base != nil {
+		return nil, s.holdBaseFile(c, node)
+	}
 	start, end := clipRead(request.Offset, uint64(request.Length), node.size)
 	inVolumes := slices.DeleteFunc(node.extents.clip(start, end), func(part extent) bool { return isSharedInput(part.owner) })
 	if len(inVolumes) > 0 {
@@ -87,6 +92,9 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 	if !dirformat.IsRegular(node.mode) {
 		return guestError(unix.EINVAL)
 	}
+	if err := s.copyFromBase(c, node); err != nil {
+		return err
+	}
 	if write.Append {
 		if err := waitForAppendLock(c); err != nil {
 			return err
@@ -107,6 +115,9 @@ func (s *Server) writeFile(c *call, write *jobfspb.Write) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	if write.Append {
+		node.beginAppends()
 	}
 	for _, part := range parts {
 		node.size = max(node.size, part.end)
@@ -154,6 +165,7 @@ func (s *Server) unlockAppends(mount *attachment, node *inode) {
 func markContentsChanged(c *call, node *inode, start, end uint64, now int64) {
 	node.version++
 	node.markModified(now)
+	node.endAppends(start, false)
 	invalidateChangedMappings(c, node, start, end)
 }
 
@@ -164,6 +176,10 @@ func (s *Server) resizeFile(c *call, node *inode, size uint64) error {
 	case size > dirformat.MaxFileSize:
 		return guestError(unix.EFBIG)
 	}
+	if size == 0 {
+		s.truncateBaseFile(node)
+	}
+	node.endAppends(size, true)
 	start, end := min(size, node.size), max(size, node.size)
 	s.setFileSize(node, size)
 	markContentsChanged(c, node, start, end, time.Now().UnixNano())
@@ -179,6 +195,11 @@ func (s *Server) setFileSize(node *inode, size uint64) {
 }
 
 func (s *Server) allocateFile(c *call, size uint64) error {
+	if size > c.node.size {
+		if err := s.copyFromBase(c, c.node); err != nil {
+			return err
+		}
+	}
 	if err := prepareChange(c, c.node); err != nil || size <= c.node.size {
 		return err
 	}
@@ -192,6 +213,11 @@ func (s *Server) setAttributes(c *call, change *jobfspb.SetAttributes) error {
 	}
 	if node.mode&dirformat.ModeRestrictions != 0 || change.IsForeignGroup && (node.groupID == nil || *node.groupID != change.GetGroupId()) {
 		return guestError(unix.EPERM)
+	}
+	if change.Size == nil || *change.Size > 0 {
+		if err := s.copyFromBase(c, node); err != nil {
+			return err
+		}
 	}
 	if !c.request.OneWay { // Otherwise the client has an exclusive lease, and has updated its own cache.
 		if err := prepareChange(c, node, s.getNamespaceOf(node)); err != nil {

@@ -14,7 +14,7 @@ import (
 const maxLinkCount = 65000
 
 // findEntry returns the entry called name in parent, or nil, after it checks requiredAccess to parent.
-func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*link, error) {
+func (s *Server) findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*link, error) {
 	switch {
 	case parent == nil || parent.isUnlinked():
 		return nil, guestError(unix.ENOENT)
@@ -33,6 +33,9 @@ func findEntry(c *call, parent *inode, name []byte, requiredAccess uint32) (*lin
 		return nil, guestError(unix.EINVAL)
 	}
 	if err := prepareRead(c, parent); err != nil {
+		return nil, err
+	}
+	if err := s.updateBaseEntry(c, parent, string(name)); err != nil {
 		return nil, err
 	}
 	return parent.children.byName[string(name)], nil
@@ -67,7 +70,7 @@ func (s *Server) getNamespaceOf(node *inode) *inode {
 }
 
 func (s *Server) lookUpName(c *call, name []byte) error {
-	entry, err := findEntry(c, c.node, name, unix.X_OK)
+	entry, err := s.findEntry(c, c.node, name, unix.X_OK)
 	if err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	if c.request.OneWay {
 		return s.applyDelegatedCreation(c, create)
 	}
-	existing, err := findEntry(c, c.node, create.Name, unix.X_OK)
+	existing, err := s.findEntry(c, c.node, create.Name, unix.X_OK)
 	if err != nil {
 		return err
 	}
@@ -110,6 +113,9 @@ func (s *Server) createEntry(c *call, create *jobfspb.Create) error {
 	now := time.Now().UnixNano()
 	node := s.tree.createInode(create.Mode, create.SymlinkTarget, now)
 	node.inheritGroup(c.node)
+	if s.tree.beginEntryChange(c.node, string(create.Name)); c.node.base != nil && create.Open != nil && !create.AllowExisting {
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.IsExclusive = true })
+	}
 	s.tree.addLink(c.node, string(create.Name), node, now)
 	s.updateFollowers(c.node, create.Name, now)
 	if dirformat.IsRegular(node.mode) {
@@ -134,7 +140,7 @@ func (s *Server) openExistingEntry(c *call, node *inode, create *jobfspb.Create)
 }
 
 func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
-	existing, err := findEntry(c, c.node, create.Name, unix.X_OK)
+	existing, err := s.findEntry(c, c.node, create.Name, unix.X_OK)
 	target := s.tree.inodes[create.Target]
 	switch {
 	case err != nil:
@@ -151,16 +157,25 @@ func (s *Server) createHardLink(c *call, create *jobfspb.CreateLink) error {
 	if err := s.checkNewEntry(c, c.node, create.Name); err != nil {
 		return err
 	}
+	if err := s.copyFromBase(c, target); err != nil {
+		return err
+	}
 	if err := prepareChange(c, s.tree.appendFollowerInodes(c.node, create.Name, c.node, target)...); err != nil {
 		return err
 	}
+	s.tree.beginEntryChange(c.node, string(create.Name))
 	s.tree.addLink(c.node, string(create.Name), target, time.Now().UnixNano())
 	s.updateFollowers(c.node, create.Name, target.changeTime)
 	return s.describeInode(c, target)
 }
 
 // checkRemoval checks that node may be removed by an operation on a directory or on another type.
-func checkRemoval(node *inode, expectsDirectory bool) error {
+func (s *Server) checkRemoval(c *call, node *inode, expectsDirectory bool) error {
+	if expectsDirectory && node.children != nil {
+		if err := s.updateBaseListing(c, node); err != nil {
+			return err
+		}
+	}
 	switch {
 	case expectsDirectory && node.children == nil:
 		return guestError(unix.ENOTDIR)
@@ -173,7 +188,7 @@ func checkRemoval(node *inode, expectsDirectory bool) error {
 }
 
 func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
-	entry, err := findEntry(c, c.node, remove.Name, unix.W_OK|unix.X_OK)
+	entry, err := s.findEntry(c, c.node, remove.Name, unix.W_OK|unix.X_OK)
 	if err != nil {
 		return err
 	}
@@ -181,24 +196,25 @@ func (s *Server) removeEntry(c *call, remove *jobfspb.Remove) error {
 		return guestError(unix.ENOENT)
 	}
 	node := entry.child
-	if err := checkRemoval(node, remove.IsDirectory); err != nil {
+	if err := s.checkRemoval(c, node, remove.IsDirectory); err != nil {
 		return err
 	}
 	if err := prepareChange(c, c.node, node, s.getNamespaceOf(node)); err != nil {
 		return err
 	}
+	s.tree.beginEntryChange(c.node, entry.name)
 	s.tree.removeLink(entry, time.Now().UnixNano())
 	s.retainReplacedInode(node)
 	return nil
 }
 
 func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
-	source, err := findEntry(c, c.node, rename.Name, unix.W_OK|unix.X_OK)
+	source, err := s.findEntry(c, c.node, rename.Name, unix.W_OK|unix.X_OK)
 	if err != nil {
 		return err
 	}
 	newParent := s.tree.inodes[rename.NewDirectory]
-	target, err := findEntry(c, newParent, rename.NewName, unix.W_OK|unix.X_OK)
+	target, err := s.findEntry(c, newParent, rename.NewName, unix.W_OK|unix.X_OK)
 	if err != nil {
 		return err
 	}
@@ -213,12 +229,17 @@ func (s *Server) renameEntry(c *call, rename *jobfspb.Rename) error {
 	if err := s.checkRename(c, rename, moved, newParent, replaced); err != nil || moved == replaced {
 		return err
 	}
+	if err := s.copyRenamedFromBase(c, rename, moved, replaced); err != nil {
+		return err
+	}
 	changed := s.tree.appendFollowerInodes(newParent, rename.NewName, c.node, newParent, moved, replaced, s.getNamespaceOf(moved), s.getNamespaceOf(replaced))
 	changed = s.tree.appendFollowerInodes(c.node, rename.Name, changed...)
 	if err := prepareChange(c, changed...); err != nil {
 		return err
 	}
 	now := time.Now().UnixNano()
+	s.tree.beginEntryChange(c.node, source.name)
+	s.tree.beginEntryChange(newParent, string(rename.NewName))
 	switch {
 	case target == nil:
 		s.tree.removeLink(source, now)
@@ -249,7 +270,7 @@ func (s *Server) checkRename(c *call, rename *jobfspb.Rename, moved, newParent, 
 	case rename.Exchange || moved == replaced:
 		return nil
 	}
-	return checkRemoval(replaced, moved.children != nil)
+	return s.checkRemoval(c, replaced, moved.children != nil)
 }
 
 func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
@@ -258,6 +279,11 @@ func (s *Server) readDirectory(c *call, request *jobfspb.Range) error {
 	}
 	if err := prepareRead(c, c.node); err != nil {
 		return err
+	}
+	if request.Offset == 0 {
+		if err := s.updateBaseListing(c, c.node); err != nil {
+			return err
+		}
 	}
 	lastCookie, cookieLimit := c.node.children.decodeOffset(request.Offset)
 	remainingBytes := min(int(request.Length), 128<<10)

@@ -117,6 +117,9 @@ func (s *Server) openInode(c *call, node *inode, open *jobfspb.Open) error {
 			return err
 		}
 	}
+	if c.request.OneWay {
+		_ = s.holdBaseFile(nil, node) // No call waits for the result.
+	}
 	sharing := node.getSharing()
 	if sharing.opens[c.mount] == nil {
 		sharing.opens[c.mount] = &openState{}
@@ -131,6 +134,9 @@ func (s *Server) prepareOpen(c *call, node *inode, open *jobfspb.Open) error {
 		return guestError(unix.EACCES)
 	}
 	if !open.Truncate || !dirformat.IsRegular(node.mode) {
+		if err := s.holdBaseFile(c, node); err != nil {
+			return err
+		}
 		return s.describeInode(c, node)
 	}
 	if err := prepareChange(c, node); err != nil {
@@ -170,7 +176,10 @@ func (s *Server) closeInode(mount *attachment, node *inode) {
 // deleteIfUnused deletes an inode that has no name and is open nowhere.
 func (s *Server) deleteIfUnused(node *inode) {
 	sharing := node.getSharing()
-	if !node.isUnlinked() || len(sharing.opens) > 0 || len(sharing.inheritedRanks) > 0 || sharing.isReplaced || s.tree.inodes[node.number] == nil {
+	if len(sharing.opens) > 0 || len(sharing.inheritedRanks) > 0 {
+		return
+	}
+	if node.releaseBaseFile(); !node.isUnlinked() || sharing.isReplaced || s.tree.inodes[node.number] == nil {
 		return
 	}
 	s.tree.deleteInode(node)
@@ -180,6 +189,7 @@ func (s *Server) deleteIfUnused(node *inode) {
 		s.endLease(holder, node)
 	}
 	if dirformat.IsRegular(node.mode) {
+		s.discardBaseContents(node)
 		s.setFileSize(node, 0)
 	}
 }

@@ -58,6 +58,8 @@ type call struct {
 	commandCount int
 	// isApplied is set once the call has its result. It is not executed again.
 	isApplied bool
+	// base has what the call has learned from live bases.
+	base baseResults
 
 	// Each execution sets the remaining fields again.
 	mount    *attachment
@@ -246,6 +248,9 @@ func (s *Server) dispatchInodeCall(c *call) error {
 	}
 	switch operation := c.request.Operation.(type) {
 	case *jobfspb.Request_GetAttributes:
+		if err := s.updateBaseAttributes(c, c.node); err != nil {
+			return err
+		}
 		return s.describeInode(c, c.node)
 	case *jobfspb.Request_SetAttributes:
 		return s.setAttributes(c, operation.SetAttributes)

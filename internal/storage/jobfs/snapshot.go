@@ -42,6 +42,7 @@ func (s *Server) Snapshot() (*Snapshot, error) {
 		return nil, errors.New("snapshot job directory: the previous snapshot is neither accepted nor discarded")
 	}
 	s.expireReplacedInodes(time.Now().Add(replacedInodeLifetime))
+	s.saveOpenBaseFiles()
 	snapshot, storage := &Snapshot{server: s, tree: s.tree.encode(), unusedObjects: map[objectKey]*session{}}, s.storage
 	snapshot.tree.Locks = s.encodeLocks()
 	snapshot.waitForFiles = storage.queueTask(func() error {

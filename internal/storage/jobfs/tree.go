@@ -42,6 +42,9 @@ type inode struct {
 	objects map[uint64]*objectUse
 	// children is nil unless the inode is a directory.
 	children *directory
+	// base is nil unless the contents or further entries come from a live base. live is never modified in place.
+	base *baseState
+	live *jobfspb.LiveState
 
 	// record caches the immutable encoding of the fields above. Every change resets it to nil.
 	record *jobfspb.Inode
@@ -56,6 +59,9 @@ type link struct {
 	name    string
 	cookie  uint64
 	isInput bool
+	// isBase is jobfspb.Link.IsBase. baseSequence is that of the newest examination of the base that confirmed the entry.
+	isBase       bool
+	baseSequence uint64
 	// followed is nil unless the entry is a follower.
 	followed *entryKey
 }
@@ -66,6 +72,8 @@ type directory struct {
 	byCookie          []*link
 	lastCookie        uint64
 	subdirectoryCount uint32
+	// whiteouts has immutable values.
+	whiteouts map[string]*jobfspb.Whiteout
 }
 
 // tree is the namespace of a job directory. Its methods do not check preconditions.
@@ -77,6 +85,11 @@ type tree struct {
 	metadataBytes int
 	// followers is indexed by the followed directory and name. It keeps removed entries.
 	followers map[uint64]map[string][]*link
+	// hasLiveBase means that some directory has had one. baseInputs is jobfspb.Tree.BaseInputs, in which a later entry replaces an earlier one.
+	hasLiveBase bool
+	baseInputs  []*jobfspb.Entry
+	// baseHardLinks is indexed by jobfspb.LiveState.HardLinkKey.
+	baseHardLinks map[uint64]*inode
 }
 
 // newTree returns a tree that holds only the root directory.
@@ -144,6 +157,8 @@ func (t *tree) deleteInode(node *inode) {
 		t.freeSlots = append(t.freeSlots, node.slot)
 	}
 	delete(t.inodes, node.number)
+	t.setHardLinkKey(node, 0)
+	t.clearWhiteouts(node)
 	t.metadataBytes -= inodeCostBytes + len(node.symlinkTarget)
 }
 
@@ -283,7 +298,11 @@ func (n *inode) getAttributes() *jobfspb.Attributes {
 	if n.children != nil && !n.isUnlinked() {
 		linkCount = 2 + n.children.subdirectoryCount
 	}
+	if n.base != nil && linkCount > 0 {
+		linkCount = max(linkCount, n.base.linkCount)
+	}
 	return &jobfspb.Attributes{
+		Base:  n.base.getReference(),
 		Inode: n.number, Mode: n.mode, GroupId: n.groupID, Size: n.size, LinkCount: linkCount, Version: n.version, SymlinkTarget: n.symlinkTarget,
 		AccessTime: n.accessTime, ModificationTime: n.modificationTime, ChangeTime: n.changeTime,
 	}

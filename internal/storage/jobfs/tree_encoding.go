@@ -15,10 +15,13 @@ import (
 // encode returns an immutable copy of the tree. Unchanged inodes share their records with earlier
 // copies, so the cost is one pointer for each of them.
 func (t *tree) encode() *jobfspb.Tree {
-	saved := &jobfspb.Tree{LastInode: t.lastInode, Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
+	saved := &jobfspb.Tree{LastInode: t.lastInode, BaseInputs: slices.Clip(t.baseInputs), Inodes: make([]*jobfspb.Inode, 0, len(t.inodes))}
 	for _, node := range t.inodes {
-		// Opening or closing an unlinked inode changes its record without resetting it.
-		if node.record == nil || node.isUnlinked() {
+		// Opening or closing an unlinked inode, or a file of a live base, changes its record without resetting it.
+		if node.record == nil || node.isUnlinked() || node.base.isOpen() {
+			if t.hasLiveBase {
+				node.extendSavedTimes()
+			}
 			node.record = node.encode()
 		}
 		saved.Inodes = append(saved.Inodes, node.record)
@@ -27,10 +30,10 @@ func (t *tree) encode() *jobfspb.Tree {
 }
 
 func (n *inode) encode() *jobfspb.Inode {
-	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot, Extents: n.extents.encode()}
+	record := &jobfspb.Inode{Attributes: n.getAttributes(), Slot: n.slot, Extents: n.extents.encode(), Live: n.encodeLiveState()}
 	for _, entry := range n.links {
 		record.Links = append(record.Links, &jobfspb.Link{
-			Directory: entry.parent.number, Name: []byte(entry.name), Cookie: entry.cookie, IsInput: entry.isInput,
+			Directory: entry.parent.number, Name: []byte(entry.name), Cookie: entry.cookie, IsInput: entry.isInput, IsBase: entry.isBase,
 		})
 		if saved := record.Links[len(record.Links)-1]; entry.followed != nil {
 			saved.FollowedDirectory, saved.FollowedName = entry.followed.directory, []byte(entry.followed.name)
@@ -39,7 +42,7 @@ func (n *inode) encode() *jobfspb.Inode {
 	if n.children != nil {
 		record.LastCookie = n.children.lastCookie
 	}
-	if n.isUnlinked() {
+	if n.isUnlinked() || n.base.isOpen() {
 		record.OpenRanks = n.getSharing().listOpenRanks()
 	}
 	return record
@@ -53,6 +56,9 @@ func writeTree(ctx context.Context, writer sparse.Writer, saved *jobfspb.Tree) e
 
 func decodeTree(saved *jobfspb.Tree) (*tree, error) {
 	t := &tree{inodes: make(map[uint64]*inode, len(saved.Inodes)), lastInode: saved.LastInode}
+	for _, input := range saved.BaseInputs {
+		t.addBaseInput(input)
+	}
 	for _, record := range saved.Inodes {
 		if err := t.decodeInode(record); err != nil {
 			return nil, err
@@ -92,6 +98,7 @@ func (t *tree) decodeInode(record *jobfspb.Inode) error {
 	}
 	t.insertInode(node)
 	t.assignExtents(node, extents)
+	t.decodeLiveState(node, record)
 	if node.children != nil {
 		node.children.lastCookie = max(parentCookie, record.LastCookie)
 	}
@@ -109,7 +116,7 @@ func (t *tree) decodeLinks(record *jobfspb.Inode) error {
 			saved.Cookie <= parentCookie || saved.Cookie > parent.children.lastCookie {
 			return fmt.Errorf("entry %q with cookie %d in directory %d is invalid", saved.Name, saved.Cookie, saved.Directory)
 		}
-		t.insertLink(&link{parent: parent, child: child, name: string(saved.Name), cookie: saved.Cookie, isInput: saved.IsInput})
+		t.insertLink(&link{parent: parent, child: child, name: string(saved.Name), cookie: saved.Cookie, isInput: saved.IsInput, isBase: saved.IsBase})
 		if saved.FollowedDirectory != 0 {
 			t.addFollower(parent.children.byName[string(saved.Name)], entryKey{saved.FollowedDirectory, string(saved.FollowedName)})
 		}

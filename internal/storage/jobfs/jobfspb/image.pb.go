@@ -67,7 +67,7 @@ func (x Lock_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Type.Descriptor instead.
 func (Lock_Type) EnumDescriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Attributes is the metadata of an inode.
@@ -86,7 +86,9 @@ type Attributes struct {
 	Version       uint64 `protobuf:"fixed64,8,opt,name=version,proto3" json:"version,omitempty"`
 	SymlinkTarget []byte `protobuf:"bytes,9,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// Unset means the primary group of the job's owner.
-	GroupId       *uint32 `protobuf:"varint,20,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	GroupId *uint32 `protobuf:"varint,20,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	// Set while the contents or further entries come from a live base.
+	Base          *BaseReference `protobuf:"bytes,30,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,287 @@ func (x *Attributes) GetGroupId() uint32 {
 	return 0
 }
 
+func (x *Attributes) GetBase() *BaseReference {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+// BaseReference names a file of a live base.
+type BaseReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Together they identify the file on every host. A directory is identified by its path alone.
+	Inode         uint64 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	BirthTime     int64  `protobuf:"fixed64,3,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseReference) Reset() {
+	*x = BaseReference{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseReference) ProtoMessage() {}
+
+func (x *BaseReference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseReference.ProtoReflect.Descriptor instead.
+func (*BaseReference) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BaseReference) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *BaseReference) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *BaseReference) GetBirthTime() int64 {
+	if x != nil {
+		return x.BirthTime
+	}
+	return 0
+}
+
+// Whiteout hides the versions of a name in a live base that the job has removed, or that its own output may have put there.
+type Whiteout struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Fingerprints []uint64               `protobuf:"fixed64,2,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// Also hidden: anything but a directory whose modification time is in this range.
+	OwnTimes      *TimeRange `protobuf:"bytes,3,opt,name=own_times,json=ownTimes,proto3" json:"own_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whiteout) Reset() {
+	*x = Whiteout{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whiteout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whiteout) ProtoMessage() {}
+
+func (x *Whiteout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whiteout.ProtoReflect.Descriptor instead.
+func (*Whiteout) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Whiteout) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Whiteout) GetFingerprints() []uint64 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *Whiteout) GetOwnTimes() *TimeRange {
+	if x != nil {
+		return x.OwnTimes
+	}
+	return nil
+}
+
+type TimeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int64                  `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64                  `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRange) Reset() {
+	*x = TimeRange{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRange) ProtoMessage() {}
+
+func (x *TimeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
+func (*TimeRange) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TimeRange) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TimeRange) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// LiveState is what an inode has only in a job with a live base.
+type LiveState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Whiteouts []*Whiteout            `protobuf:"bytes,1,rep,name=whiteouts,proto3" json:"whiteouts,omitempty"`
+	// The modification times that the inode had in snapshots, and may therefore have in the base.
+	SavedTimes *TimeRange `protobuf:"bytes,2,opt,name=saved_times,json=savedTimes,proto3" json:"saved_times,omitempty"`
+	// The file is a copy from the base, to which the job has only appended, from this offset on.
+	AppendOffset *uint64 `protobuf:"varint,3,opt,name=append_offset,json=appendOffset,proto3,oneof" json:"append_offset,omitempty"`
+	// Identifies the base's version of a file that has several hard links there.
+	HardLinkKey uint64 `protobuf:"fixed64,4,opt,name=hard_link_key,json=hardLinkKey,proto3" json:"hard_link_key,omitempty"`
+	// Although the file is read from the base, its slot has data. With is_saved, that is the version of the inode's attributes.
+	UsesSlot bool `protobuf:"varint,5,opt,name=uses_slot,json=usesSlot,proto3" json:"uses_slot,omitempty"`
+	IsSaved  bool `protobuf:"varint,6,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
+	// The job created the inode in a live base with O_EXCL.
+	IsExclusive   bool `protobuf:"varint,7,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiveState) Reset() {
+	*x = LiveState{}
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiveState) ProtoMessage() {}
+
+func (x *LiveState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiveState.ProtoReflect.Descriptor instead.
+func (*LiveState) Descriptor() ([]byte, []int) {
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LiveState) GetWhiteouts() []*Whiteout {
+	if x != nil {
+		return x.Whiteouts
+	}
+	return nil
+}
+
+func (x *LiveState) GetSavedTimes() *TimeRange {
+	if x != nil {
+		return x.SavedTimes
+	}
+	return nil
+}
+
+func (x *LiveState) GetAppendOffset() uint64 {
+	if x != nil && x.AppendOffset != nil {
+		return *x.AppendOffset
+	}
+	return 0
+}
+
+func (x *LiveState) GetHardLinkKey() uint64 {
+	if x != nil {
+		return x.HardLinkKey
+	}
+	return 0
+}
+
+func (x *LiveState) GetUsesSlot() bool {
+	if x != nil {
+		return x.UsesSlot
+	}
+	return false
+}
+
+func (x *LiveState) GetIsSaved() bool {
+	if x != nil {
+		return x.IsSaved
+	}
+	return false
+}
+
+func (x *LiveState) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
 // Link is a directory entry, stored with the inode that it names.
 type Link struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -203,13 +486,15 @@ type Link struct {
 	// The directory and name of Entry.followed_path.
 	FollowedDirectory uint64 `protobuf:"varint,10,opt,name=followed_directory,json=followedDirectory,proto3" json:"followed_directory,omitempty"`
 	FollowedName      []byte `protobuf:"bytes,11,opt,name=followed_name,json=followedName,proto3" json:"followed_name,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The entry was found in a live base, and follows it, because the job has changed nothing at or below it.
+	IsBase        bool `protobuf:"varint,12,opt,name=is_base,json=isBase,proto3" json:"is_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[1]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +506,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[1]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +519,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{1}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -279,6 +564,13 @@ func (x *Link) GetFollowedName() []byte {
 	return nil
 }
 
+func (x *Link) GetIsBase() bool {
+	if x != nil {
+		return x.IsBase
+	}
+	return false
+}
+
 type Inode struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
@@ -287,17 +579,18 @@ type Inode struct {
 	Links []*Link `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	// Directories only: the highest cookie ever assigned.
 	LastCookie uint64 `protobuf:"fixed64,4,opt,name=last_cookie,json=lastCookie,proto3" json:"last_cookie,omitempty"`
-	// Inodes without links only: the ranks that have the inode open.
+	// Inodes without links, and files of a live base: the ranks that have the inode open.
 	OpenRanks []uint32 `protobuf:"varint,5,rep,packed,name=open_ranks,json=openRanks,proto3" json:"open_ranks,omitempty"`
 	// The ranges of a regular file that are in objects of volumes. The rest is in its slot.
 	Extents       *ExtentList `protobuf:"bytes,6,opt,name=extents,proto3" json:"extents,omitempty"`
+	Live          *LiveState  `protobuf:"bytes,30,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
 	*x = Inode{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[2]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +602,7 @@ func (x *Inode) String() string {
 func (*Inode) ProtoMessage() {}
 
 func (x *Inode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[2]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +615,7 @@ func (x *Inode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inode.ProtoReflect.Descriptor instead.
 func (*Inode) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{2}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Inode) GetAttributes() *Attributes {
@@ -367,6 +660,13 @@ func (x *Inode) GetExtents() *ExtentList {
 	return nil
 }
 
+func (x *Inode) GetLive() *LiveState {
+	if x != nil {
+		return x.Live
+	}
+	return nil
+}
+
 // ExtentList assigns sorted, disjoint ranges of a file to objects.
 type ExtentList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +679,7 @@ type ExtentList struct {
 
 func (x *ExtentList) Reset() {
 	*x = ExtentList{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[3]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +691,7 @@ func (x *ExtentList) String() string {
 func (*ExtentList) ProtoMessage() {}
 
 func (x *ExtentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[3]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +704,7 @@ func (x *ExtentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentList.ProtoReflect.Descriptor instead.
 func (*ExtentList) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{3}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentList) GetObjects() []uint64 {
@@ -433,7 +733,7 @@ type ObjectKey struct {
 
 func (x *ObjectKey) Reset() {
 	*x = ObjectKey{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +745,7 @@ func (x *ObjectKey) String() string {
 func (*ObjectKey) ProtoMessage() {}
 
 func (x *ObjectKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +758,7 @@ func (x *ObjectKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectKey.ProtoReflect.Descriptor instead.
 func (*ObjectKey) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{4}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ObjectKey) GetInode() uint64 {
@@ -486,7 +786,7 @@ type VolumeIndex struct {
 
 func (x *VolumeIndex) Reset() {
 	*x = VolumeIndex{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +798,7 @@ func (x *VolumeIndex) String() string {
 func (*VolumeIndex) ProtoMessage() {}
 
 func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[5]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +811,7 @@ func (x *VolumeIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex.ProtoReflect.Descriptor instead.
 func (*VolumeIndex) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeIndex) GetObjects() []*VolumeIndex_Object {
@@ -536,7 +836,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +848,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[6]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +861,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetType() Lock_Type {
@@ -612,7 +912,7 @@ type HeldLock struct {
 
 func (x *HeldLock) Reset() {
 	*x = HeldLock{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +924,7 @@ func (x *HeldLock) String() string {
 func (*HeldLock) ProtoMessage() {}
 
 func (x *HeldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[7]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +937,7 @@ func (x *HeldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLock.ProtoReflect.Descriptor instead.
 func (*HeldLock) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldLock) GetInode() uint64 {
@@ -672,16 +972,18 @@ func (x *HeldLock) GetOwner() uint64 {
 type Tree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by inode number.
-	Inodes        []*Inode    `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
-	Locks         []*HeldLock `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
-	LastInode     uint64      `protobuf:"varint,3,opt,name=last_inode,json=lastInode,proto3" json:"last_inode,omitempty"`
+	Inodes    []*Inode    `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	Locks     []*HeldLock `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	LastInode uint64      `protobuf:"varint,3,opt,name=last_inode,json=lastInode,proto3" json:"last_inode,omitempty"`
+	// What the paths of live bases held before the job first changed something at or below them. They extend InputManifest.entries.
+	BaseInputs    []*Entry `protobuf:"bytes,30,rep,name=base_inputs,json=baseInputs,proto3" json:"base_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +995,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[8]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +1008,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tree) GetInodes() []*Inode {
@@ -728,6 +1030,13 @@ func (x *Tree) GetLastInode() uint64 {
 		return x.LastInode
 	}
 	return 0
+}
+
+func (x *Tree) GetBaseInputs() []*Entry {
+	if x != nil {
+		return x.BaseInputs
+	}
+	return nil
 }
 
 // Entry describes a path of the input or output directory.
@@ -766,14 +1075,29 @@ type Entry struct {
 	// For an inherited file of a member of an ensemble: the offset in the image of a copy that the job cannot change.
 	OriginalOffset uint64 `protobuf:"varint,61,opt,name=original_offset,json=originalOffset,proto3" json:"original_offset,omitempty"`
 	// In an input stream: the position, from 1, of the shared input that holds the contents, which are then left out.
-	SharedInput   uint32 `protobuf:"varint,70,opt,name=shared_input,json=sharedInput,proto3" json:"shared_input,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharedInput uint32 `protobuf:"varint,70,opt,name=shared_input,json=sharedInput,proto3" json:"shared_input,omitempty"`
+	// For an input directory with a live base: the true path of that.
+	BasePath []byte `protobuf:"bytes,80,opt,name=base_path,json=basePath,proto3" json:"base_path,omitempty"`
+	// For an input that comes from a live base: when the job first changed it.
+	FirstChangeTime int64 `protobuf:"varint,81,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
+	// For an output file in a live base: the job has only appended, from this offset on.
+	AppendOffset *uint64 `protobuf:"varint,82,opt,name=append_offset,json=appendOffset,proto3,oneof" json:"append_offset,omitempty"`
+	// For an output: LiveState.is_exclusive.
+	IsExclusive bool `protobuf:"varint,83,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// For an input directory with a live base: its entries whose names begin with a dot are no output, except at these job paths.
+	HasPrivateDotFiles bool     `protobuf:"varint,84,opt,name=has_private_dot_files,json=hasPrivateDotFiles,proto3" json:"has_private_dot_files,omitempty"`
+	WrittenPaths       [][]byte `protobuf:"bytes,85,rep,name=written_paths,json=writtenPaths,proto3" json:"written_paths,omitempty"`
+	// For an input directory that comes from a live base: tells it from a later one of the same name.
+	BaseIdentity uint64 `protobuf:"fixed64,86,opt,name=base_identity,json=baseIdentity,proto3" json:"base_identity,omitempty"`
+	// For an uploaded directory with a live base: livebase.NameFileSystem of that.
+	BaseFileSystem string `protobuf:"bytes,87,opt,name=base_file_system,json=baseFileSystem,proto3" json:"base_file_system,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +1109,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1122,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -927,6 +1251,62 @@ func (x *Entry) GetSharedInput() uint32 {
 	return 0
 }
 
+func (x *Entry) GetBasePath() []byte {
+	if x != nil {
+		return x.BasePath
+	}
+	return nil
+}
+
+func (x *Entry) GetFirstChangeTime() int64 {
+	if x != nil {
+		return x.FirstChangeTime
+	}
+	return 0
+}
+
+func (x *Entry) GetAppendOffset() uint64 {
+	if x != nil && x.AppendOffset != nil {
+		return *x.AppendOffset
+	}
+	return 0
+}
+
+func (x *Entry) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
+func (x *Entry) GetHasPrivateDotFiles() bool {
+	if x != nil {
+		return x.HasPrivateDotFiles
+	}
+	return false
+}
+
+func (x *Entry) GetWrittenPaths() [][]byte {
+	if x != nil {
+		return x.WrittenPaths
+	}
+	return nil
+}
+
+func (x *Entry) GetBaseIdentity() uint64 {
+	if x != nil {
+		return x.BaseIdentity
+	}
+	return 0
+}
+
+func (x *Entry) GetBaseFileSystem() string {
+	if x != nil {
+		return x.BaseFileSystem
+	}
+	return ""
+}
+
 // InputManifest describes the input directory. It never changes after the import.
 type InputManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -947,7 +1327,7 @@ type InputManifest struct {
 
 func (x *InputManifest) Reset() {
 	*x = InputManifest{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1339,7 @@ func (x *InputManifest) String() string {
 func (*InputManifest) ProtoMessage() {}
 
 func (x *InputManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[10]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1352,7 @@ func (x *InputManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputManifest.ProtoReflect.Descriptor instead.
 func (*InputManifest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InputManifest) GetId() string {
@@ -1038,7 +1418,7 @@ type InheritedChange struct {
 
 func (x *InheritedChange) Reset() {
 	*x = InheritedChange{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1430,7 @@ func (x *InheritedChange) String() string {
 func (*InheritedChange) ProtoMessage() {}
 
 func (x *InheritedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1443,7 @@ func (x *InheritedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChange.ProtoReflect.Descriptor instead.
 func (*InheritedChange) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InheritedChange) GetPath() []byte {
@@ -1141,7 +1521,7 @@ type VolumeIndex_Object struct {
 
 func (x *VolumeIndex_Object) Reset() {
 	*x = VolumeIndex_Object{}
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1533,7 @@ func (x *VolumeIndex_Object) String() string {
 func (*VolumeIndex_Object) ProtoMessage() {}
 
 func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[12]
+	mi := &file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1546,7 @@ func (x *VolumeIndex_Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeIndex_Object.ProtoReflect.Descriptor instead.
 func (*VolumeIndex_Object) Descriptor() ([]byte, []int) {
-	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *VolumeIndex_Object) GetKey() *ObjectKey {
@@ -1195,7 +1575,7 @@ var File_internal_storage_jobfs_jobfspb_image_proto protoreflect.FileDescriptor
 const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\n" +
 	"*internal/storage/jobfs/jobfspb/image.proto\x12\n" +
-	"gang.jobfs\"\xc6\x02\n" +
+	"gang.jobfs\"\xf5\x02\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1210,8 +1590,31 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"changeTime\x12\x18\n" +
 	"\aversion\x18\b \x01(\x06R\aversion\x12%\n" +
 	"\x0esymlink_target\x18\t \x01(\fR\rsymlinkTarget\x12\x1e\n" +
-	"\bgroup_id\x18\x14 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
-	"\t_group_id\"\xbf\x01\n" +
+	"\bgroup_id\x18\x14 \x01(\rH\x00R\agroupId\x88\x01\x01\x12-\n" +
+	"\x04base\x18\x1e \x01(\v2\x19.gang.jobfs.BaseReferenceR\x04baseB\v\n" +
+	"\t_group_id\"X\n" +
+	"\rBaseReference\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x1d\n" +
+	"\n" +
+	"birth_time\x18\x03 \x01(\x10R\tbirthTime\"v\n" +
+	"\bWhiteout\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\"\n" +
+	"\ffingerprints\x18\x02 \x03(\x06R\ffingerprints\x122\n" +
+	"\town_times\x18\x03 \x01(\v2\x15.gang.jobfs.TimeRangeR\bownTimes\"5\n" +
+	"\tTimeRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x10R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x10R\x04last\"\xb2\x02\n" +
+	"\tLiveState\x122\n" +
+	"\twhiteouts\x18\x01 \x03(\v2\x14.gang.jobfs.WhiteoutR\twhiteouts\x126\n" +
+	"\vsaved_times\x18\x02 \x01(\v2\x15.gang.jobfs.TimeRangeR\n" +
+	"savedTimes\x12(\n" +
+	"\rappend_offset\x18\x03 \x01(\x04H\x00R\fappendOffset\x88\x01\x01\x12\"\n" +
+	"\rhard_link_key\x18\x04 \x01(\x06R\vhardLinkKey\x12\x1b\n" +
+	"\tuses_slot\x18\x05 \x01(\bR\busesSlot\x12\x19\n" +
+	"\bis_saved\x18\x06 \x01(\bR\aisSaved\x12!\n" +
+	"\fis_exclusive\x18\a \x01(\bR\visExclusiveB\x10\n" +
+	"\x0e_append_offset\"\xd8\x01\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
@@ -1219,7 +1622,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\bis_input\x18\x04 \x01(\bR\aisInput\x12-\n" +
 	"\x12followed_directory\x18\n" +
 	" \x01(\x04R\x11followedDirectory\x12#\n" +
-	"\rfollowed_name\x18\v \x01(\fR\ffollowedName\"\xed\x01\n" +
+	"\rfollowed_name\x18\v \x01(\fR\ffollowedName\x12\x17\n" +
+	"\ais_base\x18\f \x01(\bR\x06isBase\"\x98\x02\n" +
 	"\x05Inode\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.gang.jobfs.AttributesR\n" +
@@ -1230,7 +1634,8 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"lastCookie\x12\x1d\n" +
 	"\n" +
 	"open_ranks\x18\x05 \x03(\rR\topenRanks\x120\n" +
-	"\aextents\x18\x06 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\">\n" +
+	"\aextents\x18\x06 \x01(\v2\x16.gang.jobfs.ExtentListR\aextents\x12)\n" +
+	"\x04live\x18\x1e \x01(\v2\x15.gang.jobfs.LiveStateR\x04live\">\n" +
 	"\n" +
 	"ExtentList\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\x06R\aobjects\x12\x16\n" +
@@ -1258,12 +1663,14 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.gang.jobfs.LockR\x04lock\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\"|\n" +
+	"\x05owner\x18\x04 \x01(\x04R\x05owner\"\xb0\x01\n" +
 	"\x04Tree\x12)\n" +
 	"\x06inodes\x18\x01 \x03(\v2\x11.gang.jobfs.InodeR\x06inodes\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.gang.jobfs.HeldLockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"last_inode\x18\x03 \x01(\x04R\tlastInode\"\xcc\x05\n" +
+	"last_inode\x18\x03 \x01(\x04R\tlastInode\x122\n" +
+	"\vbase_inputs\x18\x1e \x03(\v2\x11.gang.jobfs.EntryR\n" +
+	"baseInputs\"\x9b\b\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -1283,8 +1690,17 @@ const file_internal_storage_jobfs_jobfspb_image_proto_rawDesc = "" +
 	"\x12is_input_directory\x18\x0f \x01(\bR\x10isInputDirectory\x12!\n" +
 	"\fis_inherited\x18< \x01(\bR\visInherited\x12'\n" +
 	"\x0foriginal_offset\x18= \x01(\x04R\x0eoriginalOffset\x12!\n" +
-	"\fshared_input\x18F \x01(\rR\vsharedInputB\v\n" +
-	"\t_group_id\"\x9d\x02\n" +
+	"\fshared_input\x18F \x01(\rR\vsharedInput\x12\x1b\n" +
+	"\tbase_path\x18P \x01(\fR\bbasePath\x12*\n" +
+	"\x11first_change_time\x18Q \x01(\x03R\x0ffirstChangeTime\x12(\n" +
+	"\rappend_offset\x18R \x01(\x04H\x01R\fappendOffset\x88\x01\x01\x12!\n" +
+	"\fis_exclusive\x18S \x01(\bR\visExclusive\x121\n" +
+	"\x15has_private_dot_files\x18T \x01(\bR\x12hasPrivateDotFiles\x12#\n" +
+	"\rwritten_paths\x18U \x03(\fR\fwrittenPaths\x12#\n" +
+	"\rbase_identity\x18V \x01(\x06R\fbaseIdentity\x12(\n" +
+	"\x10base_file_system\x18W \x01(\tR\x0ebaseFileSystemB\v\n" +
+	"\t_group_idB\x10\n" +
+	"\x0e_append_offset\"\x9d\x02\n" +
 	"\rInputManifest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.gang.jobfs.EntryR\aentries\x12\x1f\n" +
@@ -1321,43 +1737,53 @@ func file_internal_storage_jobfs_jobfspb_image_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_jobfs_jobfspb_image_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_storage_jobfs_jobfspb_image_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_storage_jobfs_jobfspb_image_proto_goTypes = []any{
 	(Lock_Type)(0),             // 0: gang.jobfs.Lock.Type
 	(*Attributes)(nil),         // 1: gang.jobfs.Attributes
-	(*Link)(nil),               // 2: gang.jobfs.Link
-	(*Inode)(nil),              // 3: gang.jobfs.Inode
-	(*ExtentList)(nil),         // 4: gang.jobfs.ExtentList
-	(*ObjectKey)(nil),          // 5: gang.jobfs.ObjectKey
-	(*VolumeIndex)(nil),        // 6: gang.jobfs.VolumeIndex
-	(*Lock)(nil),               // 7: gang.jobfs.Lock
-	(*HeldLock)(nil),           // 8: gang.jobfs.HeldLock
-	(*Tree)(nil),               // 9: gang.jobfs.Tree
-	(*Entry)(nil),              // 10: gang.jobfs.Entry
-	(*InputManifest)(nil),      // 11: gang.jobfs.InputManifest
-	(*InheritedChange)(nil),    // 12: gang.jobfs.InheritedChange
-	(*VolumeIndex_Object)(nil), // 13: gang.jobfs.VolumeIndex.Object
+	(*BaseReference)(nil),      // 2: gang.jobfs.BaseReference
+	(*Whiteout)(nil),           // 3: gang.jobfs.Whiteout
+	(*TimeRange)(nil),          // 4: gang.jobfs.TimeRange
+	(*LiveState)(nil),          // 5: gang.jobfs.LiveState
+	(*Link)(nil),               // 6: gang.jobfs.Link
+	(*Inode)(nil),              // 7: gang.jobfs.Inode
+	(*ExtentList)(nil),         // 8: gang.jobfs.ExtentList
+	(*ObjectKey)(nil),          // 9: gang.jobfs.ObjectKey
+	(*VolumeIndex)(nil),        // 10: gang.jobfs.VolumeIndex
+	(*Lock)(nil),               // 11: gang.jobfs.Lock
+	(*HeldLock)(nil),           // 12: gang.jobfs.HeldLock
+	(*Tree)(nil),               // 13: gang.jobfs.Tree
+	(*Entry)(nil),              // 14: gang.jobfs.Entry
+	(*InputManifest)(nil),      // 15: gang.jobfs.InputManifest
+	(*InheritedChange)(nil),    // 16: gang.jobfs.InheritedChange
+	(*VolumeIndex_Object)(nil), // 17: gang.jobfs.VolumeIndex.Object
 }
 var file_internal_storage_jobfs_jobfspb_image_proto_depIdxs = []int32{
-	1,  // 0: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
-	2,  // 1: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
-	4,  // 2: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
-	13, // 3: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
-	0,  // 4: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
-	7,  // 5: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
-	3,  // 6: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
-	8,  // 7: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
-	10, // 8: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
-	10, // 9: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
-	10, // 10: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
-	10, // 11: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
-	12, // 12: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
-	5,  // 13: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 0: gang.jobfs.Attributes.base:type_name -> gang.jobfs.BaseReference
+	4,  // 1: gang.jobfs.Whiteout.own_times:type_name -> gang.jobfs.TimeRange
+	3,  // 2: gang.jobfs.LiveState.whiteouts:type_name -> gang.jobfs.Whiteout
+	4,  // 3: gang.jobfs.LiveState.saved_times:type_name -> gang.jobfs.TimeRange
+	1,  // 4: gang.jobfs.Inode.attributes:type_name -> gang.jobfs.Attributes
+	6,  // 5: gang.jobfs.Inode.links:type_name -> gang.jobfs.Link
+	8,  // 6: gang.jobfs.Inode.extents:type_name -> gang.jobfs.ExtentList
+	5,  // 7: gang.jobfs.Inode.live:type_name -> gang.jobfs.LiveState
+	17, // 8: gang.jobfs.VolumeIndex.objects:type_name -> gang.jobfs.VolumeIndex.Object
+	0,  // 9: gang.jobfs.Lock.type:type_name -> gang.jobfs.Lock.Type
+	11, // 10: gang.jobfs.HeldLock.lock:type_name -> gang.jobfs.Lock
+	7,  // 11: gang.jobfs.Tree.inodes:type_name -> gang.jobfs.Inode
+	12, // 12: gang.jobfs.Tree.locks:type_name -> gang.jobfs.HeldLock
+	14, // 13: gang.jobfs.Tree.base_inputs:type_name -> gang.jobfs.Entry
+	14, // 14: gang.jobfs.Entry.replaced_input:type_name -> gang.jobfs.Entry
+	14, // 15: gang.jobfs.Entry.linked_input:type_name -> gang.jobfs.Entry
+	14, // 16: gang.jobfs.InputManifest.entries:type_name -> gang.jobfs.Entry
+	14, // 17: gang.jobfs.InputManifest.inherited_removals:type_name -> gang.jobfs.Entry
+	16, // 18: gang.jobfs.InputManifest.inherited_changes:type_name -> gang.jobfs.InheritedChange
+	9,  // 19: gang.jobfs.VolumeIndex.Object.key:type_name -> gang.jobfs.ObjectKey
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_jobfs_jobfspb_image_proto_init() }
@@ -1366,15 +1792,16 @@ func file_internal_storage_jobfs_jobfspb_image_proto_init() {
 		return
 	}
 	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_storage_jobfs_jobfspb_image_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc), len(file_internal_storage_jobfs_jobfspb_image_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

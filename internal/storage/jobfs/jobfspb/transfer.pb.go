@@ -259,7 +259,9 @@ type OutputRecord struct {
 	// For a job of the first three releases: the links to directories through which output was written.
 	FollowedLinks []*Entry `protobuf:"bytes,4,rep,name=followed_links,json=followedLinks,proto3" json:"followed_links,omitempty"`
 	// The roots in which output was written. Local paths in them are absolute.
-	WrittenRoots  [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
+	WrittenRoots [][]byte `protobuf:"bytes,5,rep,name=written_roots,json=writtenRoots,proto3" json:"written_roots,omitempty"`
+	// The local paths of the hard links that dirformat.GetOriginalName describes.
+	Originals     [][]byte `protobuf:"bytes,30,rep,name=originals,proto3" json:"originals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *OutputRecord) GetFollowedLinks() []*Entry {
 func (x *OutputRecord) GetWrittenRoots() [][]byte {
 	if x != nil {
 		return x.WrittenRoots
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetOriginals() [][]byte {
+	if x != nil {
+		return x.Originals
 	}
 	return nil
 }
@@ -545,13 +554,14 @@ const file_internal_storage_jobfs_jobfspb_transfer_proto_rawDesc = "" +
 	"\x11modification_time\x18\x03 \x01(\x03R\x10modificationTime\x12\x1e\n" +
 	"\bgroup_id\x18\x04 \x01(\rH\x00R\agroupId\x88\x01\x01B\v\n" +
 	"\t_group_idB\x06\n" +
-	"\x04kind\"\xe2\x02\n" +
+	"\x04kind\"\x80\x03\n" +
 	"\fOutputRecord\x12<\n" +
 	"\x10displaced_inputs\x18\x01 \x03(\v2\x11.gang.jobfs.EntryR\x0fdisplacedInputs\x123\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1d.gang.jobfs.OutputRecord.MarkR\x05marks\x123\n" +
 	"\aupdates\x18\x03 \x03(\v2\x19.gang.jobfs.Record.UpdateR\aupdates\x128\n" +
 	"\x0efollowed_links\x18\x04 \x03(\v2\x11.gang.jobfs.EntryR\rfollowedLinks\x12#\n" +
-	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x1aK\n" +
+	"\rwritten_roots\x18\x05 \x03(\fR\fwrittenRoots\x12\x1c\n" +
+	"\toriginals\x18\x1e \x03(\fR\toriginals\x1aK\n" +
 	"\x04Mark\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.gang.jobfs.EntryR\aversion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06originB=Z;github.com/gang-cluster/gang/internal/storage/jobfs/jobfspbb\x06proto3"

@@ -84,6 +84,10 @@ type ApplyOptions struct {
 	WorkingDirectory string
 	// Roots are written at their true paths. The output for any other root goes to "outside.job-output" in the output directory.
 	Roots []Root
+	// HasLiveWorkingDirectory is Root.HasLiveBase for the working directory.
+	HasLiveWorkingDirectory bool
+	// KeepsOriginalsAfter, if set, keeps the displaced files of live bases that the job first changed later, because a resume goes back to then.
+	KeepsOriginalsAfter time.Time
 	// CheckDirectory, if set, must accept each directory that is written besides the output directory, or nothing is written.
 	CheckDirectory func(hostPath string) error
 	// IsInputLink, if set, reports whether a job of the third release had the link with this hash in its input. No other link is followed.
@@ -255,6 +259,9 @@ func (a *applier) writeEntry(entry *jobfspb.Entry) error {
 	}
 	if existing != nil && a.keepNewerOutput(localPath, existing) {
 		return a.discardContents(entry)
+	}
+	if isWritten, err := a.appendEntry(entry, localPath, existing); isWritten {
+		return err
 	}
 	temporaryPath, err := a.lease.newTemporaryPath(path.Dir(localPath))
 	if err != nil {

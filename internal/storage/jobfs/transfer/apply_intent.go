@@ -42,6 +42,7 @@ func (a *applier) recordIntent() error {
 			a.record.addUpdate(update)
 		}
 	}
+	defer a.keepOriginals(a.planOriginals())
 	switch err := a.lease.saveRecord(a.record); {
 	case errors.Is(err, ErrLeaseRevoked):
 		return err
@@ -86,6 +87,7 @@ func (a *applier) completeRecord(isComplete bool) {
 	if !a.options.IsFinal {
 		_ = a.lease.saveRecord(a.record)
 	} else if isComplete {
+		a.removeOriginals()
 		_ = a.lease.saveRecord(&outputRecord{saved: a.record.saved})
 	}
 }

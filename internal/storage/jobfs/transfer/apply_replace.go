@@ -22,7 +22,7 @@ const (
 	// BackupSuffix is appended to a version that the job did not start from, before the job's replaces it.
 	BackupSuffix = ".replaced"
 	// TemporaryPrefix begins the name of a file that a transfer has not finished.
-	TemporaryPrefix   = ".gang-partial-"
+	TemporaryPrefix   = dirformat.TemporaryPrefix
 	digestBufferBytes = 1 << 20
 )
 
@@ -49,7 +49,9 @@ func (a *applier) installEntry(entry *jobfspb.Entry, temporaryPath, localPath st
 			return originUnknown, err
 		}
 		kind, needsBackup := a.selectOrigin(entry, localPath, existing), existing != nil && !a.isOwnVersion(entry, localPath, existing)
-		if needsBackup && a.hasSameContents(entry, temporaryPath, localPath, existing) {
+		// Two jobs that both created a lock file have a conflict, although the files are equal.
+		isLostLock := needsBackup && entry.IsExclusive && a.isInLiveBase(localPath)
+		if needsBackup && !isLostLock && a.hasSameContents(entry, temporaryPath, localPath, existing) {
 			kind, needsBackup = originDuplicate, false
 		}
 		a.markPath(temporaryPath, localPath, kind)
@@ -161,6 +163,8 @@ func (a *applier) createBackup(sourcePath, localPath string, createName func(old
 			continue
 		case err != nil && !errors.Is(err, fs.ErrExist):
 			return err
+		case a.isInLiveBase(localPath):
+			a.addConflict(fmt.Sprintf("the job did not start from the existing version of %q, which changed while the job ran; that version is now %q", localPath, backupPath))
 		case !a.options.KeepsOutputBefore.IsZero():
 			a.appendWarning(fmt.Sprintf("the existing version of %q may be the result of another job; that version is now %q", localPath, backupPath))
 		default:

@@ -10,13 +10,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
 	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
 )
 
 const (
 	// A record is an extended attribute of the output directory or, if it cannot be that, a file in it.
 	recordAttributePrefix = "user.gang.displaced."
-	recordFilePrefix      = ".gang-displaced-"
+	recordFilePrefix      = dirformat.RecordPrefix
 	// recordHeader precedes a jobfspb.OutputRecord. Earlier releases stored only paths, each followed by a NUL.
 	recordHeader = "\x00\x01"
 	// maxAttributeBytes is Linux's limit for an extended attribute. Most file systems have a lower one.
@@ -30,6 +31,7 @@ type outputRecord struct {
 	updates         map[string][]*jobfspb.Record_Update
 	followedLinks   map[string]*jobfspb.Entry
 	writtenRoots    map[string]bool
+	originals       map[string]bool
 	// saved is the encoding of what the directory has.
 	saved []byte
 }
@@ -49,7 +51,7 @@ func (l *Lease) ListDisplacedInputs() (paths [][]byte, err error) {
 
 func (l *Lease) loadRecord() (*outputRecord, error) {
 	r := &outputRecord{
-		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{},
+		displacedInputs: map[string]*jobfspb.Entry{}, followedLinks: map[string]*jobfspb.Entry{}, writtenRoots: map[string]bool{}, originals: map[string]bool{},
 		marks: map[string][]*jobfspb.OutputRecord_Mark{}, updates: map[string][]*jobfspb.Record_Update{},
 	}
 	contents, err := l.root.readFile(recordFilePrefix+l.jobKey, maxListingBytes)
@@ -78,6 +80,9 @@ func (r *outputRecord) mergeEncoding(encoded []byte) error {
 	}
 	for _, name := range saved.WrittenRoots {
 		r.writtenRoots[string(name)] = true
+	}
+	for _, name := range saved.Originals {
+		r.originals[string(name)] = true
 	}
 	for _, mark := range saved.Marks {
 		name := string(mark.GetVersion().GetPath())
@@ -118,6 +123,9 @@ func (r *outputRecord) encode() ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.writtenRoots)) {
 		saved.WrittenRoots = append(saved.WrittenRoots, []byte(name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.originals)) {
+		saved.Originals = append(saved.Originals, []byte(name))
 	}
 	return proto.MarshalOptions{}.MarshalAppend([]byte(recordHeader), saved)
 }

@@ -37,6 +37,8 @@ type PackOptions struct {
 	WorkingDirectory string
 	// IsOutputDirectory says that the job's changes replace the directory's files.
 	IsOutputDirectory bool
+	// HasLiveWorkingDirectory is Root.HasLiveBase for the directory.
+	HasLiveWorkingDirectory bool
 	// Stdin, if set, is stored beside the directory, for ReadStdin.
 	Stdin *io.SectionReader
 	// SharedInputs are left out, and named by their positions in this list.

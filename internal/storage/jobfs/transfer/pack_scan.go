@@ -111,7 +111,12 @@ func scanInput(ctx context.Context, directory string, options PackOptions) (*inp
 		ctx: ctx, root: root, isOutputDirectory: options.IsOutputDirectory, excludedPaths: resolvePaths(options.Exclude), outputOnlyPaths: resolvePaths(options.OutputOnly),
 		included: newIncludedPaths(options.IncludedPaths), relocation: Relocation{From: root, To: path.Clean(cmp.Or(options.WorkingDirectory, root))},
 	}).newEmptyScanner()
-	if err := s.scanPath(".", root, info, false); err != nil {
+	if options.HasLiveWorkingDirectory {
+		err = s.scanLiveDirectory(".", root, info)
+	} else {
+		err = s.scanPath(".", root, info, false)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for _, other := range options.Roots {
@@ -163,6 +168,9 @@ func (s *inputScanner) scanRoot(root Root) error {
 	if err := s.addAncestor(path.Dir(jobPath)); err != nil {
 		return err
 	}
+	if root.HasLiveBase {
+		return s.scanLiveDirectory(jobPath, root.Path, info)
+	}
 	return s.scanPath(jobPath, root.Path, info, false)
 }
 
@@ -177,10 +185,14 @@ func (s *inputScanner) addAncestor(jobPath string) error {
 	return s.addEntry(&jobfspb.Entry{Path: []byte(jobPath), Mode: unix.S_IFDIR | 0o755})
 }
 
+func describeInput(jobPath string, info fs.FileInfo) *jobfspb.Entry {
+	status := info.Sys().(*syscall.Stat_t)
+	return &jobfspb.Entry{Path: []byte(jobPath), Mode: status.Mode, GroupId: new(status.Gid), ModificationTime: *dirformat.EncodeTime(info.ModTime())}
+}
+
 // scanPath lists only the included paths in a directory that isOutputOnly.
 func (s *inputScanner) scanPath(jobPath, sourcePath string, info fs.FileInfo, isOutputOnly bool) error {
-	status := info.Sys().(*syscall.Stat_t)
-	entry := &jobfspb.Entry{Path: []byte(jobPath), Mode: status.Mode, GroupId: new(status.Gid), ModificationTime: *dirformat.EncodeTime(info.ModTime())}
+	status, entry := info.Sys().(*syscall.Stat_t), describeInput(jobPath, info)
 	if dirformat.IsOutside(jobPath) && (info.IsDir() || info.Mode().IsRegular()) {
 		if entry.Mode |= s.findRestrictions(sourcePath, info); entry.Mode&dirformat.ModeUnreadable != 0 {
 			return s.addEntry(entry)
@@ -257,7 +269,7 @@ func (s *inputScanner) scanDirectory(jobPath, sourcePath string, isOutputOnly bo
 	for _, name := range names {
 		childPath, childSource := path.Join(jobPath, name), filepath.Join(sourcePath, name)
 		info, err := os.Lstat(childSource)
-		if s.isExcluded(childSource) || strings.HasPrefix(name, TemporaryPrefix) || strings.HasPrefix(name, recordFilePrefix) || errors.Is(err, fs.ErrNotExist) {
+		if s.isExcluded(childSource) || dirformat.IsTransferName(name) || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if childPath == dirformat.RootsDirectory {

@@ -31,6 +31,8 @@ type Root struct {
 	// Path is absolute and has no symbolic links.
 	Path   string
 	IsFile bool
+	// HasLiveBase means that nothing is uploaded, because the hosts share the directory.
+	HasLiveBase bool
 }
 
 // RootRequest has what FindRoots needs besides the input directory.
@@ -47,6 +49,12 @@ type RootRequest struct {
 	UsedPaths []string
 	// PrivateDirectories are those of which each VM has its own. No root may contain one.
 	PrivateDirectories []string
+	// HomeDirectory is one more of those.
+	HomeDirectory string
+	// IsShared, if set, reports whether the hosts have the same directory at a path. A root there has a live base.
+	IsShared func(directory string) bool
+	// SharedPaths become roots if they are shared. They are not searched for links.
+	SharedPaths []string
 }
 
 // Layout is the result of FindRoots.
@@ -77,7 +85,20 @@ func FindRoots(ctx context.Context, directory string, request RootRequest, optio
 	f := &rootFinder{
 		input: input, mountedPaths: request.MountedPaths, privateDirectories: resolvePaths(request.PrivateDirectories), pendingLinks: input.linkPaths,
 		roots: map[string]*foundRoot{}, pathEntries: map[string]string{}, isRejected: map[string]bool{}, isReadOnly: map[string]bool{},
-		outputPaths: input.outputOnlyPaths,
+		outputPaths: input.outputOnlyPaths, isShared: request.IsShared, isSearched: map[string]bool{},
+	}
+	for _, home := range resolvePaths([]string{request.HomeDirectory}) {
+		if request.HomeDirectory != "" {
+			f.homeDirectory = home
+		}
+	}
+	for _, directory := range resolvePaths(request.SharedPaths) {
+		if root, isLive := f.selectLiveRoot(Root{Path: directory}); isLive && !f.isCovered(directory) {
+			f.addLiveRoot(root)
+		}
+	}
+	if options.HasLiveWorkingDirectory {
+		f.searchLinks(input.root)
 	}
 	for _, name := range request.DependencyOutputs {
 		f.dependencyOutputs = append(f.dependencyOutputs, pathname.ResolveOutside(name, "/proc"))
@@ -136,6 +157,11 @@ type rootFinder struct {
 	isReadOnly map[string]bool
 	// outputPaths is PackOptions.OutputOnly, and dependencyOutputs is that of the request. Both are resolved.
 	outputPaths, dependencyOutputs []string
+	homeDirectory                  string
+	isShared                       func(directory string) bool
+	// isSearched has the directories of live bases that searchLinks has read.
+	isSearched         map[string]bool
+	searchedEntryCount int
 }
 
 func (f *rootFinder) isCovered(truePath string) bool {
@@ -232,7 +258,7 @@ func (f *rootFinder) followLinks() error {
 
 // addOptionalDirectory leaves a directory read-only if it does not fit, or would hide the files that arrive in a mount.
 func (f *rootFinder) addOptionalDirectory(directory string) {
-	if f.isMounted(directory) || len(listPathsWithin(f.mountedPaths, directory)) > 0 {
+	if _, isLive := f.selectLiveRoot(Root{Path: directory}); !isLive && (f.isMounted(directory) || len(listPathsWithin(f.mountedPaths, directory)) > 0) {
 		return
 	}
 	if !f.isRejected[directory] && f.addRoot(Root{Path: directory}) != nil {
@@ -244,8 +270,14 @@ func (f *rootFinder) addRoot(root Root) error {
 	if f.isCovered(root.Path) {
 		return nil
 	}
-	for _, private := range f.privateDirectories {
-		if pathname.IsWithin(private, root.Path) {
+	if live, isLive := f.selectLiveRoot(root); isLive {
+		if f.addLiveRoot(live); !root.IsFile {
+			f.searchLinks(live.Path)
+		}
+		return nil
+	}
+	for _, private := range append(slices.Clip(f.privateDirectories), f.homeDirectory) {
+		if private != "" && pathname.IsWithin(private, root.Path) {
 			return fmt.Errorf("%s would contain %s, of which each VM has its own; select a directory below that", root.Path, private)
 		}
 	}

@@ -31,8 +31,9 @@ func (f *rootFinder) hidesMountedFiles(directory string) bool {
 func (f *rootFinder) addLinkTarget(target Root) error {
 	isOutput := isWithinAny(target.Path, f.outputPaths) || isWithinAny(target.Path, f.dependencyOutputs) ||
 		len(listPathsWithin(f.dependencyOutputs, target.Path)) > 0
+	_, isLive := f.selectLiveRoot(target)
 	switch mounts := listPathsWithin(f.mountedPaths, target.Path); {
-	case isOutput || len(mounts) == 0 && (target.IsFile || !f.isMounted(target.Path)):
+	case isLive || isOutput || len(mounts) == 0 && (target.IsFile || !f.isMounted(target.Path)):
 		return f.addRoot(target)
 	case !f.isMounted(target.Path):
 		return fmt.Errorf("its copy would hide the files that arrive in --mount %s; add --mount %[2]s to read it from the host, or --write %[2]s to upload it", mounts[0], target.Path)

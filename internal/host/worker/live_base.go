@@ -1,0 +1,26 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/gang-cluster/gang/api/gangpb"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+	"github.com/gang-cluster/gang/internal/storage/store"
+)
+
+// GetLaterOutputReader returns jobfs.ServerConfig.ReadLaterOutput: nil, unless job was resumed and has committed nothing since.
+func GetLaterOutputReader(ctx context.Context, blocks *store.Store, job *gangpb.Job) func(read func(sparse.Reader) error) error {
+	saved := job.GetRetainedCheckpoint().GetDirectory()
+	if saved == nil {
+		return nil
+	}
+	return func(read func(sparse.Reader) error) error {
+		image, err := OpenSavedImage(ctx, blocks, job, saved)
+		if err != nil {
+			return fmt.Errorf("open the output of the job's earlier run, which it must not read in a live base: %w", err)
+		}
+		defer image.Close()
+		return read(image)
+	}
+}

@@ -1,0 +1,62 @@
+package jobfs
+
+import (
+	"maps"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// A successor may start before or after the output of its ancestors is written to a live base. So it has their
+// files as inputs, and whiteouts for every version that they have replaced or removed.
+
+// findLiveDirectory returns the directory at name, if it has a live base. It creates one that the upload has left to the base.
+func (m *mergedInput) findLiveDirectory(name string) *mergedPath {
+	if m.findPath(name) == nil && m.findLiveDirectory(path.Dir(name)) != nil {
+		m.setPath(&jobfspb.Entry{Path: []byte(name), Mode: unix.S_IFDIR | 0o755}, nil)
+	}
+	if directory := m.findPath(name); directory != nil && len(directory.entry.BasePath) > 0 {
+		return directory
+	}
+	return nil
+}
+
+// inheritBase gives a directory that is added to p the same name in the base of p, if that has one.
+func (p *mergedPath) inheritBase(added *jobfspb.Entry) {
+	if len(p.entry.BasePath) > 0 && dirformat.IsDirectory(added.Mode) {
+		added.BasePath = []byte(path.Join(string(p.entry.BasePath), path.Base(string(added.Path))))
+	}
+}
+
+// hideInheritedVersions adds the whiteouts.
+func (t *tree) hideInheritedVersions(history *chainHistory) {
+	if !t.hasLiveBase {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(history.paths)) {
+		if change := history.paths[name]; name != "." && change.contentsAuthor != 0 && len(change.baseFingerprints) > 0 {
+			if directory := t.findBaseDirectory(path.Dir(name), history); directory != nil {
+				t.addWhiteout(directory, &jobfspb.Whiteout{Name: []byte(path.Base(name)), Fingerprints: change.baseFingerprints})
+			}
+		}
+	}
+}
+
+// findBaseDirectory returns the directory at name, if it has a base and no ancestor has removed it. It adds the base links that lead there.
+func (t *tree) findBaseDirectory(name string, history *chainHistory) *inode {
+	directory := t.findDirectory(name)
+	if change := history.paths[name]; directory == nil && t.findLink(name) == nil && (change == nil || !change.isRemoved()) {
+		if parent := t.findBaseDirectory(path.Dir(name), history); parent != nil {
+			directory = t.addBaseLink(parent, path.Base(name), &livebase.Status{Mode: unix.S_IFDIR | 0o755, ChangeTime: 1}).child
+		}
+	}
+	if directory == nil || directory.base == nil {
+		return nil
+	}
+	return directory
+}

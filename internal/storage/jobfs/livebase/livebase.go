@@ -1,0 +1,290 @@
+// Package livebase reads the host directories that are the live bases of a job's roots, with the permissions of the job's owner.
+package livebase
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+)
+
+// kernelFileSystems show the state of the process that reads them, which is the agent.
+var kernelFileSystems = map[int64]bool{
+	unix.PROC_SUPER_MAGIC: true, unix.SYSFS_MAGIC: true, unix.CGROUP_SUPER_MAGIC: true, unix.CGROUP2_SUPER_MAGIC: true, unix.DEBUGFS_MAGIC: true,
+	unix.TRACEFS_MAGIC: true, unix.SECURITYFS_MAGIC: true, unix.BPF_FS_MAGIC: true, unix.NSFS_MAGIC: true, unix.EFIVARFS_MAGIC: true, unix.PSTOREFS_MAGIC: true,
+}
+
+// Config describes what a job's owner may read.
+type Config struct {
+	UID, GID uint32
+	// ListGroups returns the owner's supplementary groups. It is called once.
+	ListGroups func() []uint32
+	// IsHidden, if set, selects the paths that do not exist for the job.
+	IsHidden func(truePath string) bool
+}
+
+// Status describes a directory, regular file, symbolic link or named pipe.
+type Status struct {
+	// Mode may have dirformat.ModeRestrictions.
+	Mode, GroupID, LinkCount uint32
+	Inode, Size              uint64
+	// BirthTime is 0 if the file system has none.
+	BirthTime, AccessTime, ModificationTime, ChangeTime int64
+	SymlinkTarget                                       []byte
+}
+
+// Reader takes clean, absolute paths, and follows no symbolic link. Its methods return when their context ends,
+// even if the file system does not answer.
+type Reader struct {
+	config  Config
+	threads *threadPool
+
+	mu sync.Mutex
+	// heldDirectory is the result of HoldDirectory for heldPath, or nil.
+	heldDirectory *os.File
+	heldPath      string
+	// isKernelDevice caches the result of isKernelFile, because statfs is a round trip on a network file system.
+	isKernelDevice map[[3]uint64]bool
+}
+
+// NewReader returns a reader that needs no closing unless it holds a directory.
+func NewReader(config Config) *Reader {
+	return &Reader{config: config, threads: newThreadPool(config), isKernelDevice: map[[3]uint64]bool{}}
+}
+
+// HoldDirectory makes the paths in directory follow it through later renames, as a process's current directory does.
+func (r *Reader) HoldDirectory(ctx context.Context, directory string) error {
+	descriptor, err := runAsOwner(ctx, r.threads, func() (int, error) { return r.openPath(directory, unix.O_PATH|unix.O_DIRECTORY) }, func(descriptor int) { unix.Close(descriptor) })
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heldDirectory, r.heldPath = os.NewFile(uintptr(descriptor), directory), directory
+	return nil
+}
+
+// Close releases the held directory.
+func (r *Reader) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.heldDirectory != nil {
+		go r.heldDirectory.Close()
+	}
+	r.heldDirectory = nil
+}
+
+// Stat returns the status of each path, or nil for one that does not exist for the job.
+func (r *Reader) Stat(ctx context.Context, truePaths ...string) ([]*Status, error) {
+	return runAsOwner(ctx, r.threads, func() (statuses []*Status, err error) {
+		statuses = make([]*Status, len(truePaths))
+		for index, truePath := range truePaths {
+			if statuses[index], err = r.statPath(truePath); err != nil {
+				return nil, err
+			}
+		}
+		return statuses, nil
+	}, nil)
+}
+
+// List returns the entries of directory by name, or none if it does not exist.
+func (r *Reader) List(ctx context.Context, directory string) (map[string]*Status, error) {
+	return runAsOwner(ctx, r.threads, func() (map[string]*Status, error) {
+		descriptor, err := r.openPath(directory, unix.O_RDONLY|unix.O_DIRECTORY)
+		if err != nil {
+			return nil, ignoreAbsence(err)
+		}
+		file := os.NewFile(uintptr(descriptor), directory)
+		defer file.Close()
+		names, err := file.Readdirnames(-1)
+		statuses := make(map[string]*Status, len(names))
+		for _, name := range names {
+			// An entry that cannot be examined, such as a disconnected mount, does not hide the others.
+			if status, _ := r.statPath(path.Join(directory, name)); status != nil {
+				statuses[name] = status
+			}
+		}
+		return statuses, ignoreAbsence(err)
+	}, nil)
+}
+
+// File is an open regular file.
+type File struct {
+	*os.File
+	// Status is as of Open.
+	Status *Status
+}
+
+// Open returns ENOENT unless truePath is a regular file.
+func (r *Reader) Open(ctx context.Context, truePath string) (File, error) {
+	return runAsOwner(ctx, r.threads, func() (File, error) {
+		// Opening a device or a named pipe has effects, so the type is checked first.
+		handle, err := r.openPath(truePath, unix.O_PATH)
+		if err != nil {
+			return File{}, err
+		}
+		defer unix.Close(handle)
+		status, err := r.describeFile(handle)
+		if err != nil {
+			return File{}, err
+		}
+		if status == nil || !dirformat.IsRegular(status.Mode) {
+			return File{}, unix.ENOENT
+		}
+		descriptor, err := unix.Open(formatDescriptorPath(handle), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return File{}, err
+		}
+		return File{os.NewFile(uintptr(descriptor), truePath), status}, nil
+	}, func(file File) { file.Close() })
+}
+
+// StatFile returns the current status of an open file.
+func (r *Reader) StatFile(ctx context.Context, file *os.File) (*Status, error) {
+	return runAsOwner(ctx, r.threads, func() (status *Status, err error) {
+		err = useDescriptor(file, func(descriptor int) (err error) {
+			status, err = r.describeFile(descriptor)
+			return err
+		})
+		return status, err
+	}, nil)
+}
+
+func useDescriptor(file *os.File, use func(descriptor int) error) error {
+	conn, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if controlErr := conn.Control(func(descriptor uintptr) { err = use(int(descriptor)) }); controlErr != nil {
+		return controlErr
+	}
+	return err
+}
+
+func formatDescriptorPath(descriptor int) string {
+	return fmt.Sprint("/proc/thread-self/fd/", descriptor)
+}
+
+// openPath returns ENOENT for a hidden path, and for one below something other than a directory.
+func (r *Reader) openPath(truePath string, flags uint64) (descriptor int, err error) {
+	if !path.IsAbs(truePath) || path.Clean(truePath) != truePath || r.config.IsHidden != nil && r.config.IsHidden(truePath) {
+		return -1, unix.ENOENT
+	}
+	how := &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	r.mu.Lock()
+	held, heldPath := r.heldDirectory, r.heldPath
+	r.mu.Unlock()
+	if held != nil && pathname.IsWithin(truePath, heldPath) {
+		err = useDescriptor(held, func(directory int) (err error) {
+			descriptor, err = unix.Openat2(directory, "./"+strings.TrimPrefix(truePath, heldPath), how)
+			return err
+		})
+	} else {
+		descriptor, err = unix.Openat2(unix.AT_FDCWD, truePath, how)
+	}
+	if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		return -1, unix.ENOENT
+	}
+	return descriptor, err
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func (r *Reader) statPath(truePath string) (*Status, error) {
+	if dirformat.IsTransferName(path.Base(truePath)) {
+		return nil, nil
+	}
+	descriptor, err := r.openPath(truePath, unix.O_PATH)
+	if err != nil {
+		return nil, ignoreAbsence(err)
+	}
+	defer unix.Close(descriptor)
+	return r.describeFile(descriptor)
+}
+
+// describeFile returns nil for a socket, a device and a file of the kernel.
+func (r *Reader) describeFile(descriptor int) (*Status, error) {
+	var found unix.Statx_t
+	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &found); err != nil {
+		return nil, err
+	}
+	status := &Status{
+		Mode: uint32(found.Mode), GroupID: found.Gid, LinkCount: found.Nlink, Inode: found.Ino, Size: min(found.Size, dirformat.MaxFileSize),
+		AccessTime: encodeTime(found.Atime), ModificationTime: encodeTime(found.Mtime), ChangeTime: encodeTime(found.Ctime),
+	}
+	if found.Mask&unix.STATX_BTIME != 0 {
+		status.BirthTime = encodeTime(found.Btime)
+	}
+	if isKernel, err := r.isKernelFile(descriptor, &found); isKernel || err != nil {
+		return nil, err
+	}
+	switch status.Mode & unix.S_IFMT {
+	case unix.S_IFLNK:
+		buffer := make([]byte, dirformat.MaxPathLength)
+		length, err := unix.Readlinkat(descriptor, "", buffer)
+		if err != nil {
+			return nil, err
+		}
+		status.SymlinkTarget = append([]byte(nil), buffer[:length]...)
+	case unix.S_IFREG, unix.S_IFDIR:
+		status.Mode |= findRestrictions(descriptor, status.Mode, found.Uid == r.config.UID)
+	case unix.S_IFIFO:
+	default:
+		return nil, nil
+	}
+	return status, nil
+}
+
+func encodeTime(instant unix.StatxTimestamp) int64 {
+	return *dirformat.EncodeTime(time.Unix(instant.Sec, int64(instant.Nsec)))
+}
+
+func (r *Reader) isKernelFile(descriptor int, found *unix.Statx_t) (bool, error) {
+	key := [3]uint64{uint64(found.Dev_major), uint64(found.Dev_minor), found.Mnt_id}
+	r.mu.Lock()
+	isKernel, isKnown := r.isKernelDevice[key]
+	r.mu.Unlock()
+	if isKnown {
+		return isKernel, nil
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Fstatfs(descriptor, &fileSystem); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.isKernelDevice[key] = kernelFileSystems[fileSystem.Type]
+	return r.isKernelDevice[key], nil
+}
+
+// findRestrictions returns the bits of dirformat.ModeRestrictions. An owner can change the mode, so only the mount restricts one.
+func findRestrictions(descriptor int, mode uint32, isOwner bool) uint32 {
+	checkAccess := func(access uint32) error {
+		return unix.Faccessat2(descriptor, "", access, unix.AT_EMPTY_PATH|unix.AT_EACCESS)
+	}
+	readAccess := uint32(unix.R_OK)
+	if dirformat.IsDirectory(mode) {
+		readAccess = unix.X_OK // Reader.List checks the other permission.
+	}
+	if !isOwner && errors.Is(checkAccess(readAccess), unix.EACCES) {
+		return dirformat.ModeUnreadable
+	}
+	if err := checkAccess(unix.W_OK); errors.Is(err, unix.EROFS) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) && !isOwner {
+		return dirformat.ModeUnwritable
+	}
+	return 0
+}

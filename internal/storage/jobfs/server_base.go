@@ -1,0 +1,231 @@
+package jobfs
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+)
+
+// The server examines a live base anew for each call, without its lock. The call is deferred meanwhile, and finds the result when it is executed again.
+
+// maxBaseMetadataBytes is the size of the tree above which unused base links are dropped.
+const maxBaseMetadataBytes = dirformat.MaxMetadataBytes / 2
+
+// baseQuery is an examination of an inode itself, of its entry name, or of all its entries.
+type baseQuery struct {
+	node      *inode
+	name      string
+	isListing bool
+}
+
+type baseResult struct {
+	// sequence orders the starts of examinations.
+	sequence uint64
+	isDone   bool
+	// isApplied is set once the tree has the result.
+	isApplied bool
+	// status is that of the inode itself. It and those of entries are nil if the base has none.
+	status  *livebase.Status
+	entries map[string]*livebase.Status
+	err     error
+}
+
+// baseResults belongs to a call.
+type baseResults struct {
+	byQuery map[baseQuery]*baseResult
+	// pendingCount is the number of examinations and copies that the call waits for.
+	pendingCount int
+	// err is the first failure of a copy or an opening.
+	err error
+}
+
+// convertBaseError returns what the guest would have got from the host's file system.
+func convertBaseError(err error) error {
+	var errno unix.Errno
+	if errors.As(err, &errno) {
+		return guestError(errno)
+	}
+	return err
+}
+
+// finishBaseTask ends one of the pending tasks of c.
+func (s *Server) finishBaseTask(c *call) {
+	if c.base.pendingCount--; c.base.pendingCount == 0 {
+		s.executeLocked(c)
+	}
+}
+
+// examineBase returns the result of query for c, or errDeferred.
+func (s *Server) examineBase(c *call, query baseQuery) (*baseResult, error) {
+	if result := c.base.byQuery[query]; result != nil && result.isDone {
+		return result, convertBaseError(result.err)
+	} else if result != nil {
+		return nil, errDeferred
+	}
+	if c.base.byQuery == nil {
+		c.base.byQuery = map[baseQuery]*baseResult{}
+	}
+	s.lastBaseSequence++
+	result, truePath, file := &baseResult{sequence: s.lastBaseSequence}, query.node.base.getPath(), query.node.base.file
+	c.base.byQuery[query] = result
+	c.base.pendingCount++
+	go func() {
+		statuses, entries, err := []*livebase.Status{nil}, map[string]*livebase.Status(nil), error(nil)
+		switch reader := s.config.Base; {
+		case file != nil:
+			if statuses[0], err = reader.StatFile(s.ctx, file); err == nil {
+				break
+			}
+			fallthrough // The file has been closed meanwhile.
+		case query.name == "":
+			if statuses, err = reader.Stat(s.ctx, truePath); err == nil && query.isListing {
+				entries, err = reader.List(s.ctx, truePath)
+			}
+		default:
+			if statuses, err = reader.Stat(s.ctx, truePath, path.Join(truePath, query.name)); err == nil {
+				entries = map[string]*livebase.Status{query.name: statuses[1]}
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if result.isDone, result.entries, result.err = true, entries, err; err == nil {
+			result.status = statuses[0]
+		}
+		s.finishBaseTask(c)
+	}()
+	return nil, errDeferred
+}
+
+// updateBaseAttributes brings the attributes of node up to date, if it has a base.
+func (s *Server) updateBaseAttributes(c *call, node *inode) error {
+	return s.applyBaseQuery(c, baseQuery{node: node})
+}
+
+// updateBaseEntry brings the entry name of directory up to date, unless it is the job's own.
+func (s *Server) updateBaseEntry(c *call, directory *inode, name string) error {
+	if entry := directory.children.byName[name]; entry != nil && !entry.isBase {
+		if entry.child.children == nil {
+			return s.updateBaseAttributes(c, entry.child) // It may be an uploaded reference.
+		}
+		return nil
+	}
+	if _, isReserved := parseReopenPath(name); directory.number == rootInode && (isReserved || name == dirformat.RootsDirectory) {
+		return nil
+	}
+	return s.applyBaseQuery(c, baseQuery{node: directory, name: name})
+}
+
+// updateBaseListing brings all entries of directory up to date.
+func (s *Server) updateBaseListing(c *call, directory *inode) error {
+	return s.applyBaseQuery(c, baseQuery{node: directory, isListing: true})
+}
+
+func (s *Server) applyBaseQuery(c *call, query baseQuery) error {
+	node := query.node
+	if node.base == nil || node.isUnlinked() && !node.base.isOpen() {
+		return nil
+	}
+	result, err := s.examineBase(c, query)
+	if err != nil || result.isApplied {
+		return err
+	}
+	switch isReference := node.children == nil && len(node.links) > 0 && !node.links[0].isBase; {
+	case node.canRepresent(result.status), isReference && !node.base.isOpen() && result.status != nil && dirformat.IsRegular(result.status.Mode):
+		s.tree.applyStatus(node, node.base.getPath(), result.status)
+	case node.children != nil && node.isBaseOnly():
+		// The kernel resolves the path again.
+		return cmp.Or(s.dropBaseLinks(c, []*link{node.links[0]}), error(guestError(unix.ESTALE)))
+	}
+	if node.children != nil {
+		if err := s.mergeBaseEntries(c, query, result); err != nil {
+			return err
+		}
+	}
+	result.isApplied = true
+	return nil
+}
+
+// mergeBaseEntries makes the base links of a directory agree with result, except where a later examination has confirmed one.
+func (s *Server) mergeBaseEntries(c *call, query baseQuery, result *baseResult) error {
+	directory := query.node
+	var outdated []*link
+	checkEntry := func(entry *link) {
+		if entry != nil && entry.isBase && entry.baseSequence < result.sequence && !entry.child.canRepresent(result.entries[entry.name]) {
+			outdated = append(outdated, entry)
+		}
+	}
+	if checkEntry(directory.children.byName[query.name]); query.isListing {
+		for entry := range directory.children.iterateAfter(0) {
+			checkEntry(entry)
+		}
+	}
+	if err := s.dropBaseLinks(c, outdated); err != nil {
+		return err
+	}
+	s.evictBaseLinks()
+	for _, name := range slices.Sorted(maps.Keys(result.entries)) {
+		switch entry, status := directory.children.byName[name], result.entries[name]; {
+		case status == nil || isRootsDirectory(directory, name):
+		case entry == nil && !directory.isWhitedOut(name, status):
+			if !s.tree.hasCapacity() {
+				return guestError(unix.ENOSPC)
+			}
+			s.tree.addBaseLink(directory, name, status).baseSequence = result.sequence
+		case entry != nil && entry.isBase && entry.baseSequence < result.sequence:
+			s.tree.applyStatus(entry.child, path.Join(directory.base.getPath(), name), status)
+			entry.baseSequence = result.sequence
+		}
+	}
+	return nil
+}
+
+// dropBaseLinks removes entries that the host no longer has, once no client caches the name of a directory among them.
+func (s *Server) dropBaseLinks(c *call, entries []*link) error {
+	if slices.ContainsFunc(entries, func(entry *link) bool { return entry.child.children != nil }) {
+		if c.base.pendingCount > 0 {
+			return errDeferred // A call is executed again once, so it waits for one kind of event at a time.
+		}
+		if err := prepareChange(c, &s.namespace); err != nil {
+			return err
+		}
+	}
+	for _, entry := range entries {
+		s.dropBaseLink(entry)
+	}
+	return nil
+}
+
+func (s *Server) dropBaseLink(entry *link) {
+	node := entry.child
+	if node.children != nil {
+		for _, child := range slices.Collect(node.children.iterateAfter(0)) {
+			s.dropBaseLink(child)
+		}
+	}
+	s.tree.removeBaseLink(entry)
+	s.retainReplacedInode(node)
+}
+
+// evictBaseLinks keeps a walk through a large base from filling the tree. A file that is found again has another inode
+// number. Directories stay, because a process may be in one.
+func (s *Server) evictBaseLinks() {
+	if s.tree.metadataBytes < max(maxBaseMetadataBytes, s.nextEvictionBytes) {
+		return
+	}
+	for _, node := range s.tree.inodes {
+		if sharing := node.sharing; node.children != nil || len(node.links) != 1 || !node.links[0].isBase || node.base.isBusy ||
+			sharing != nil && len(sharing.opens)+len(sharing.inheritedRanks) > 0 {
+			continue
+		}
+		s.tree.removeBaseLink(node.links[0])
+		s.deleteIfUnused(node)
+	}
+	s.nextEvictionBytes = s.tree.metadataBytes + dirformat.MaxMetadataBytes/8
+}

@@ -1,0 +1,326 @@
+package jobfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/livebase"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/wire"
+	"github.com/gang-cluster/gang/internal/storage/sparse"
+)
+
+// maxSavedOpenBytes is the size above which a checkpoint lacks the contents of an open file of a live base, unless it is mapped or removed.
+const maxSavedOpenBytes = 32 << 20
+
+// runBaseTask runs task without the lock, unless node is busy with another. task returns what to do with the lock. c, which may be nil, waits for either.
+func (s *Server) runBaseTask(c *call, node *inode, task func() (finish func() error)) error {
+	base := node.base
+	if c != nil {
+		c.base.pendingCount++
+		base.waiters = append(base.waiters, c)
+	}
+	if base.isBusy {
+		return errDeferred
+	}
+	base.isBusy = true
+	go func() {
+		finish := task()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		err, waiters := finish(), base.waiters
+		base.isBusy, base.waiters = false, nil
+		if c != nil {
+			c.base.err = cmp.Or(c.base.err, convertBaseError(err))
+		}
+		for _, waiter := range waiters {
+			s.finishBaseTask(waiter)
+		}
+		if node.sharing != nil && !base.isBusy && !slices.ContainsFunc(waiters, func(waiter *call) bool { return !waiter.isApplied }) {
+			s.deleteIfUnused(node)
+		}
+	}()
+	return errDeferred
+}
+
+// holdBaseFile opens the base's file for node, if that is a regular file with a base. If the host has replaced it
+// since the lookup, node becomes the new one, as no rank has used the old.
+func (s *Server) holdBaseFile(c *call, node *inode) error {
+	base := node.base
+	switch {
+	case base == nil || base.file != nil || !dirformat.IsRegular(node.mode):
+		return nil
+	case c != nil && c.base.err != nil:
+		return c.base.err
+	}
+	truePath := base.getPath()
+	return s.runBaseTask(c, node, func() func() error {
+		opened, err := s.config.Base.Open(s.ctx, truePath)
+		return func() error {
+			if err != nil {
+				return err
+			}
+			if s.failure != nil || node.base != base || s.tree.inodes[node.number] == nil {
+				go opened.Close()
+				return nil //nolint:nilerr // The server has stopped, or nothing needs the file.
+			}
+			if node.isUnlinked() && !isSameBaseFile(base.reference, opened.Status) {
+				go opened.Close()
+				return unix.ESTALE // Another inode has the name. The kernel resolves the path again.
+			}
+			base.file, s.openBaseFiles[node] = opened.File, struct{}{}
+			s.tree.applyStatus(node, truePath, opened.Status)
+			return nil
+		}
+	})
+}
+
+// releaseBaseFile does not wait for the file system.
+func (n *inode) releaseBaseFile() {
+	if n.base.isOpen() && !n.base.isBusy {
+		go n.base.file.Close()
+		n.base.file, n.record = nil, nil
+	}
+}
+
+// readBaseFile releases the lock meanwhile.
+func (s *Server) readBaseFile(c *call, request *jobfspb.Range) (*wire.Buffer, error) {
+	file := c.node.base.file
+	s.mu.Unlock()
+	data, err := readHostFile(file, request.Offset, int(request.Length))
+	if s.mu.Lock(); errors.Is(err, os.ErrClosed) { // The job has copied the file.
+		s.executeLocked(c)
+		return nil, errDeferred
+	}
+	return data, convertBaseError(err)
+}
+
+// copyFromBase precedes a change of node itself. It makes node the job's own, except for the entries of a directory.
+func (s *Server) copyFromBase(c *call, node *inode) error {
+	base := node.base
+	switch {
+	case base == nil:
+		return nil
+	case node.children != nil:
+		s.tree.importDirectory(node)
+		return nil
+	case !dirformat.IsRegular(node.mode) || node.mode&dirformat.ModeUnreadable != 0:
+		s.tree.importFile(node)
+		return nil
+	case c.base.err != nil:
+		return c.base.err
+	case base.isBusy:
+		return s.runBaseTask(c, node, nil)
+	}
+	// The task of the storage is queued now, so that it precedes any for the next user of the slot.
+	held, truePath := base.file, base.getPath()
+	var status *livebase.Status
+	var readErr error
+	node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, false })
+	wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) (err error) {
+		file := livebase.File{File: held}
+		if held != nil {
+			file.Status, readErr = s.config.Base.StatFile(ctx, held)
+		} else if file, readErr = s.config.Base.Open(ctx, truePath); readErr == nil {
+			defer func() { go file.Close() }()
+		}
+		if readErr == nil {
+			status = file.Status
+			readErr, err = copyHostFile(ctx, file.File, status.Size, write)
+		}
+		return err
+	})
+	return s.runBaseTask(c, node, func() func() error {
+		err := wait()
+		return func() error {
+			if err = cmp.Or(err, readErr); err == nil && node.base == base && s.tree.inodes[node.number] != nil {
+				s.tree.applyStatus(node, truePath, status)
+				base.isBusy = false
+				s.tree.importFile(node)
+			}
+			return err
+		}
+	})
+}
+
+// copyHostFile passes on the first size bytes of file, except for blocks of zeros. It returns when ctx ends, even if the file system does not answer.
+func copyHostFile(ctx context.Context, file *os.File, size uint64, write func(data []byte, offset uint64) error) (readErr, writeErr error) {
+	type block struct {
+		data *wire.Buffer
+		err  error
+	}
+	for offset := uint64(0); offset < size; offset += wire.MaxPayloadSize {
+		blocks := make(chan block, 1)
+		go func() {
+			data, err := readHostFile(file, offset, int(min(wire.MaxPayloadSize, size-offset)))
+			blocks <- block{data, err}
+		}()
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case next := <-blocks:
+			if next.err != nil {
+				return next.err, nil
+			}
+			if data := next.data.Bytes(); slices.ContainsFunc(data, func(value byte) bool { return value != 0 }) {
+				writeErr = write(sparse.PadToPage(data), offset)
+			}
+			if next.data.Release(); writeErr != nil {
+				return nil, writeErr
+			}
+		}
+	}
+	return nil, nil
+}
+
+// fillSlot replaces the contents of slot by what fill writes. An error of fill stops the storage.
+func (s *serverStorage) fillSlot(slot uint32, fill func(ctx context.Context, write func(data []byte, offset uint64) error) error) (wait func() error) {
+	s.truncate(slot, 0)
+	return s.queueTask(func() error {
+		s.changedFiles[slot] = s.getFile(slot)
+		return fill(s.ctx, func(data []byte, offset uint64) error {
+			return s.changedFiles[slot].WriteAt(s.ctx, &s.backing, data, offset)
+		})
+	})
+}
+
+// truncateBaseFile is copyFromBase for a regular file that is about to lose all its contents.
+func (s *Server) truncateBaseFile(node *inode) {
+	if node.base != nil {
+		s.storage.truncate(node.slot, 0)
+		s.tree.importFile(node)
+	}
+}
+
+// discardBaseContents precedes the deletion of a regular file.
+func (s *Server) discardBaseContents(node *inode) {
+	if node.base == nil {
+		return
+	}
+	if node.size = 0; node.live.GetUsesSlot() {
+		s.storage.truncate(node.slot, 0)
+	}
+}
+
+// copyRenamedFromBase precedes a rename. What moves no longer follows the base, so it is copied whole.
+func (s *Server) copyRenamedFromBase(c *call, rename *jobfspb.Rename, moved, replaced *inode) error {
+	nodes := []*inode{moved}
+	if rename.Exchange {
+		nodes = append(nodes, replaced)
+	}
+	var directories []*inode
+	var failure error
+	for ; len(nodes) > 0 && failure == nil; nodes = nodes[1:] {
+		node := nodes[0]
+		if node.base == nil {
+			continue
+		}
+		var err error
+		if node.children == nil || node.mode&dirformat.ModeUnreadable != 0 {
+			err = s.copyFromBase(c, node)
+		} else if err = s.updateBaseListing(c, node); err == nil {
+			for entry := range node.children.iterateAfter(0) {
+				nodes = append(nodes, entry.child)
+			}
+		}
+		if node.children != nil {
+			directories = append(directories, node)
+		}
+		if errors.Is(err, errDeferred) && c.base.pendingCount == 0 {
+			return err // It waits for a recall, and must not wait for anything else.
+		} else if !errors.Is(err, errDeferred) {
+			failure = err
+		}
+	}
+	if c.base.pendingCount > 0 {
+		return errDeferred
+	}
+	if failure != nil {
+		return failure
+	}
+	for _, directory := range directories {
+		s.tree.importDirectory(directory)
+	}
+	for _, directory := range directories {
+		directory.base = nil
+		s.tree.clearWhiteouts(directory)
+	}
+	return nil
+}
+
+// saveOpenBaseFiles puts the contents of open files into the next snapshot, so that a restart survives their replacement on the host.
+func (s *Server) saveOpenBaseFiles() {
+	for node := range s.openBaseFiles {
+		if !node.base.isOpen() {
+			delete(s.openBaseFiles, node)
+			continue
+		}
+		isMapped := false
+		for _, open := range node.getSharing().opens {
+			isMapped = isMapped || open.isMapped || open.hasCachedPages
+		}
+		if node.live.GetIsSaved() || node.base.isBusy || node.size > maxSavedOpenBytes && !isMapped && !node.isUnlinked() {
+			continue
+		}
+		node.updateLiveState(func(live *jobfspb.LiveState) { live.UsesSlot, live.IsSaved = true, true })
+		file, size, truePath := node.base.file, node.size, node.base.getPath()
+		wait := s.storage.fillSlot(node.slot, func(ctx context.Context, write func([]byte, uint64) error) error {
+			if err := errors.Join(copyHostFile(ctx, file, size, write)); err != nil {
+				return fmt.Errorf("save %s, which the job has open: %w", truePath, err)
+			}
+			return nil
+		})
+		// The file stays open meanwhile. A failure stops the server.
+		_ = s.runBaseTask(nil, node, func() func() error {
+			_ = wait()
+			return func() error { return nil }
+		})
+	}
+}
+
+// reopenBaseFile follows the loading of a file that ranks have open. If the base no longer has it, the saved contents take its place.
+func (s *Server) reopenBaseFile(ctx context.Context, node *inode) error {
+	truePath := node.base.getPath()
+	opened, err := s.config.Base.Open(ctx, truePath)
+	if err == nil && isSameBaseFile(node.base.reference, opened.Status) {
+		node.base.file, s.openBaseFiles[node] = opened.File, struct{}{}
+		return nil
+	}
+	if err == nil {
+		go opened.Close()
+	} else if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EACCES) {
+		return fmt.Errorf("open %s, which the job has open: %w", truePath, err)
+	}
+	if !node.live.GetIsSaved() {
+		return fmt.Errorf("%w: the job has %s open, which has been removed or replaced, and is too large for a checkpoint", ErrBaseChanged, truePath)
+	}
+	for _, entry := range slices.Clone(node.links) {
+		if entry.isBase {
+			s.tree.removeBaseLink(entry)
+		}
+	}
+	s.tree.setHardLinkKey(node, 0)
+	s.tree.importFile(node)
+	return nil
+}
+
+// closeBaseFiles follows the end of the server.
+func (s *Server) closeBaseFiles() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for node := range s.openBaseFiles {
+		if node.base.isOpen() {
+			go node.base.file.Close()
+		}
+	}
+	if s.config.Base != nil {
+		s.config.Base.Close()
+	}
+}

@@ -1,0 +1,97 @@
+package transfer
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/gang-cluster/gang/internal/base/pathname"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/dirformat"
+	"github.com/gang-cluster/gang/internal/storage/jobfs/jobfspb"
+)
+
+// isAtTruePath reports whether localPath is where the job had the file.
+func (a *applier) isAtTruePath(localPath string) bool {
+	if path.IsAbs(localPath) {
+		return true
+	}
+	directory, err := resolvePath(a.root.top.Name())
+	return err == nil && directory == a.options.WorkingDirectory && !pathname.IsWithin("/"+localPath, "/"+outsideDirectory)
+}
+
+// isInLiveBase reports whether other jobs may have used localPath while this one ran.
+func (a *applier) isInLiveBase(localPath string) bool {
+	if !path.IsAbs(localPath) {
+		return a.options.HasLiveWorkingDirectory && a.isAtTruePath(localPath)
+	}
+	return slices.ContainsFunc(a.options.Roots, func(root Root) bool { return root.HasLiveBase && pathname.IsWithin(localPath, root.Path) })
+}
+
+const conflictPrefix = "conflict: "
+
+// IsConflict reports whether a warning says that the job and someone else have both changed a path of a live base, which is an error.
+func IsConflict(warning string) bool { return strings.HasPrefix(warning, conflictPrefix) }
+
+// addConflict puts the first conflict before all other warnings, of which the job's record keeps only a few.
+func (a *applier) addConflict(message string) {
+	if slices.ContainsFunc(a.summary.Warnings, IsConflict) {
+		a.appendWarning(conflictPrefix + message)
+	} else {
+		a.summary.Warnings = slices.Insert(a.summary.Warnings, 0, conflictPrefix+message)
+	}
+}
+
+// planOriginals adds to the record the files of live bases that this transfer displaces and that a resume needs. It returns their hard links by local path.
+func (a *applier) planOriginals() map[string]string {
+	links, isRemoved := map[string]string{}, map[string]bool{}
+	if a.options.KeepsOriginalsAfter.IsZero() {
+		return nil
+	}
+	inputs := slices.Clone(a.changes.Removals)
+	for _, input := range inputs {
+		isRemoved[string(input.Path)] = true
+	}
+	for _, entry := range a.changes.Entries {
+		if entry.ReplacedInput != nil && entry.AppendOffset == nil && !entry.IsRestoredInput {
+			inputs = append(inputs, entry.ReplacedInput)
+		}
+	}
+	for _, input := range inputs {
+		if name := string(input.Path); a.needsOriginal(input) {
+			directory := path.Dir(name)
+			for isRemoved[directory] {
+				directory = path.Dir(directory)
+			}
+			links[name] = path.Join(directory, dirformat.GetOriginalName(a.changes.InputID, getJobPath(name)))
+			a.record.originals[links[name]] = true
+		}
+	}
+	return links
+}
+
+func (a *applier) needsOriginal(input *jobfspb.Entry) bool {
+	name := string(input.Path)
+	if !dirformat.IsRegular(input.Mode) || input.FirstChangeTime == 0 || input.FirstChangeTime < a.options.KeepsOriginalsAfter.UnixNano() || !a.isAtTruePath(name) {
+		return false
+	}
+	info := a.statWithoutLinks(name)
+	return info != nil && a.resemblesInput(input, name, info)
+}
+
+// keepOriginals ignores errors: a resume that lacks an original fails, and names it.
+func (a *applier) keepOriginals(links map[string]string) {
+	for name, linkPath := range links {
+		if a.root.createHardLink(name, linkPath) == nil {
+			a.unsyncedPaths[path.Dir(linkPath)] = true
+		}
+	}
+}
+
+// removeOriginals follows the final transfer.
+func (a *applier) removeOriginals() {
+	for linkPath := range a.record.originals {
+		if dirformat.IsTransferName(path.Base(linkPath)) {
+			_ = a.root.Remove(linkPath)
+		}
+	}
+}
