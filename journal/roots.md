@@ -54,7 +54,9 @@ The first version resolved with `RESOLVE_IN_ROOT`, and repeated that 100 times. 
 now changes its own root directory instead.
 
 `/proc` shows `/` as the path of an open file that was renamed out of its mount. The capture took that for a host file and opened it, and the agent deadlocked on its own mount. The random test found
-this in its first run. Such a file is now recognized by its device. A current directory that is renamed so stays attached to the old mount, which only a `chdir` in that process could repair.
+this in its first run. Such a file is now recognized by its device. A current directory that is renamed so stays attached to the old mount, which only a `chdir` in that process repairs.
+Refusing the rename with `EBUSY` would break `cd run; mv ../run /archive`, which worked. So each VM looks for such processes after the rename, and a brief freeze injects the call, before the
+renaming thread runs on. A batch job cannot be frozen, and open descriptors of the directory are not replaced.
 
 ### Without `RENAME_EXCHANGE`
 

@@ -93,6 +93,9 @@ func (s *Server) ServeCall(call vnet.DelegatedCall) {
 		isExecuted, errno = s.executeRequest(top, r)
 		return nil
 	})
+	if isExecuted && errno == 0 && !r.isLink {
+		s.mount.ReportRename(r.threadID)
+	}
 	if isExecuted {
 		call.Respond(0, errno)
 	} else {

@@ -78,6 +78,11 @@ func (vm *VM) freezeLocked(ctx context.Context) (*Frozen, error) {
 			return nil, errors.Join(err, frozen.resumeLocked())
 		}
 	}
+	if !vm.replacements.directories.isEmpty() {
+		if err := frozen.explainFailure("freeze", tracer.Do(frozen.reenterDirectories)); err != nil {
+			return nil, errors.Join(err, frozen.resumeLocked())
+		}
+	}
 	return frozen, nil
 }
 

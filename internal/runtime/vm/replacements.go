@@ -16,6 +16,7 @@ type replacementQueue struct {
 	files map[FileID]*os.File
 	// stoppingThreads holds the host IDs of the threads that a freeze in progress has interrupted.
 	stoppingThreads sync.Map
+	directories     reentryQueue
 }
 
 func (q *replacementQueue) contains(id FileID) bool {

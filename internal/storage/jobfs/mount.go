@@ -48,6 +48,8 @@ type Guest interface {
 	CorrectSeek(threadID, descriptor int, offset int64, reply func())
 	// HasMapping reports whether any process has the inode mapped.
 	HasMapping(device, inode uint64) bool
+	// FollowRename follows a rename that may have moved current directories into another root. threadID waits for it, or is 0.
+	FollowRename(threadID int)
 }
 
 // Mount is one rank's view of the job directory.

@@ -45,6 +45,7 @@ func (m *Mount) executeCommand(command *jobfspb.MountCommand) {
 	case *jobfspb.MountCommand_NewPath:
 		if m.seenDirectories.mayContain(command.Inode) {
 			err = m.followRename(string(action.NewPath))
+			m.ReportRename(0)
 		}
 	}
 	switch {

@@ -28,16 +28,9 @@ func (m *Mount) resolveDirectory(ctx context.Context, view *restoreView, chain [
 	if len(chain) == 0 || chain[0] == rootInode {
 		return "", nil
 	}
-	ctx, cancel := m.joinContext(ctx)
-	defer cancel()
-	var response *jobfspb.Response
-	answered := make(chan *jobfspb.Response, 1)
-	request := &jobfspb.Request{Mount: m.id, Inode: chain[0], Operation: &jobfspb.Request_GetPath{GetPath: true}}
-	m.connection.send(request, nil, func(response *jobfspb.Response, _ []byte) { answered <- response })
-	select {
-	case response = <-answered:
-	case <-ctx.Done():
-		return "", context.Cause(ctx)
+	response, err := m.requestPath(ctx, chain[0])
+	if err != nil {
+		return "", err
 	}
 	directory, parent := "", uint64(rootInode)
 	for _, component := range response.Path {
@@ -53,7 +46,7 @@ func (m *Mount) resolveDirectory(ctx context.Context, view *restoreView, chain [
 	key := entryKey{parent, GetReopenPath(chain[0])}
 	view.addEntry(key, view.findOrCreateAttributes(chain[0], unix.S_IFDIR))
 	view.removedEntries = append(view.removedEntries, key)
-	directory, err := m.resolveDirectory(ctx, view, chain[1:])
+	directory, err = m.resolveDirectory(ctx, view, chain[1:])
 	return path.Join(directory, key.name), err
 }
 
